@@ -1,0 +1,6 @@
+package dev.weft.algebra;
+
+/** A number that depends on the iteration alone. Implementations are records, and use {@link StrictMath}. */
+public interface Scalar {
+    double at(long iteration);
+}

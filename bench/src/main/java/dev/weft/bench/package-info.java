@@ -1,0 +1,2 @@
+/** The benchmarks, run as a client. */
+package dev.weft.bench;

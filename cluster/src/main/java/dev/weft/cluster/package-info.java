@@ -1,0 +1,2 @@
+/** Identity, membership, transport and the replicated catalog. */
+package dev.weft.cluster;

@@ -1,0 +1,2 @@
+/** The promise checker, run as a client. */
+package dev.weft.faults;

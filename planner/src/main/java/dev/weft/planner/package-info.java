@@ -1,0 +1,2 @@
+/** Frames, layout, schedules and the cost model, as pure functions. */
+package dev.weft.planner;

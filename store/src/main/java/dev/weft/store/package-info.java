@@ -1,0 +1,2 @@
+/** Immutable replicated files: placement, checksums, repair, collection. */
+package dev.weft.store;

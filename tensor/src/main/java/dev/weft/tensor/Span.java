@@ -1,0 +1,45 @@
+package dev.weft.tensor;
+
+/** The indices from {@code from} up to, but not including, {@code to}. */
+public record Span(int from, int to) {
+    public Span {
+        if (from < 0 || to < from) {
+            throw new IllegalArgumentException("not a span: " + from + ".." + to);
+        }
+    }
+
+    public static Span of(int length) {
+        return new Span(0, length);
+    }
+
+    public int length() {
+        return to - from;
+    }
+
+    public boolean overlaps(Span other) {
+        return from < other.to && other.from < to;
+    }
+
+    public boolean contains(Span other) {
+        return from <= other.from && other.to <= to;
+    }
+
+    /** The indices in both spans, which must overlap or touch. */
+    public Span intersect(Span other) {
+        return new Span(Math.max(from, other.from), Math.min(to, other.to));
+    }
+
+    /** The smallest span that contains both. */
+    public Span hull(Span other) {
+        return new Span(Math.min(from, other.from), Math.max(to, other.to));
+    }
+
+    public Span shift(int by) {
+        return new Span(from + by, to + by);
+    }
+
+    @Override
+    public String toString() {
+        return from + ".." + to;
+    }
+}

@@ -1,0 +1,2 @@
+/** Matrices, deterministic kernels and counter-based random numbers. */
+package dev.weft.tensor;
