@@ -1,0 +1,77 @@
+package dev.weft.cluster.catalog;
+
+import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.base.Registration;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * The cluster's one replicated record of what exists, usable on every node. Calls that need the gateways throw {@link
+ * CatalogUnavailable} after about five seconds without a majority of them.
+ */
+public interface Catalog {
+    /**
+     * A linearizable snapshot: it holds every commit acknowledged, on any node, before the call. Cheap on a gateway. A
+     * worker fetches the whole catalog, so there prefer {@link #snapshot(String...)}.
+     */
+    default Snapshot snapshot() {
+        return snapshot("");
+    }
+
+    /** A linearizable snapshot that covers at least these key prefixes. */
+    Snapshot snapshot(String... prefixes);
+
+    /**
+     * What this node knows, at once. It may be stale but never goes backwards while the process lives. On a gateway it
+     * covers everything and holds the gateway's own acknowledged commits; on a worker it covers the followed prefixes.
+     */
+    Snapshot latest();
+
+    /** Makes {@link #latest} cover a prefix from now on. Every worker gets its changes, so keep it small and quiet. */
+    void follow(String prefix);
+
+    /**
+     * Decides a transaction, once however often it is sent.
+     *
+     * @throws CatalogUnavailable if the outcome is unknown; committing the same transaction again resolves it
+     */
+    Outcome commit(Transaction transaction);
+
+    /**
+     * Commits what a rule makes of a fresh snapshot, and starts again after each conflict. The rule refuses by
+     * throwing, or does nothing by writing nothing.
+     *
+     * @return the revision of the commit, or of the snapshot if there was nothing to write
+     * @throws CatalogUnavailable if the outcome is unknown; calling this again could then apply the rule twice
+     */
+    default long update(Function<Snapshot, Transaction> rule) {
+        int attemptsMax = 200;
+        for (int attempt = 1; attempt <= attemptsMax; attempt++) {
+            Snapshot snapshot = snapshot();
+            Transaction transaction = rule.apply(snapshot);
+            if (transaction.writesNothing()) {
+                return snapshot.revision();
+            }
+            if (commit(transaction) instanceof Outcome.Committed(long revision)) {
+                return revision;
+            }
+            // Rivals that retry in step would conflict again.
+            LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(Math.min(attempt, 50) * 1_000_000L));
+        }
+        throw new ClusterException("Too many others are changing the same object; nothing was changed, try again");
+    }
+
+    /**
+     * Tells of each newer {@link #latest}, skipping some under load. All listeners share a thread, which is not the one
+     * that applies commits: they may call the catalog, but should hand long work to another.
+     */
+    Registration onChange(Consumer<Snapshot> listener);
+
+    /** Whether this node leads the gateways. A hint: two may briefly think so, so fence with conditions. */
+    boolean isLeader();
+
+    /** Tells the present value of {@link #isLeader} and then each change, in order, on the listeners' thread. */
+    Registration onLeadership(Consumer<Boolean> listener);
+}

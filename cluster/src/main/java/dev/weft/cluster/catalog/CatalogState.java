@@ -1,0 +1,70 @@
+package dev.weft.cluster.catalog;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+
+/** The catalog's state machine. With no clock and no I/O, every replica decides alike. One thread applies at a time. */
+public final class CatalogState {
+    static final int OUTCOMES_REMEMBERED = 50_000;
+
+    private final SequencedMap<String, Outcome> outcomes = new LinkedHashMap<>();
+    private volatile Snapshot snapshot = Snapshot.EMPTY;
+
+    /** All of the state, as it is saved. The outcomes are in the order of their revisions. */
+    public record Image(long revision, List<Entry> entries, Map<String, Outcome> outcomes) {}
+
+    public Snapshot snapshot() {
+        return snapshot;
+    }
+
+    /** Decides a transaction, or repeats the decision. Empty if it is so old that its decision may be forgotten. */
+    public Optional<Outcome> apply(Transaction transaction) {
+        Outcome earlier = outcomes.get(transaction.requestId());
+        if (earlier != null) {
+            return Optional.of(earlier);
+        }
+        // An earlier copy would have been decided after its base revision, and we remember one outcome per revision.
+        if (transaction.baseRevision() < snapshot.revision() - OUTCOMES_REMEMBERED) {
+            return Optional.empty();
+        }
+        Outcome outcome = decide(transaction);
+        outcomes.put(transaction.requestId(), outcome);
+        if (outcomes.size() > OUTCOMES_REMEMBERED) {
+            outcomes.pollFirstEntry();
+        }
+        return Optional.of(outcome);
+    }
+
+    /** What to tell the sender when {@link #apply} gives nothing. */
+    public static CatalogUnavailable forgotten() {
+        return new CatalogUnavailable("The catalog has moved on too far to tell whether this change was made");
+    }
+
+    private Outcome decide(Transaction transaction) {
+        long revision = snapshot.revision() + 1;
+        for (Condition condition : transaction.conditions()) {
+            if (!condition.holdsIn(snapshot)) {
+                snapshot = snapshot.advance(revision, List.of(), List.of());
+                return new Outcome.Conflict(revision, condition);
+            }
+        }
+        List<Entry> written = transaction.puts().stream()
+                .map(put -> new Entry(put.key(), put.json(), revision, put.roots()))
+                .toList();
+        snapshot = snapshot.advance(revision, written, transaction.deletes());
+        return new Outcome.Committed(revision);
+    }
+
+    public Image image() {
+        return new Image(snapshot.revision(), snapshot.scan(""), new LinkedHashMap<>(outcomes));
+    }
+
+    public void restore(Image image) {
+        outcomes.clear();
+        outcomes.putAll(image.outcomes());
+        snapshot = Snapshot.EMPTY.advance(image.revision(), image.entries(), List.of());
+    }
+}

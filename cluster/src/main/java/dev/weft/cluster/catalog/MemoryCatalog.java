@@ -1,0 +1,58 @@
+package dev.weft.cluster.catalog;
+
+import dev.weft.cluster.base.Listeners;
+import dev.weft.cluster.base.Registration;
+import java.util.function.Consumer;
+
+/** The real state machine in one process, for tests and simulation. Listeners run on the committing thread. */
+public final class MemoryCatalog implements Catalog {
+    private final CatalogState state = new CatalogState();
+    private final Listeners<Snapshot> changes = new Listeners<>();
+    private final Listeners<Boolean> leadership = new Listeners<>();
+    private volatile boolean leader = true;
+
+    @Override
+    public Snapshot snapshot(String... prefixes) {
+        return state.snapshot();
+    }
+
+    @Override
+    public Snapshot latest() {
+        return state.snapshot();
+    }
+
+    @Override
+    public void follow(String prefix) {}
+
+    @Override
+    public Outcome commit(Transaction transaction) {
+        Outcome outcome;
+        synchronized (state) {
+            outcome = state.apply(transaction).orElseThrow(CatalogState::forgotten);
+        }
+        changes.tell(state.snapshot());
+        return outcome;
+    }
+
+    @Override
+    public Registration onChange(Consumer<Snapshot> listener) {
+        return changes.add(listener);
+    }
+
+    @Override
+    public boolean isLeader() {
+        return leader;
+    }
+
+    public void setLeader(boolean leads) {
+        leader = leads;
+        leadership.tell(leads);
+    }
+
+    @Override
+    public Registration onLeadership(Consumer<Boolean> listener) {
+        Registration registration = leadership.add(listener);
+        listener.accept(leader);
+        return registration;
+    }
+}

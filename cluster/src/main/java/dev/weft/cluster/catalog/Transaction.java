@@ -1,0 +1,127 @@
+package dev.weft.cluster.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.weft.cluster.base.Json;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+
+/**
+ * Writes that happen together, if every condition holds. The catalog decides each request id once and repeats its
+ * answer, so after an unknown outcome the same transaction can be sent again, to any gateway. At most 1 MB as JSON.
+ *
+ * <pre>{@code
+ * Transaction.on(snapshot).requireUnchanged(key).put(key, table, List.of(manifest)).build()
+ * }</pre>
+ *
+ * @param baseRevision the revision of the snapshot that it was made from
+ */
+public record Transaction(
+        String requestId, long baseRevision, List<Condition> conditions, List<Put> puts, List<String> deletes) {
+    public record Put(String key, String json, List<String> roots) {
+        public Put {
+            requireNonNull(key, "key");
+            requireNonNull(json, "json");
+            roots = List.copyOf(roots);
+        }
+    }
+
+    public Transaction {
+        requireNonNull(requestId, "requestId");
+        conditions = List.copyOf(conditions);
+        conditions.forEach(condition -> requireNonNull(condition.key(), "key"));
+        puts = List.copyOf(puts);
+        deletes = List.copyOf(deletes);
+    }
+
+    /** Starts a transaction from a recent snapshot. Only what is explicitly required of that snapshot is checked. */
+    public static Builder on(Snapshot snapshot) {
+        return new Builder(snapshot);
+    }
+
+    public boolean writesNothing() {
+        return puts.isEmpty() && deletes.isEmpty();
+    }
+
+    /** The last put or delete of a key wins. */
+    public static final class Builder {
+        private final Snapshot snapshot;
+        private final List<Condition> conditions = new ArrayList<>();
+        private final Map<String, Put> puts = new LinkedHashMap<>();
+        private final Set<String> deletes = new LinkedHashSet<>();
+        private String requestId = UUID.randomUUID().toString();
+
+        private Builder(Snapshot snapshot) {
+            this.snapshot = snapshot;
+        }
+
+        public Snapshot snapshot() {
+            return snapshot;
+        }
+
+        /** Replaces the random id. A refusal is remembered too, so a transaction made afresh needs a fresh id. */
+        public Builder requestId(String id) {
+            requestId = id;
+            return this;
+        }
+
+        public Builder require(Condition condition) {
+            conditions.add(condition);
+            return this;
+        }
+
+        /** The key is as in the snapshot: at the same revision, or still absent. */
+        public Builder requireUnchanged(String key) {
+            return snapshot.get(key)
+                    .map(entry -> requireRevision(key, entry.revision()))
+                    .orElseGet(() -> requireAbsent(key));
+        }
+
+        /** No key under the prefix differs from the snapshot. */
+        public Builder requireUnchangedUnder(String prefix) {
+            return require(new Condition.PrefixUnchanged(
+                    prefix, snapshot.revision(), snapshot.scan(prefix).size()));
+        }
+
+        public Builder requireRevision(String key, long revision) {
+            return require(new Condition.AtRevision(key, revision));
+        }
+
+        public Builder requireAbsent(String key) {
+            return require(new Condition.Absent(key));
+        }
+
+        public Builder requirePresent(String key) {
+            return require(new Condition.Present(key));
+        }
+
+        /** Writes a value, as JSON, that keeps no file alive. */
+        public Builder put(String key, Object value) {
+            return put(key, value, List.of());
+        }
+
+        /** Writes a value, as JSON, and replaces the files that the key keeps alive. */
+        public Builder put(String key, Object value, Collection<String> roots) {
+            deletes.remove(key);
+            puts.put(key, new Put(key, Json.write(value), List.copyOf(roots)));
+            return this;
+        }
+
+        public Builder delete(String key) {
+            puts.remove(key);
+            deletes.add(key);
+            return this;
+        }
+
+        public Transaction build() {
+            return new Transaction(
+                    requestId, snapshot.revision(), conditions, List.copyOf(puts.values()), List.copyOf(deletes));
+        }
+    }
+}

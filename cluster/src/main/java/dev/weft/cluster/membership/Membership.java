@@ -1,0 +1,58 @@
+package dev.weft.cluster.membership;
+
+import dev.weft.cluster.base.Registration;
+import dev.weft.cluster.catalog.Snapshot;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * This node's view of the others. Gateways judge liveness from heartbeats, and workers hear their verdicts a second or
+ * so later. Liveness is a hint for placing work; no promise may rest on it.
+ */
+public interface Membership {
+    /** A member came up or went down. One that restarted unnoticed is told as down and then up. */
+    record Change(String nodeId, boolean alive) {}
+
+    Member self();
+
+    /** All members, alive or not, in the order of their ids, from the node's latest and possibly stale snapshot. */
+    List<Member> members();
+
+    /** Empty if the id has been removed or replaced, or joined within the last second or so. */
+    Optional<Member> member(String id);
+
+    /** False within about a second of a member's process ending, and within five of its falling silent. */
+    boolean isAlive(String id);
+
+    default List<Member> alive() {
+        return members().stream().filter(member -> isAlive(member.id())).toList();
+    }
+
+    /** The last heartbeat of a live member. Only gateways have them. */
+    Optional<Pulse> pulse(String id);
+
+    /** Adds a small record to this node's heartbeats. The supplier is asked about once a second and must not block. */
+    void publish(String name, Supplier<?> report);
+
+    /** Listeners share a thread, and should hand long work to another. */
+    Registration onChange(Consumer<Change> listener);
+
+    /** The gateway that leads, as far as this node knows. */
+    Optional<Member> leader();
+
+    /**
+     * Returns once a majority of all the snapshot's members have answered a probe sent after this call began. To tie a
+     * commit to that majority, have it require {@link Member#PREFIX} unchanged from the same snapshot.
+     *
+     * @throws NoMajority after a few seconds without one
+     */
+    void probeMajority(Snapshot snapshot);
+
+    /** Marks a member as draining, or as active again. */
+    void setState(String id, Member.State state);
+
+    /** Forgets a member for good, and with it any files it still holds. Needs a majority of all members. */
+    void remove(String id);
+}

@@ -1,0 +1,131 @@
+package dev.weft.cluster.rpc;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
+import java.security.MessageDigest;
+import java.security.SecureRandom;
+import java.time.Duration;
+
+/**
+ * Opens a link on a blocking channel: each side proves that it knows the cluster's secret, by signing the other's
+ * challenge, and says who it is. It reads no byte beyond its own. After a failure the caller closes the channel.
+ */
+public final class Handshake {
+    private static final int MAGIC = 0x57454654;
+    private static final int VERSION = 1;
+    private static final int NONCE_BYTES = 16;
+    private static final int ID_BYTES = 40;
+    private static final int HELLO_BYTES = 2 * Integer.BYTES + NONCE_BYTES + ID_BYTES;
+    private static final int PROOF_BYTES = 32;
+    private static final Duration TIMEOUT = Duration.ofSeconds(20);
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    private final Secret secret;
+    private final String selfId;
+
+    /** The other side is not who it should be. Trying again will not help. */
+    public static final class Refused extends IOException {
+        Refused(String reason) {
+            super(reason);
+        }
+    }
+
+    public Handshake(Secret secret, String selfId) {
+        if (selfId.getBytes(UTF_8).length > ID_BYTES) {
+            throw new IllegalArgumentException("The node id is too long: " + selfId);
+        }
+        this.secret = secret;
+        this.selfId = selfId;
+    }
+
+    /** The connecting side. Fails unless the other is the node {@code expectedId}, which may be Peer.ANYONE. */
+    public String initiate(SocketChannel channel, String expectedId) throws IOException {
+        try (Alarm _ = Alarm.closing(channel, TIMEOUT)) {
+            byte[] mine = hello();
+            write(channel, mine);
+            byte[] theirs = read(channel, HELLO_BYTES);
+            String id = idIn(theirs);
+            if (!expectedId.equals(Peer.ANYONE) && !expectedId.equals(id)) {
+                throw new Refused("node %s has taken the place of node %s".formatted(id, expectedId));
+            }
+            write(channel, proof('C', mine, theirs));
+            verify(read(channel, PROOF_BYTES), proof('S', mine, theirs));
+            return id;
+        }
+    }
+
+    /** The accepting side. Returns the id of the node that connected. */
+    public String accept(SocketChannel channel) throws IOException {
+        try (Alarm _ = Alarm.closing(channel, TIMEOUT)) {
+            byte[] mine = hello();
+            write(channel, mine);
+            byte[] theirs = read(channel, HELLO_BYTES);
+            String id = idIn(theirs);
+            byte[] offered = read(channel, PROOF_BYTES);
+            byte[] expected = proof('C', theirs, mine);
+            // A stranger learns that it was refused, but gets no signature to guess the secret from.
+            write(channel, MessageDigest.isEqual(offered, expected) ? proof('S', theirs, mine) : new byte[PROOF_BYTES]);
+            verify(offered, expected);
+            return id;
+        }
+    }
+
+    private byte[] hello() {
+        byte[] nonce = new byte[NONCE_BYTES];
+        RANDOM.nextBytes(nonce);
+        return ByteBuffer.allocate(HELLO_BYTES)
+                .putInt(MAGIC)
+                .putInt(VERSION)
+                .put(nonce)
+                .put(selfId.getBytes(UTF_8))
+                .array();
+    }
+
+    private static String idIn(byte[] hello) throws Refused {
+        ByteBuffer buffer = ByteBuffer.wrap(hello);
+        if (buffer.getInt() != MAGIC) {
+            throw new Refused("it is not a Weft node");
+        }
+        int version = buffer.getInt();
+        if (version != VERSION) {
+            throw new Refused("it speaks protocol version %d, and this node %d".formatted(version, VERSION));
+        }
+        return new String(hello, HELLO_BYTES - ID_BYTES, ID_BYTES, UTF_8).trim();
+    }
+
+    /** The side is signed too, so that a proof cannot be reflected to its maker. */
+    private byte[] proof(char side, byte[] clientHello, byte[] serverHello) {
+        return secret.sign(ByteBuffer.allocate(1 + 2 * HELLO_BYTES)
+                .put((byte) side)
+                .put(clientHello)
+                .put(serverHello)
+                .array());
+    }
+
+    private static void verify(byte[] offered, byte[] expected) throws Refused {
+        if (!MessageDigest.isEqual(offered, expected)) {
+            throw new Refused("it has a different secret");
+        }
+    }
+
+    private static void write(SocketChannel channel, byte[] bytes) throws IOException {
+        ByteBuffer buffer = ByteBuffer.wrap(bytes);
+        while (buffer.hasRemaining()) {
+            channel.write(buffer);
+        }
+    }
+
+    private static byte[] read(SocketChannel channel, int length) throws IOException {
+        ByteBuffer buffer = ByteBuffer.allocate(length);
+        while (buffer.hasRemaining()) {
+            if (channel.read(buffer) < 0) {
+                throw new EOFException("it closed the connection");
+            }
+        }
+        return buffer.array();
+    }
+}

@@ -1,0 +1,2 @@
+/** Authenticated calls between nodes. */
+package dev.weft.cluster.rpc;
