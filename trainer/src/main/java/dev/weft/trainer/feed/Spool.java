@@ -1,0 +1,8 @@
+package dev.weft.trainer.feed;
+
+/** Where the batches of a range of iterations are. It is about a hundred bytes of JSON. */
+public record Spool(long firstIteration, long lastIteration, String index) {
+    public boolean covers(long iteration) {
+        return firstIteration <= iteration && iteration <= lastIteration;
+    }
+}

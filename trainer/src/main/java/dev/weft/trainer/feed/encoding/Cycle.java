@@ -1,0 +1,20 @@
+package dev.weft.trainer.feed.encoding;
+
+/** A period of the calendar, in which the end is next to the beginning. */
+public enum Cycle {
+    DAY(1),
+    WEEK(7),
+    YEAR(365.2425);
+
+    private final double days;
+
+    Cycle(double days) {
+        this.days = days;
+    }
+
+    /** The angle of a moment, given in days since 1970. */
+    double angle(double moment) {
+        double turns = moment / days;
+        return 2 * Math.PI * (turns - Math.floor(turns));
+    }
+}

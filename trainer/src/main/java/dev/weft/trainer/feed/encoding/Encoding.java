@@ -1,0 +1,77 @@
+package dev.weft.trainer.feed.encoding;
+
+import dev.weft.trainer.feed.encoding.Feature.Scaling;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+
+/**
+ * How a model turns rows into numbers. It is fitted once, by {@code CREATE MODEL}, and stored as JSON: about 70 bytes
+ * for each input, so it belongs in a file rather than in the catalog.
+ *
+ * @param rows how many rows it was fitted to
+ * @param skippedRows how many more were left out for their NULL label
+ */
+public record Encoding(List<Feature> features, Optional<Target> target, Optional<Id> id, long rows, long skippedRows) {
+    /** Stands for rare, unseen and NULL values in {@link #inputs}. */
+    public static final String OTHER = "(other)";
+
+    /** The column by which batches are audited, and its SQL type. */
+    public record Id(String column, String type) {}
+
+    /**
+     * A row of {@code m.inputs}. A value x is fed as {@code (x - mean) / scale}.
+     *
+     * @param position from 0, like a weight's row offset
+     * @param category the value, term, element (from 1) or cycle that this input stands for
+     */
+    public record Input(int position, String column, Optional<String> category, double mean, double scale) {}
+
+    public int featureWidth() {
+        return features.stream().mapToInt(Feature::width).sum();
+    }
+
+    /** The number of classes, 1 for a regression, or 0 without a label. */
+    public int labelWidth() {
+        return target.map(Target::width).orElse(0);
+    }
+
+    public List<Input> inputs() {
+        List<Input> inputs = new ArrayList<>();
+        for (Feature feature : features) {
+            switch (feature) {
+                case Feature.Numeric(var column, var scaling) -> addScaled(inputs, column, Optional.empty(), scaling);
+                case Feature.Moment(var column, var scaling, var cycles) -> {
+                    addScaled(inputs, column, Optional.empty(), scaling);
+                    for (Cycle cycle : cycles) {
+                        String name = cycle.name().toLowerCase(Locale.ROOT);
+                        addPlain(inputs, column, List.of("sin(" + name + ")", "cos(" + name + ")"));
+                    }
+                }
+                case Feature.Vector(var column, var elements) -> {
+                    for (int element = 0; element < elements.size(); element++) {
+                        addScaled(inputs, column, Optional.of(Integer.toString(element + 1)), elements.get(element));
+                    }
+                }
+                case Feature.Category(var column, var values) -> {
+                    addPlain(inputs, column, values);
+                    addPlain(inputs, column, List.of(OTHER));
+                }
+                case Feature.Bag(var column, var terms) -> {
+                    addPlain(inputs, column, terms);
+                    addPlain(inputs, column, List.of(OTHER));
+                }
+            }
+        }
+        return inputs;
+    }
+
+    private static void addScaled(List<Input> inputs, String column, Optional<String> category, Scaling scaling) {
+        inputs.add(new Input(inputs.size(), column, category, scaling.mean(), scaling.scale()));
+    }
+
+    private static void addPlain(List<Input> inputs, String column, List<String> categories) {
+        categories.forEach(category -> inputs.add(new Input(inputs.size(), column, Optional.of(category), 0, 1)));
+    }
+}
