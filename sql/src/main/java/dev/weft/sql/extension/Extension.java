@@ -1,0 +1,38 @@
+package dev.weft.sql.extension;
+
+import io.trino.spi.Plugin;
+import io.trino.spi.TrinoException;
+import java.util.List;
+import java.util.Optional;
+
+/** Adds to the SQL that the engine understands. Every node of a cluster must be given the same extensions. */
+public interface Extension {
+    /**
+     * Turns a statement of ours into ordinary SQL, before Trino's grammar sees it. Called for every statement, perhaps
+     * more than once, so it must be quick and pure. Throw a {@link TrinoException} to report a syntax error.
+     */
+    default Optional<String> rewrite(String sql) {
+        return Optional.empty();
+    }
+
+    /** Recognises a statement that is run by our own code on the gateway. The rules of {@link #rewrite} apply. */
+    default Optional<Command> command(String sql) {
+        return Optional.empty();
+    }
+
+    default List<TableProvider> tableProviders() {
+        return List.of();
+    }
+
+    default List<TableFunction> tableFunctions() {
+        return List.of();
+    }
+
+    /** Types, scalar and aggregate functions, and whatever else Trino's own plugins can offer. */
+    default List<Plugin> plugins() {
+        return List.of();
+    }
+
+    /** Called once on each gateway, before it accepts clients. */
+    default void gatewayStarted(Queries queries) {}
+}

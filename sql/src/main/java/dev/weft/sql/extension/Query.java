@@ -1,0 +1,54 @@
+package dev.weft.sql.extension;
+
+import dev.weft.cluster.catalog.Snapshot;
+import java.time.Instant;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * A statement for {@link Queries}, and everything else that its answer depends on.
+ *
+ * @param start what {@code now()} returns
+ * @param frozen tables and views that are read as they were, whatever has happened to them since
+ * @param snapshot where all other names are looked up, instead of in a fresh snapshot; the caller keeps it pinned
+ * @param properties Trino's session properties
+ */
+public record Query(
+        String sql,
+        String user,
+        String catalog,
+        String schema,
+        Instant start,
+        String timeZone,
+        FrozenTables frozen,
+        Optional<Snapshot> snapshot,
+        Map<String, String> properties) {
+    public Query {
+        properties = Map.copyOf(properties);
+    }
+
+    public static Query of(String sql, String user) {
+        return new Query(
+                sql, user, "weft", "main", Instant.now(), "UTC", FrozenTables.NONE, Optional.empty(), Map.of());
+    }
+
+    public Query in(String catalog, String schema) {
+        return new Query(sql, user, catalog, schema, start, timeZone, frozen, snapshot, properties);
+    }
+
+    public Query startingAt(Instant start, String timeZone) {
+        return new Query(sql, user, catalog, schema, start, timeZone, frozen, snapshot, properties);
+    }
+
+    public Query reading(FrozenTables frozen) {
+        return new Query(sql, user, catalog, schema, start, timeZone, frozen, snapshot, properties);
+    }
+
+    public Query at(Snapshot snapshot) {
+        return new Query(sql, user, catalog, schema, start, timeZone, frozen, Optional.of(snapshot), properties);
+    }
+
+    public Query with(Map<String, String> properties) {
+        return new Query(sql, user, catalog, schema, start, timeZone, frozen, snapshot, properties);
+    }
+}
