@@ -1,0 +1,61 @@
+package dev.weft.store;
+
+import java.io.OutputStream;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+
+/**
+ * Writes one new file, in bounded memory, from one thread at a time. Failures are {@link StoreException}s.
+ *
+ * <p>Closing a writer that has not finished throws its bytes away. Hand {@link #keepOpen()} to libraries that close
+ * the stream they are given.
+ */
+public abstract class FileWriter extends OutputStream {
+    /** Writes the remaining bytes. Large direct buffers go to the disk without being copied first. */
+    public abstract void write(ByteBuffer bytes);
+
+    /** Writes a native segment, or a heap segment over any kind of array. */
+    public abstract void write(MemorySegment bytes);
+
+    /** The number of bytes written so far. */
+    public abstract long position();
+
+    /**
+     * Returns once every copy and its directory is synced. If a node of the copy group fails meanwhile, the file goes to
+     * another group.
+     */
+    public abstract StoredFile finish();
+
+    @Override
+    public abstract void close();
+
+    @Override
+    public final void write(byte[] bytes, int offset, int length) {
+        write(ByteBuffer.wrap(bytes, offset, length));
+    }
+
+    @Override
+    public final void write(byte[] bytes) {
+        write(bytes, 0, bytes.length);
+    }
+
+    @Override
+    public final void write(int oneByte) {
+        write(new byte[] {(byte) oneByte});
+    }
+
+    /** A view of this writer whose {@code close} does nothing. */
+    public final OutputStream keepOpen() {
+        return new OutputStream() {
+            @Override
+            public void write(int oneByte) {
+                FileWriter.this.write(oneByte);
+            }
+
+            @Override
+            public void write(byte[] bytes, int offset, int length) {
+                FileWriter.this.write(bytes, offset, length);
+            }
+        };
+    }
+}

@@ -1,0 +1,15 @@
+package dev.weft.store;
+
+import java.util.List;
+
+/**
+ * A file that lists other files, and keeps them alive for as long as it is alive itself. Children may be manifests in
+ * turn, and may be shared between manifests, so a large tree can change by rewriting one path.
+ *
+ * @param payload means nothing to the store; manifests are cached and shared, so do not change it
+ */
+public record Manifest(List<FileRef> children, byte[] payload) {
+    public Manifest {
+        children = List.copyOf(children);
+    }
+}

@@ -1,0 +1,14 @@
+package dev.weft.store;
+
+import java.util.List;
+
+/**
+ * A writer's receipt.
+ *
+ * @param machines the distinct machines that have synced a copy
+ */
+public record StoredFile(FileRef ref, List<String> machines) {
+    public StoredFile {
+        machines = List.copyOf(machines);
+    }
+}

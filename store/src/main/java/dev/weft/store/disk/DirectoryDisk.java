@@ -1,0 +1,104 @@
+package dev.weft.store.disk;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/** A real directory. */
+public final class DirectoryDisk implements Disk {
+    private final Path directory;
+    private final FileStore volume;
+
+    public DirectoryDisk(Path directory) throws IOException {
+        this.directory = Files.createDirectories(directory).toAbsolutePath();
+        this.volume = Files.getFileStore(this.directory);
+        sync(this.directory.getParent());
+    }
+
+    @Override
+    public Output create(String name) throws IOException {
+        return new OpenFile(FileChannel.open(directory.resolve(name), CREATE_NEW, WRITE));
+    }
+
+    @Override
+    public Input open(String name) throws IOException {
+        return new OpenFile(FileChannel.open(directory.resolve(name), READ));
+    }
+
+    @Override
+    public void rename(String from, String to) throws IOException {
+        Files.move(directory.resolve(from), directory.resolve(to), ATOMIC_MOVE);
+    }
+
+    @Override
+    public void delete(String name) throws IOException {
+        Files.deleteIfExists(directory.resolve(name));
+    }
+
+    @Override
+    public List<String> list() throws IOException {
+        try (var paths = Files.list(directory)) {
+            return paths.map(path -> path.getFileName().toString()).toList();
+        }
+    }
+
+    @Override
+    public void syncNames() throws IOException {
+        sync(directory);
+    }
+
+    @Override
+    public long freeBytes() throws IOException {
+        return volume.getUsableSpace();
+    }
+
+    private static void sync(Path directory) throws IOException {
+        try (var channel = FileChannel.open(directory, READ)) {
+            channel.force(true);
+        }
+    }
+
+    private record OpenFile(FileChannel channel) implements Input, Output {
+        @Override
+        public void write(ByteBuffer bytes) throws IOException {
+            while (bytes.hasRemaining()) {
+                channel.write(bytes);
+            }
+        }
+
+        @Override
+        public void sync() throws IOException {
+            channel.force(true);
+        }
+
+        @Override
+        public long size() throws IOException {
+            return channel.size();
+        }
+
+        @Override
+        public void read(long position, ByteBuffer into) throws IOException {
+            long start = position - into.position();
+            while (into.hasRemaining()) {
+                if (channel.read(into, start + into.position()) < 0) {
+                    throw new EOFException("the file ends early");
+                }
+            }
+        }
+
+        @Override
+        public void close() throws IOException {
+            channel.close();
+        }
+    }
+}
