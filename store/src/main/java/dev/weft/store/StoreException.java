@@ -1,7 +1,9 @@
 package dev.weft.store;
 
+import dev.weft.cluster.base.ClusterException;
+
 /** A failure of the store. The message is one line, fit to show to a user. */
-public class StoreException extends RuntimeException {
+public class StoreException extends ClusterException {
     public enum Reason {
         /** No copy can be read now, but a node that should have one has not answered. Trying again may work. */
         UNREACHABLE,
@@ -10,7 +12,9 @@ public class StoreException extends RuntimeException {
         /** Too few machines are up to take the copies asked for. */
         TOO_FEW_MACHINES,
         DISK_FULL,
-        DISK_FAILED
+        DISK_FAILED,
+        /** The lease or the pin that protected some files has lapsed, so they may be gone and must not be committed. */
+        LEASE_ENDED
     }
 
     private final Reason reason;

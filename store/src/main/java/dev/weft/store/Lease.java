@@ -1,0 +1,32 @@
+package dev.weft.store;
+
+import dev.weft.cluster.catalog.Transaction;
+import dev.weft.store.StoreException.Reason;
+
+/**
+ * The right to write files that no catalog entry names yet. While the lease's key is in the catalog, nothing written
+ * under it is collected. Send it, as JSON, to whichever nodes do the writing.
+ *
+ * @param number the catalog's revision when the lease began
+ */
+public record Lease(String key, long number) {
+    /**
+     * Makes a transaction commit only while this lease lasts. Every transaction that names new files needs this.
+     *
+     * @throws StoreException if the transaction's snapshot shows that the lease has ended
+     */
+    public Transaction.Builder guard(Transaction.Builder transaction) {
+        if (transaction.snapshot().revision() >= number
+                && transaction.snapshot().get(key).isEmpty()) {
+            throw new StoreException(
+                    Reason.LEASE_ENDED,
+                    "Nothing was committed: this node was out of touch for so long that its files were given up");
+        }
+        return transaction.requirePresent(key);
+    }
+
+    /** Like {@link #guard}, and the same transaction ends the lease. */
+    public Transaction.Builder guardAndEnd(Transaction.Builder transaction) {
+        return guard(transaction).delete(key);
+    }
+}

@@ -1,0 +1,22 @@
+package dev.weft.store;
+
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.catalog.Transaction;
+
+/**
+ * A linearizable snapshot whose files stay readable, from every node, until it is closed. If this node is silent for a
+ * minute the pin lapses, and its readers may get an {@link UnreadableFileException}.
+ */
+public interface PinnedSnapshot extends AutoCloseable {
+    Snapshot snapshot();
+
+    /**
+     * Makes a transaction commit only if this pin has not lapsed. Needed to name files of this snapshot in a new entry,
+     * unless the transaction requires that the entry they came from is unchanged. Close the pin after the commit.
+     */
+    Transaction.Builder guard(Transaction.Builder transaction);
+
+    /** Never blocks or fails. */
+    @Override
+    void close();
+}

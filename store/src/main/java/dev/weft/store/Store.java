@@ -1,0 +1,90 @@
+package dev.weft.store;
+
+import dev.weft.cluster.membership.Member;
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Immutable replicated files, usable on every node and from any thread. Start one with {@code node.StoreNode.start}.
+ *
+ * <p>A file lives while its lease lasts, or while it can be reached through manifests from the roots of a catalog entry
+ * or of a pinned snapshot. To write and commit:
+ *
+ * <pre>{@code
+ * try (OpenLease open = store.openLease("INSERT INTO shipments")) {
+ *     FileRef data;
+ *     try (FileWriter writer = store.create(open.lease(), Placement.table())) {   // on any node
+ *         writer.write(bytes);
+ *         data = writer.finish().ref();
+ *     }
+ *     FileRef root = store.writeManifest(open.lease(), Placement.table(), new Manifest(List.of(data), statistics)).ref();
+ *     catalog.update(snapshot -> open.lease().guardAndEnd(Transaction.on(snapshot))
+ *             .requireUnchanged(key)
+ *             .put(key, new Table(root), FileRef.names(List.of(root)))
+ *             .build());
+ * }
+ * }</pre>
+ *
+ * To read:
+ *
+ * <pre>{@code
+ * try (PinnedSnapshot pin = store.pin()) {
+ *     Table table = pin.snapshot().get(key, Table.class).orElseThrow();
+ *     for (FileRef file : store.readManifest(table.root()).children()) {
+ *         store.read(file, position, buffer);   // on any node, best on one of store.holders(file)
+ *     }
+ * }
+ * }</pre>
+ */
+public interface Store extends AutoCloseable {
+    /** Costs one commit. The purpose is for operators to read. */
+    OpenLease openLease(String purpose);
+
+    /** Costs one linearizable read of the whole catalog, which is cheap on a gateway, and no commit. */
+    PinnedSnapshot pin();
+
+    FileWriter create(Lease lease, Placement placement);
+
+    /** Writes the remaining bytes as a whole file. */
+    default StoredFile write(Lease lease, Placement placement, ByteBuffer bytes) {
+        try (FileWriter writer = create(lease, placement)) {
+            writer.write(bytes);
+            return writer.finish();
+        }
+    }
+
+    StoredFile writeManifest(Lease lease, Placement placement, Manifest manifest);
+
+    /**
+     * Fills what remains of the buffer with verified bytes, from this node's copy or else from any other.
+     *
+     * @throws UnreadableFileException if no copy can be read
+     * @throws IndexOutOfBoundsException if the file ends before the buffer is full
+     */
+    void read(FileRef file, long position, ByteBuffer into);
+
+    default byte[] readAll(FileRef file) {
+        byte[] bytes = new byte[Math.toIntExact(file.size())];
+        read(file, 0, ByteBuffer.wrap(bytes));
+        return bytes;
+    }
+
+    /** Cached. */
+    Manifest readManifest(FileRef file);
+
+    /** The live nodes that should have a copy, in no useful order. Cheap, and only a hint: it asks none of them. */
+    List<Member> holders(FileRef file);
+
+    /** The live nodes that say, when asked now, that they have a copy of each file. */
+    Map<FileRef, List<Member>> locate(Collection<FileRef> files);
+
+    /** Frees a file's space before its lease ends, if its holders can be reached. Never for a file that was committed. */
+    void discard(FileRef file);
+
+    StoreStatus status();
+
+    @Override
+    void close();
+}

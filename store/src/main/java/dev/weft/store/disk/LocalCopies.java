@@ -1,0 +1,177 @@
+package dev.weft.store.disk;
+
+import dev.weft.store.FileId;
+import dev.weft.store.FileRef;
+import dev.weft.store.StoreException;
+import dev.weft.store.StoreException.Reason;
+import io.airlift.log.Logger;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedByInterruptException;
+import java.nio.file.NoSuchFileException;
+import java.util.Collections;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The copies on this node's disk. A copy is listed only once it is synced, and only until a read finds it bad. */
+public final class LocalCopies {
+    /** Left free for the catalog's log, so that a table can still be dropped when the disk is full. */
+    public static final long RESERVE_BYTES = 256 << 20;
+
+    private static final Logger log = Logger.get(LocalCopies.class);
+    private static final String DRAFT_PREFIX = "draft-";
+
+    private final Disk disk;
+    private final String machine;
+    private final Set<FileRef> present = ConcurrentHashMap.newKeySet();
+
+    /** Kept on the disk until replaced or collected: its other chunks may be all that is left of the file. */
+    private final Set<FileRef> damaged = ConcurrentHashMap.newKeySet();
+
+    private final AtomicLong drafts = new AtomicLong();
+
+    public LocalCopies(Disk disk, String machine) {
+        this.disk = disk;
+        this.machine = machine;
+        try {
+            // The last process may have died between naming a copy and syncing the name.
+            disk.syncNames();
+            for (String name : disk.list()) {
+                if (name.startsWith(DRAFT_PREFIX)) {
+                    disk.delete(name);
+                } else {
+                    recognize(name).ifPresent(present::add);
+                }
+            }
+        } catch (IOException e) {
+            throw explain(e);
+        }
+    }
+
+    public Draft draft(FileId id) {
+        String name = DRAFT_PREFIX + drafts.incrementAndGet();
+        try {
+            return new Draft(this, id, name, disk.create(name));
+        } catch (IOException e) {
+            throw explain(e);
+        }
+    }
+
+    public boolean has(FileRef file) {
+        return present.contains(file);
+    }
+
+    /** A live view of the copies believed to be good. */
+    public Set<FileRef> good() {
+        return Collections.unmodifiableSet(present);
+    }
+
+    /** A live view of the copies in which a read has failed. */
+    public Set<FileRef> damaged() {
+        return Collections.unmodifiableSet(damaged);
+    }
+
+    /** Fills the buffer with verified bytes, or leaves its position alone and returns false. */
+    public boolean read(FileRef file, long position, ByteBuffer into) {
+        if (!present.contains(file) && !damaged.contains(file)) {
+            return false;
+        }
+        try (Disk.Input input = disk.open(file.toString())) {
+            CopyFormat.read(file, input, position, into.slice());
+            into.position(into.limit());
+            return true;
+        } catch (ClosedByInterruptException e) {
+            throw new UncheckedIOException("Interrupted while reading file " + file, e);
+        } catch (NoSuchFileException _) {
+            damaged.remove(file);
+            if (present.remove(file)) {
+                log.warn("The copy of file %s has vanished", file);
+            }
+        } catch (IOException e) {
+            if (present.remove(file)) {
+                damaged.add(file);
+                log.warn("The copy of file %s is bad: %s", file, e.getMessage());
+            }
+        }
+        return false;
+    }
+
+    /** Not synced: a copy that comes back after a power loss is simply collected again. */
+    public void delete(FileRef file) {
+        present.remove(file);
+        damaged.remove(file);
+        deleteQuietly(file.toString());
+    }
+
+    public long freeBytes() {
+        try {
+            return disk.freeBytes();
+        } catch (IOException _) {
+            return 0;
+        }
+    }
+
+    Disk disk() {
+        return disk;
+    }
+
+    void install(String draft, FileRef file) throws IOException {
+        disk.rename(draft, file.toString());
+        try {
+            disk.syncNames();
+        } catch (IOException e) {
+            if (!present.contains(file)) {
+                delete(file);
+            }
+            throw e;
+        }
+        present.add(file);
+        damaged.remove(file);
+    }
+
+    void abandon(String draft, Disk.Output output) {
+        try {
+            output.close();
+        } catch (IOException _) {
+            // Its bytes are not wanted anyway.
+        }
+        deleteQuietly(draft);
+    }
+
+    void requireSpace() throws IOException {
+        if (disk.freeBytes() < RESERVE_BYTES) {
+            throw new IOException("No space left on device");
+        }
+    }
+
+    StoreException explain(IOException cause) {
+        String message = String.valueOf(cause.getMessage());
+        if (message.contains("No space left") || message.contains("quota exceeded")) {
+            return new StoreException(Reason.DISK_FULL, "The disk of machine %s is full".formatted(machine), cause);
+        }
+        if (cause instanceof ClosedByInterruptException) {
+            return new StoreException(Reason.DISK_FAILED, "Interrupted while writing a file", cause);
+        }
+        return new StoreException(
+                Reason.DISK_FAILED, "The disk of machine %s failed: %s".formatted(machine, message), cause);
+    }
+
+    private void deleteQuietly(String name) {
+        try {
+            disk.delete(name);
+        } catch (IOException e) {
+            log.warn("Cannot delete %s: %s", name, e.getMessage());
+        }
+    }
+
+    private static Optional<FileRef> recognize(String name) {
+        try {
+            return Optional.of(FileRef.parse(name));
+        } catch (IllegalArgumentException _) {
+            return Optional.empty();
+        }
+    }
+}
