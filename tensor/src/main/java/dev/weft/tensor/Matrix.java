@@ -3,6 +3,7 @@ package dev.weft.tensor;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.lang.ref.Reference;
 
 /**
  * A row-major window of float32 values onto off-heap memory that someone else owns.
@@ -42,6 +43,24 @@ public record Matrix(MemorySegment data, int rows, int cols, int stride) {
         MemorySegment rest =
                 data.asSlice(byteOffset(part.rows().from(), part.cols().from()));
         return new Matrix(rest, part.rows().length(), part.cols().length(), stride);
+    }
+
+    /** Sets every element to +0. */
+    public void clear() {
+        for (int row = 0; cols > 0 && row < rows; row++) {
+            data.asSlice(byteOffset(row, 0), (long) cols * Float.BYTES).fill((byte) 0);
+        }
+    }
+
+    /** Whether no element is infinite or NaN. */
+    public boolean allFinite() {
+        long from = Raw.address(this);
+        boolean finite = true;
+        for (int row = 0; finite && row < rows; row++) {
+            finite = Strips.allFinite(from + byteOffset(row, 0), (long) cols * Float.BYTES);
+        }
+        Reference.reachabilityFence(this);
+        return finite;
     }
 
     public void copyTo(Matrix target) {

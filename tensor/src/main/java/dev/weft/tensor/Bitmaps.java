@@ -1,0 +1,110 @@
+package dev.weft.tensor;
+
+import static dev.weft.tensor.Raw.ALL;
+import static dev.weft.tensor.Raw.FLOATS;
+import static dev.weft.tensor.Raw.INT;
+import static dev.weft.tensor.Raw.INTS;
+import static dev.weft.tensor.Raw.LANES;
+import static dev.weft.tensor.Raw.LONG;
+import static dev.weft.tensor.Raw.ORDER;
+import static dev.weft.tensor.Raw.VECTOR_BYTES;
+import static jdk.incubator.vector.VectorOperators.GT;
+import static jdk.incubator.vector.VectorOperators.NE;
+
+import java.lang.ref.Reference;
+import jdk.incubator.vector.FloatVector;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorMask;
+
+/** Splits a matrix into a bitmap, with whole 64-bit words for each row, and the values that are not +0; and back. */
+final class Bitmaps {
+    private Bitmaps() {}
+
+    static long bytes(int rows, int cols) {
+        return (long) rows * Math.ceilDiv(cols, Long.SIZE) * Long.BYTES;
+    }
+
+    static long count(long bitmap, long bytes) {
+        long count = 0;
+        for (long at = 0; at < bytes; at += Long.BYTES) {
+            count += Long.bitCount(ALL.get(LONG, bitmap + at));
+        }
+        return count;
+    }
+
+    /** Returns the number of values, after which it may have overwritten one more vector. */
+    static int compress(Matrix in, Matrix gate, long bitmap, long values) {
+        long from = Raw.address(in);
+        long gates = gate == null ? 0 : Raw.address(gate);
+        long to = values;
+        for (int row = 0; row < in.rows(); row++) {
+            long gateRow = gate == null ? 0 : gates + gate.byteOffset(row, 0);
+            to = compressRow(from + in.byteOffset(row, 0), gateRow, in.cols(), bitmap + bytes(row, in.cols()), to);
+        }
+        Reference.reachabilityFence(in);
+        Reference.reachabilityFence(gate);
+        return (int) ((to - values) / Float.BYTES);
+    }
+
+    /** The bitmap must have exactly {@code count} bits set. */
+    static void expand(long bitmap, long values, int count, Matrix out) {
+        long to = Raw.address(out);
+        long end = values + (long) count * Float.BYTES;
+        for (int row = 0; row < out.rows(); row++) {
+            values = expandRow(bitmap + bytes(row, out.cols()), values, end, to + out.byteOffset(row, 0), out.cols());
+        }
+        Reference.reachabilityFence(out);
+    }
+
+    private static long compressRow(long from, long gates, int cols, long bitmap, long to) {
+        for (int first = 0; first < cols; first += Long.SIZE, bitmap += Long.BYTES) {
+            int width = Math.min(Long.SIZE, cols - first);
+            long at = (long) first * Float.BYTES;
+            long word = 0;
+            int bit = 0;
+            for (; bit + LANES <= width; bit += LANES, at += VECTOR_BYTES) {
+                IntVector x = IntVector.fromMemorySegment(INTS, ALL, from + at, ORDER);
+                long kept = x.compare(NE, 0).toLong();
+                if (gates != 0) {
+                    kept &= FloatVector.fromMemorySegment(FLOATS, ALL, gates + at, ORDER)
+                            .compare(GT, 0)
+                            .toLong();
+                }
+                x.compress(VectorMask.fromLong(INTS, kept)).intoMemorySegment(ALL, to, ORDER);
+                to += (long) Long.bitCount(kept) * Float.BYTES;
+                word |= kept << bit;
+            }
+            for (; bit < width; bit++, at += Float.BYTES) {
+                int x = ALL.get(INT, from + at);
+                if (x != 0 && (gates == 0 || Raw.getFloat(gates + at) > 0)) {
+                    ALL.set(INT, to, x);
+                    to += Float.BYTES;
+                    word |= 1L << bit;
+                }
+            }
+            ALL.set(LONG, bitmap, word);
+        }
+        return to;
+    }
+
+    private static long expandRow(long bitmap, long from, long end, long to, int cols) {
+        for (int first = 0; first < cols; first += Long.SIZE, bitmap += Long.BYTES) {
+            int width = Math.min(Long.SIZE, cols - first);
+            long word = ALL.get(LONG, bitmap);
+            int bit = 0;
+            for (; bit + LANES <= width && from + VECTOR_BYTES <= end; bit += LANES, to += VECTOR_BYTES) {
+                long kept = word >>> bit & (1L << LANES) - 1;
+                IntVector.fromMemorySegment(INTS, ALL, from, ORDER)
+                        .expand(VectorMask.fromLong(INTS, kept))
+                        .intoMemorySegment(ALL, to, ORDER);
+                from += (long) Long.bitCount(kept) * Float.BYTES;
+            }
+            for (; bit < width; bit++, to += Float.BYTES) {
+                boolean kept = (word >>> bit & 1) != 0;
+                ALL.set(INT, to, kept ? ALL.get(INT, from) : 0);
+                from += kept ? Float.BYTES : 0;
+            }
+        }
+        return from;
+    }
+}

@@ -1,0 +1,56 @@
+package dev.weft.tensor;
+
+import static dev.weft.tensor.Raw.ALL;
+import static dev.weft.tensor.Raw.FLOATS;
+import static dev.weft.tensor.Raw.LONGS;
+import static dev.weft.tensor.Raw.ORDER;
+import static dev.weft.tensor.Raw.VECTOR_BYTES;
+import static jdk.incubator.vector.VectorOperators.ADD;
+import static jdk.incubator.vector.VectorOperators.LSHR;
+import static jdk.incubator.vector.VectorOperators.XOR;
+
+import java.lang.ref.Reference;
+import jdk.incubator.vector.FloatVector;
+import jdk.incubator.vector.LongVector;
+
+/**
+ * The sum, modulo 2^64, of a hash of each element's position and bits. However a matrix is cut into tiles, their
+ * fingerprints add up to that of the whole. All NaNs count as one. It detects accidents, not forgery.
+ */
+public final class Fingerprint {
+    private Fingerprint() {}
+
+    /** The origins are the position of the tile's first element in the whole matrix. */
+    public static long of(Matrix tile, long key, int rowOrigin, int colOrigin) {
+        long from = Raw.address(tile);
+        long sum = 0;
+        for (int row = 0; row < tile.rows(); row++) {
+            long counter = Mixer.counter(key, (long) rowOrigin + row, colOrigin);
+            sum += ofRow(from + row * Raw.strideBytes(tile), (long) tile.cols() * Float.BYTES, counter);
+        }
+        Reference.reachabilityFence(tile);
+        return sum;
+    }
+
+    private static long ofRow(long from, long bytes, long counter) {
+        LongVector steps = LongVector.fromArray(LONGS, Mixer.EVEN_LANE_STEPS, 0);
+        LongVector sums = LongVector.zero(LONGS);
+        long at = 0;
+        for (; at + VECTOR_BYTES <= bytes; at += VECTOR_BYTES, counter += Raw.LANES * Mixer.STEP) {
+            FloatVector x = FloatVector.fromMemorySegment(FLOATS, ALL, from + at, ORDER);
+            LongVector pairs = x.blend(Float.NaN, x.eq(x).not()).reinterpretAsLongs();
+            LongVector even = steps.add(counter).lanewise(XOR, pairs.and(0xffffffffL));
+            even = even.lanewise(XOR, even.lanewise(LSHR, 30)).mul(Mixer.FIRST);
+            even = even.lanewise(XOR, even.lanewise(LSHR, 27)).mul(Mixer.SECOND);
+            LongVector odd = steps.add(counter + Mixer.STEP).lanewise(XOR, pairs.lanewise(LSHR, 32));
+            odd = odd.lanewise(XOR, odd.lanewise(LSHR, 30)).mul(Mixer.FIRST);
+            odd = odd.lanewise(XOR, odd.lanewise(LSHR, 27)).mul(Mixer.SECOND);
+            sums = sums.add(even.lanewise(XOR, even.lanewise(LSHR, 31))).add(odd.lanewise(XOR, odd.lanewise(LSHR, 31)));
+        }
+        long sum = sums.reduceLanes(ADD);
+        for (; at < bytes; at += Float.BYTES, counter += Mixer.STEP) {
+            sum += Mixer.mix(counter ^ Integer.toUnsignedLong(Float.floatToIntBits(Raw.getFloat(from + at))));
+        }
+        return sum;
+    }
+}

@@ -1,0 +1,158 @@
+package dev.weft.tensor;
+
+import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.CD_float;
+import static java.lang.constant.ConstantDescs.CD_long;
+import static java.lang.constant.ConstantDescs.CD_void;
+import static java.lang.constant.ConstantDescs.INIT_NAME;
+import static java.lang.constant.ConstantDescs.MTD_void;
+
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.Label;
+import java.lang.classfile.TypeKind;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import jdk.incubator.vector.FloatVector;
+import jdk.incubator.vector.Vector;
+import jdk.incubator.vector.VectorSpecies;
+
+/**
+ * Writes the bytecode of a kernel that keeps many vectors in registers.
+ *
+ * <p>Only a local variable can live in a register, so such a kernel cannot loop over an array of vectors. Rather than
+ * spell out dozens of variables for each shape and vector width, we run those loops when the kernel is written.
+ */
+final class KernelWriter {
+    static final ClassDesc FLOAT_VECTOR = describe(FloatVector.class);
+    static final ClassDesc VECTOR = describe(Vector.class);
+    private static final ClassDesc RAW = describe(Raw.class);
+    private static final ClassDesc SPECIES = describe(VectorSpecies.class);
+    private static final ClassDesc SEGMENT = describe(MemorySegment.class);
+    private static final ClassDesc ORDER = describe(ByteOrder.class);
+    private static final ClassDesc FLOAT_LAYOUT = describe(ValueLayout.OfFloat.class);
+
+    final CodeBuilder code;
+
+    private KernelWriter(CodeBuilder code) {
+        this.code = code;
+    }
+
+    /** Implements an interface that has one abstract method. */
+    static <T> T implement(Class<T> type, String name, Consumer<KernelWriter> body) {
+        Method method = Arrays.stream(type.getMethods())
+                .filter(candidate -> Modifier.isAbstract(candidate.getModifiers()))
+                .findFirst()
+                .orElseThrow();
+        MethodTypeDesc signature = MethodType.methodType(method.getReturnType(), method.getParameterTypes())
+                .describeConstable()
+                .orElseThrow();
+        byte[] bytes = ClassFile.of()
+                .build(
+                        ClassDesc.of(type.getPackageName(), name),
+                        builder -> builder.withInterfaceSymbols(describe(type))
+                                .withMethodBody(
+                                        INIT_NAME,
+                                        MTD_void,
+                                        ClassFile.ACC_PUBLIC,
+                                        code -> code.aload(0)
+                                                .invokespecial(CD_Object, INIT_NAME, MTD_void)
+                                                .return_())
+                                .withMethodBody(
+                                        method.getName(),
+                                        signature,
+                                        ClassFile.ACC_PUBLIC,
+                                        code -> body.accept(new KernelWriter(code))));
+        try {
+            return type.cast(
+                    MethodHandles.lookup().defineClass(bytes).getConstructor().newInstance());
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException("cannot load the kernel " + name, e);
+        }
+    }
+
+    static ClassDesc describe(Class<?> type) {
+        return type.describeConstable().orElseThrow();
+    }
+
+    /** Stores the vector on the stack in a new variable, and returns its slot. */
+    int keep() {
+        int slot = code.allocateLocal(TypeKind.REFERENCE);
+        code.astore(slot);
+        return slot;
+    }
+
+    /** Stores the address on the stack in a new variable, in such a way that accesses near it need no bounds check. */
+    int keepAddress() {
+        int slot = code.allocateLocal(TypeKind.LONG);
+        code.loadConstant(Raw.ADDRESS_MASK).land().lstore(slot);
+        return slot;
+    }
+
+    /** A variable for {@code base + index * stride}, where the base and the stride are long variables. */
+    int rowAddress(int base, int index, int stride) {
+        code.lload(base).lload(stride).loadConstant((long) index).lmul().ladd();
+        return keepAddress();
+    }
+
+    /** Repeats the body while the long variable {@code at} is below {@code end}, and at least once. */
+    void doWhileBelow(int at, int end, Runnable body) {
+        Label top = code.newBoundLabel();
+        body.run();
+        code.lload(at).lload(end).lcmp().iflt(top);
+    }
+
+    void advance(int address, long bytes) {
+        code.lload(address).loadConstant(bytes).ladd().lstore(address);
+    }
+
+    void pushZero() {
+        species().invokestatic(FLOAT_VECTOR, "zero", MethodTypeDesc.of(FLOAT_VECTOR, SPECIES));
+    }
+
+    void pushVector(int address, long offset) {
+        species();
+        memory().lload(address).loadConstant(offset).ladd().getstatic(RAW, "ORDER", ORDER);
+        code.invokestatic(
+                FLOAT_VECTOR, "fromMemorySegment", MethodTypeDesc.of(FLOAT_VECTOR, SPECIES, SEGMENT, CD_long, ORDER));
+    }
+
+    /** Pushes a vector that has the float at this address in every lane. */
+    void pushBroadcast(int address, long offset) {
+        species();
+        memory().getstatic(RAW, "FLOAT", FLOAT_LAYOUT)
+                .lload(address)
+                .loadConstant(offset)
+                .ladd();
+        code.invokeinterface(SEGMENT, "get", MethodTypeDesc.of(CD_float, FLOAT_LAYOUT, CD_long));
+        code.invokestatic(FLOAT_VECTOR, "broadcast", MethodTypeDesc.of(FLOAT_VECTOR, SPECIES, CD_float));
+    }
+
+    /** Replaces a, b and c on the stack with {@code a * b + c}. */
+    void fma() {
+        code.invokevirtual(FLOAT_VECTOR, "fma", MethodTypeDesc.of(FLOAT_VECTOR, VECTOR, VECTOR));
+    }
+
+    /** Writes the vector on the stack to memory. */
+    void store(int address, long offset) {
+        memory().lload(address).loadConstant(offset).ladd().getstatic(RAW, "ORDER", ORDER);
+        code.invokevirtual(FLOAT_VECTOR, "intoMemorySegment", MethodTypeDesc.of(CD_void, SEGMENT, CD_long, ORDER));
+    }
+
+    private CodeBuilder species() {
+        return code.getstatic(RAW, "FLOATS", SPECIES);
+    }
+
+    private CodeBuilder memory() {
+        return code.getstatic(RAW, "ALL", SEGMENT);
+    }
+}

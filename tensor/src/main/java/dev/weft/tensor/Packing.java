@@ -1,0 +1,93 @@
+package dev.weft.tensor;
+
+import static dev.weft.tensor.Raw.ALL;
+import static dev.weft.tensor.Raw.FLOATS;
+import static dev.weft.tensor.Raw.ORDER;
+import static dev.weft.tensor.Raw.VECTOR_BYTES;
+
+import jdk.incubator.vector.FloatVector;
+
+/**
+ * The layouts of packed operands. Both cut the inner index into slabs of {@link #DEPTH}. In a left operand a slab holds
+ * each row's values in turn. In a right operand it holds panels of {@link #PANEL} columns, row by row, padded with zeros.
+ */
+final class Packing {
+    static final int DEPTH = 256;
+    static final int PANEL = (Raw.LANES >= 16 ? 4 : 2) * Raw.LANES;
+    static final int LEFT_ROW_BYTES = DEPTH * Float.BYTES;
+    static final int PANEL_ROW_BYTES = PANEL * Float.BYTES;
+
+    /** Products of values this large are never subnormal, which would be over a hundred times slower. */
+    static final float SMALLEST = 0x1p-50f;
+
+    private Packing() {}
+
+    static long leftBytes(int rows, int inner) {
+        return (long) Math.ceilDiv(inner, DEPTH) * rows * LEFT_ROW_BYTES;
+    }
+
+    static long rightBytes(int inner, int cols) {
+        return (long) Math.ceilDiv(cols, PANEL) * inner * PANEL_ROW_BYTES;
+    }
+
+    /** Where a row starts in the slab that begins at inner index {@code k}. */
+    static long leftOffset(int rows, int k, int row) {
+        return ((long) (k / DEPTH) * rows + row) * LEFT_ROW_BYTES;
+    }
+
+    /** Where the panel with first column {@code col} starts in the slab that begins at inner index {@code k}. */
+    static long rightOffset(int inner, int cols, int k, int col) {
+        return rightBytes(k, cols) + (long) col * Math.min(DEPTH, inner - k) * Float.BYTES;
+    }
+
+    static void left(long from, long stride, boolean transpose, int rows, int inner, long to) {
+        for (int k = 0; k < inner; k += DEPTH) {
+            int depth = Math.min(DEPTH, inner - k);
+            long slab = to + leftOffset(rows, k, 0);
+            if (transpose) {
+                Transposes.copy(from + k * stride, stride, depth, rows, slab, LEFT_ROW_BYTES, SMALLEST);
+            } else {
+                copyFlushed(from + (long) k * Float.BYTES, stride, rows, depth, slab, LEFT_ROW_BYTES);
+            }
+        }
+    }
+
+    static void right(long from, long stride, boolean transpose, int inner, int cols, long to) {
+        for (int k = 0; k < inner; k += DEPTH) {
+            int depth = Math.min(DEPTH, inner - k);
+            for (int col = 0; col < cols; col += PANEL) {
+                int width = Math.min(PANEL, cols - col);
+                long panel = to + rightOffset(inner, cols, k, col);
+                if (width < PANEL) {
+                    Raw.fillVectors(panel, (long) depth * PANEL_ROW_BYTES, 0);
+                }
+                if (transpose) {
+                    long corner = from + col * stride + (long) k * Float.BYTES;
+                    Transposes.copy(corner, stride, width, depth, panel, PANEL_ROW_BYTES, SMALLEST);
+                } else {
+                    long corner = from + k * stride + (long) col * Float.BYTES;
+                    copyFlushed(corner, stride, depth, width, panel, PANEL_ROW_BYTES);
+                }
+            }
+        }
+    }
+
+    private static void copyFlushed(long from, long fromStride, int rows, int cols, long to, long toStride) {
+        long bytes = (long) cols * Float.BYTES;
+        for (int row = 0; row < rows; row++) {
+            copyFlushed(from + row * fromStride, to + row * toStride, bytes);
+        }
+    }
+
+    private static void copyFlushed(long from, long to, long bytes) {
+        long at = 0;
+        for (; at + VECTOR_BYTES <= bytes; at += VECTOR_BYTES) {
+            FloatVector x = FloatVector.fromMemorySegment(FLOATS, ALL, from + at, ORDER);
+            x.blend(0, x.abs().lt(SMALLEST)).intoMemorySegment(ALL, to + at, ORDER);
+        }
+        for (; at < bytes; at += Float.BYTES) {
+            float x = Raw.getFloat(from + at);
+            Raw.setFloat(to + at, Math.abs(x) < SMALLEST ? 0 : x);
+        }
+    }
+}

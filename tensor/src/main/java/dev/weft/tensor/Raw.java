@@ -1,0 +1,87 @@
+package dev.weft.tensor;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteOrder;
+import jdk.incubator.vector.FloatVector;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorSpecies;
+
+/**
+ * Unchecked access to memory by address, for the inner loops.
+ *
+ * <p>A public entry point checks its operands once, with {@link #address}, and keeps them reachable until it returns.
+ * The loops then go through one constant segment, whose checks of type, owner and lifetime the JIT folds away.
+ *
+ * <p>No helper here takes or returns a vector: where the JIT declined to inline one, every vector would be boxed.
+ */
+final class Raw {
+    static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+    static final ByteOrder ORDER = ByteOrder.LITTLE_ENDIAN;
+    static final ValueLayout.OfFloat FLOAT = ValueLayout.JAVA_FLOAT_UNALIGNED;
+    static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED;
+    static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED;
+
+    static final VectorSpecies<Float> FLOATS = FloatVector.SPECIES_PREFERRED;
+    static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
+    static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
+    static final int LANES = FLOATS.length();
+    static final int VECTOR_BYTES = LANES * Float.BYTES;
+
+    /** Changes no real address, but shows the JIT that it is in bounds. */
+    static final long ADDRESS_MASK = (1L << 60) - 1;
+
+    private Raw() {}
+
+    /** The address of the first element, once it is certain that all elements lie in live memory. */
+    static long address(Matrix matrix) {
+        if (matrix.rows() < 0 || matrix.cols() < 0 || matrix.stride() < 0) {
+            throw new IllegalArgumentException("a matrix cannot have a negative size");
+        }
+        boolean empty = matrix.rows() == 0 || matrix.cols() == 0;
+        long elements = empty ? 0 : (matrix.rows() - 1L) * matrix.stride() + matrix.cols();
+        return address(matrix.data(), Math.multiplyExact(elements, Float.BYTES));
+    }
+
+    static long address(MemorySegment segment, long bytes) {
+        if (!segment.isNative() || !segment.scope().isAlive()) {
+            throw new IllegalArgumentException("the memory is on the heap, or has been freed");
+        }
+        if (segment.byteSize() < bytes) {
+            throw new IndexOutOfBoundsException(bytes + " bytes do not fit in " + segment.byteSize());
+        }
+        return segment.address();
+    }
+
+    static long strideBytes(Matrix matrix) {
+        return (long) matrix.stride() * Float.BYTES;
+    }
+
+    static void requireShape(Matrix matrix, int rows, int cols) {
+        if (matrix.rows() != rows || matrix.cols() != cols) {
+            throw new IllegalArgumentException(
+                    "expected a matrix of %d x %d, not %d x %d".formatted(rows, cols, matrix.rows(), matrix.cols()));
+        }
+    }
+
+    static float getFloat(long address) {
+        return ALL.get(FLOAT, address);
+    }
+
+    static void setFloat(long address, float value) {
+        ALL.set(FLOAT, address, value);
+    }
+
+    static void copy(long from, long to, long bytes) {
+        MemorySegment.copy(ALL, from, ALL, to, bytes);
+    }
+
+    /** Fills whole vectors, so up to a vector more than {@code bytes}. */
+    static void fillVectors(long to, long bytes, float value) {
+        FloatVector vector = FloatVector.broadcast(FLOATS, value);
+        for (long at = 0; at < bytes; at += VECTOR_BYTES) {
+            vector.intoMemorySegment(ALL, to + at, ORDER);
+        }
+    }
+}

@@ -1,0 +1,70 @@
+package dev.weft.tensor;
+
+import static dev.weft.tensor.Samples.assertBits;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+final class WireTest {
+    private final Random random = new Random(1);
+    private final List<Samples.Values> kinds = List.of(
+            (_, _) -> (float) random.nextGaussian(),
+            (_, _) -> (float) Math.max(0, random.nextGaussian()),
+            (row, _) -> (float) Math.scalb(random.nextGaussian(), -3 * row),
+            (_, _) -> Float.intBitsToFloat(random.nextInt()),
+            (_, _) -> random.nextInt(50) == 0 ? -0f : 0,
+            (_, _) -> 0,
+            (_, _) -> 1);
+
+    @ParameterizedTest
+    @EnumSource
+    void keepsEveryBit(Wire.Effort effort) {
+        for (int[] shape : new int[][] {{0, 0}, {1, 1}, {9, 16}, {3, 64}, {33, 131}, {17, 1000}, {2, 5000}}) {
+            for (Samples.Values kind : kinds) {
+                Matrix in = Samples.of(shape[0], shape[1], kind);
+                Matrix gate = Samples.of(shape[0], shape[1], kinds.get(random.nextInt(kinds.size())));
+                Matrix out = Samples.rubbish(shape[0], shape[1]);
+                Wire.decode(encode(in, null, effort), out);
+                assertBits(out, in::get);
+                Wire.decode(encode(in, gate, effort), out);
+                assertBits(out, (row, col) -> gate.get(row, col) > 0 ? in.get(row, col) : 0);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void refusesShortMessagesAndSurvivesDamagedOnes(Wire.Effort effort) {
+        MemorySegment message = encode(Samples.of(5, 70, kinds.get(1)), null, effort);
+        Matrix out = Samples.rubbish(5, 70);
+        assertThatThrownBy(() -> Wire.decode(message, Samples.rubbish(70, 5))).hasMessageContaining("another shape");
+        int refused = 0;
+        for (long at = 0; at < message.byteSize(); at++) {
+            MemorySegment cut = message.asSlice(0, at);
+            assertThatThrownBy(() -> Wire.decode(cut, out)).isInstanceOf(IllegalArgumentException.class);
+            MemorySegment damaged = Samples.dirty(message.byteSize()).copyFrom(message);
+            damaged.set(JAVA_BYTE, at, (byte) (damaged.get(JAVA_BYTE, at) ^ (1 + random.nextInt(255))));
+            try {
+                Wire.decode(damaged, out);
+            } catch (IllegalArgumentException _) {
+                refused++;
+            }
+            assertBits(out, out::get);
+        }
+        assertThat(refused).isGreaterThanOrEqualTo(16);
+    }
+
+    private static MemorySegment encode(Matrix in, Matrix gate, Wire.Effort effort) {
+        long room = Wire.maxBytes(in.rows(), in.cols());
+        MemorySegment buffer = Samples.dirty(room + 4096);
+        long length = Wire.encode(in, gate, effort, buffer.asSlice(0, room));
+        assertThat(buffer.asSlice(room).mismatch(Samples.dirty(4096))).isEqualTo(-1);
+        return Samples.dirty(length).copyFrom(buffer.asSlice(0, length));
+    }
+}
