@@ -9,10 +9,25 @@
   <artifactId>weft-acceptance</artifactId>
   <description>Tests against running clusters of real processes</description>
 
+  <properties>
+    <acceptance.forks>1</acceptance.forks>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.weft</groupId>
       <artifactId>weft-harness</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <forkCount>${acceptance.forks}</forkCount>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -1,0 +1,160 @@
+package dev.weft.harness;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** One process of a {@link LocalCluster} and its folder, and what can befall them. */
+public final class LocalNode {
+    private final LocalCluster cluster;
+    private final int index;
+
+    LocalNode(LocalCluster cluster, int index) {
+        this.cluster = cluster;
+        this.index = index;
+    }
+
+    public int index() {
+        return index;
+    }
+
+    public int port() {
+        return cluster.port() + index;
+    }
+
+    public Path dir() {
+        return cluster.dir().resolve("node-" + index);
+    }
+
+    /** The process that was last started, alive or not; -1 if there is none. */
+    public long pid() {
+        String pid = readIfThere(cluster.dir().resolve("node-" + index + ".pid")).strip();
+        return pid.isEmpty() ? -1 : Long.parseLong(pid);
+    }
+
+    /** Looks at the command line, because the id of a dead process may have been given to another. */
+    public boolean isRunning() {
+        long pid = pid();
+        return pid > 0
+                && ProcessHandle.of(pid)
+                        .flatMap(process -> process.info().commandLine())
+                        .filter(line -> line.contains(dir().toString()))
+                        .isPresent();
+    }
+
+    public boolean isPaused() {
+        return status(pid()).contains("State:\tT");
+    }
+
+    /** {@code kill -9}. Returns when the ports and files are free. */
+    public void kill() {
+        if (isRunning()) {
+            ProcessHandle.of(pid()).ifPresent(ProcessHandle::destroyForcibly);
+        }
+        awaitExit();
+    }
+
+    /** {@code kill -TERM}. */
+    public void stop() {
+        signal("TERM");
+        awaitExit();
+    }
+
+    public void pause() {
+        signal("STOP");
+    }
+
+    public void resume() {
+        signal("CONT");
+    }
+
+    /** Starts the process if it is down, without waiting for it to serve: see {@link LocalCluster#awaitHealthy}. */
+    public void start() {
+        cluster.localStart("--only", String.valueOf(index), "--no-wait");
+    }
+
+    /** Kills the process if it is up, starts it, and waits for the cluster to be healthy. */
+    public void restart() {
+        kill();
+        start();
+        cluster.awaitHealthy();
+    }
+
+    /** Kills the node and empties its disk. */
+    public void wipe() {
+        kill();
+        Command.run("rm", "-rf", dir().toString()).orThrow();
+    }
+
+    /** Copies the disk, for {@link #restore}. A running node is paused meanwhile, so the copy is of one instant. */
+    public Path save() {
+        Path copy = cluster.dir().resolve("saved-" + index + "-" + System.nanoTime());
+        boolean mustPause = isRunning() && !isPaused();
+        if (mustPause) {
+            pause();
+        }
+        try {
+            Command.run("cp", "-a", dir().toString(), copy.toString()).orThrow();
+        } finally {
+            if (mustPause) {
+                resume();
+            }
+        }
+        return copy;
+    }
+
+    /** Kills the node and puts an old disk in. */
+    public void restore(Path saved) {
+        wipe();
+        Command.run("cp", "-a", saved.toString(), dir().toString()).orThrow();
+    }
+
+    public String log() {
+        return readIfThere(dir().resolve("logs/node.log"));
+    }
+
+    public long residentBytes() {
+        return status(pid())
+                .lines()
+                .filter(line -> line.startsWith("VmRSS:"))
+                .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) * 1024)
+                .sum();
+    }
+
+    private void signal(String name) {
+        if (!isRunning()) {
+            throw new IllegalStateException(this + " is not running");
+        }
+        Command.run("bash", "-c", "kill -" + name + " " + pid()).orThrow();
+    }
+
+    /** A dying process loses its command line first, and its sockets only with its last thread. */
+    private void awaitExit() {
+        long pid = pid();
+        Await.until(this + " has exited", () -> {
+            String status = status(pid);
+            return !isRunning() && (!status.contains("Name:\tjava") || status.contains("Threads:\t1\n"));
+        });
+    }
+
+    private static String status(long pid) {
+        return readIfThere(Path.of("/proc/" + pid + "/status"));
+    }
+
+    private static String readIfThere(Path file) {
+        try {
+            return new String(Files.readAllBytes(file));
+        } catch (IOException e) {
+            if (Files.exists(file)) {
+                throw new UncheckedIOException(e);
+            }
+            return "";
+        }
+    }
+
+    @Override
+    public String toString() {
+        return "node-" + index;
+    }
+}

@@ -1,0 +1,79 @@
+package dev.weft.harness;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.stream.IntStream;
+
+/**
+ * Ports for one local cluster, taken from WEFT_TEST_PORTS (such as {@code 24000-24999}).
+ *
+ * <p>Node i uses {@code first + i} and the same at +200, +400, +600 and +800, so several small clusters interleave in
+ * one block of a thousand. A range is claimed, against other processes too, by listening on the port after its last.
+ */
+public final class PortRange implements AutoCloseable {
+    /** Below the ports that Linux hands out to outgoing connections. */
+    private static final String DEFAULT_PORTS = "10000-19999";
+
+    private static final int BLOCK = 1000;
+    private static final int STRIDE = 200;
+    private static final int SLOT = 20;
+
+    private final int first;
+    private final ServerSocket claim;
+
+    private PortRange(int first, ServerSocket claim) {
+        this.first = first;
+        this.claim = claim;
+    }
+
+    /** Has room for at least 19 nodes, so that a small cluster can grow. */
+    public static PortRange claim(int nodes) {
+        String ports = System.getenv().getOrDefault("WEFT_TEST_PORTS", DEFAULT_PORTS);
+        String[] bounds = ports.split("-");
+        int width = (nodes / SLOT + 1) * SLOT;
+        for (int block = Integer.parseInt(bounds[0]); block + BLOCK - 1 <= Integer.parseInt(bounds[1]); block += BLOCK) {
+            for (int first = block; first + width <= block + STRIDE; first += width) {
+                try {
+                    return claim(first, width);
+                } catch (IOException _) {
+                    // Taken: try the next.
+                }
+            }
+        }
+        throw new IllegalStateException("No free ports for " + nodes + " nodes in " + ports);
+    }
+
+    private static PortRange claim(int first, int width) throws IOException {
+        var range = new PortRange(first, listen(first + width - 1));
+        try {
+            for (int offset = 0; offset < BLOCK; offset += STRIDE) {
+                for (int port : IntStream.range(first, first + width - 1).toArray()) {
+                    listen(port + offset).close();
+                }
+            }
+            return range;
+        } catch (IOException e) {
+            range.close();
+            throw e;
+        }
+    }
+
+    private static ServerSocket listen(int port) throws IOException {
+        return new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
+    }
+
+    public int first() {
+        return first;
+    }
+
+    @Override
+    public void close() {
+        try {
+            claim.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,54 @@
+package dev.weft.server;
+
+import dev.weft.server.admin.SecretCommand;
+import dev.weft.server.cli.CommandException;
+import dev.weft.server.cli.Size;
+import dev.weft.server.local.LocalCommand;
+import dev.weft.server.node.NodeCommand;
+import dev.weft.server.shell.SqlCommand;
+import java.io.PrintStream;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** The command line. Whatever goes wrong, the user reads one line; WEFT_DEBUG adds the stack trace. */
+@Command(
+        name = "weft",
+        description = "A distributed SQL database that trains neural networks inside itself.",
+        version = "Weft 0.1.0",
+        mixinStandardHelpOptions = true,
+        scope = ScopeType.INHERIT,
+        subcommands = {LocalCommand.class, NodeCommand.class, SqlCommand.class, SecretCommand.class})
+public final class Weft {
+    private Weft() {}
+
+    public static void main(String[] arguments) {
+        // A node's logging takes over System.err, and its last words must still reach the terminal.
+        PrintStream err = System.err;
+        var commandLine = new CommandLine(new Weft())
+                .registerConverter(Size.class, Size::parse)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExpandAtFiles(false)
+                .setParameterExceptionHandler((e, _) -> {
+                    String command = e.getCommandLine().getCommandSpec().qualifiedName();
+                    if (arguments.length == 0) {
+                        e.getCommandLine().usage(err);
+                    } else {
+                        err.println("weft: " + e.getMessage() + " (see " + command + " --help)");
+                    }
+                    return CommandLine.ExitCode.USAGE;
+                })
+                .setExecutionExceptionHandler((e, _, _) -> {
+                    if (System.getenv("WEFT_DEBUG") != null) {
+                        e.printStackTrace(err);
+                    }
+                    err.println("weft: " + CommandException.describe(e));
+                    return CommandLine.ExitCode.SOFTWARE;
+                });
+        commandLine
+                .getCommandSpec()
+                .usageMessage()
+                .footer("%nAlso: weft bench NAME, weft faults, and in the source tree ./weft build and ./weft test.");
+        System.exit(commandLine.execute(arguments));
+    }
+}

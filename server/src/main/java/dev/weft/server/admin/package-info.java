@@ -1,0 +1,2 @@
+/** Small commands for operators. */
+package dev.weft.server.admin;

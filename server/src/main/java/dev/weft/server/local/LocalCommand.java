@@ -1,0 +1,124 @@
+package dev.weft.server.local;
+
+import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.joining;
+
+import dev.weft.server.cli.CommandException;
+import dev.weft.server.cli.Gateway;
+import dev.weft.server.cli.Size;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "local",
+        description = "Runs a cluster of processes on this machine.",
+        subcommands = {LocalCommand.Start.class, LocalCommand.Stop.class})
+public final class LocalCommand {
+    static final class Selection {
+        @Option(names = "--dir", paramLabel = "D", defaultValue = "local", description = "Default: ./local.")
+        private Path dir;
+
+        @Option(names = "--only", paramLabel = "I", split = ",", description = "Only these nodes, counted from 0.")
+        private List<Integer> only;
+
+        List<Integer> among(LocalNodes cluster) {
+            if (only != null && !cluster.all().containsAll(only)) {
+                throw new CommandException("the nodes are numbered 0 to " + cluster.all().getLast());
+            }
+            return requireNonNullElse(only, cluster.all());
+        }
+    }
+
+    @Command(
+            name = "start",
+            sortOptions = false,
+            description = "Starts whichever nodes are down, and returns when they serve SQL. Options are remembered.")
+    static final class Start implements Callable<Integer> {
+        @Mixin
+        private Selection selection;
+
+        @Option(names = "--nodes", paramLabel = "N", description = "Default: 3. A larger number adds nodes.")
+        private Integer nodes;
+
+        @Option(names = "--port", paramLabel = "P", description = "Node i listens on P+i, and uses ports up to P+999.")
+        private Integer port;
+
+        @Option(names = "--gateways", paramLabel = "N", description = "How many of the nodes. Default: up to 3.")
+        private Integer gateways;
+
+        @Option(names = "--dedicated", description = "The gateways store and compute nothing.")
+        private boolean dedicated;
+
+        @Option(names = "--memory", paramLabel = "SIZE", description = "For each node. Default: a share.")
+        private Size memory;
+
+        @Option(names = "--cores-per-node", paramLabel = "C", description = "Pins each node to its own C cores.")
+        private Integer coresPerNode;
+
+        @Option(names = "--threads", paramLabel = "T", description = "Training threads of each node.")
+        private Integer threads;
+
+        @Option(names = "--no-wait", description = "Return as soon as the processes exist.")
+        private boolean noWait;
+
+        @Override
+        public Integer call() throws IOException, InterruptedException {
+            LocalSettings settings = settings();
+            var cluster = new LocalNodes(selection.dir, settings);
+            List<Integer> wanted = selection.among(cluster);
+            List<Integer> launched = cluster.launch(wanted);
+            if (noWait) {
+                return 0;
+            }
+            try {
+                cluster.awaitServing(wanted);
+            } catch (CommandException e) {
+                cluster.stop(launched);
+                throw e;
+            }
+            String urls = cluster.all().stream()
+                    .limit(settings.gateways())
+                    .map(index -> cluster.gateway(index).uri().toString())
+                    .collect(joining(", "));
+            System.out.printf("Started %d of %d nodes. SQL is served at %s%n", launched.size(), settings.nodes(), urls);
+            return 0;
+        }
+
+        private LocalSettings settings() throws IOException {
+            Optional<LocalSettings> saved = LocalSettings.read(selection.dir);
+            LocalSettings base = saved.orElseGet(() -> LocalSettings.of(requireNonNullElse(nodes, 3), Gateway.DEFAULT_PORT));
+            var settings = new LocalSettings(
+                    LocalSettings.FORMAT,
+                    requireNonNullElse(nodes, base.nodes()),
+                    requireNonNullElse(gateways, base.gateways()),
+                    requireNonNullElse(port, base.port()),
+                    dedicated || base.dedicated(),
+                    memory != null ? memory.bytes() : base.memoryBytes(),
+                    requireNonNullElse(coresPerNode, base.coresPerNode()),
+                    requireNonNullElse(threads, base.threads()));
+            saved.ifPresent(settings::checkMayReplace);
+            return settings;
+        }
+    }
+
+    @Command(name = "stop", description = "Stops the nodes. Their files stay.")
+    static final class Stop implements Callable<Integer> {
+        @Mixin
+        private Selection selection;
+
+        @Override
+        public Integer call() throws IOException, InterruptedException {
+            LocalSettings settings = LocalSettings.read(selection.dir)
+                    .orElseThrow(() -> new CommandException("there is no local cluster in " + selection.dir));
+            var cluster = new LocalNodes(selection.dir, settings);
+            System.out.printf("Stopped %d of %d nodes.%n", cluster.stop(selection.among(cluster)), settings.nodes());
+            return 0;
+        }
+    }
+}

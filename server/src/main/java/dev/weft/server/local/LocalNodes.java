@@ -1,0 +1,167 @@
+package dev.weft.server.local;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.stream.Collectors.joining;
+
+import dev.weft.server.admin.SecretCommand;
+import dev.weft.server.cli.CommandException;
+import dev.weft.server.cli.Gateway;
+import dev.weft.server.cli.Size;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Starts and stops the processes of a local cluster. */
+public final class LocalNodes {
+    private static final Duration START_LIMIT = Duration.ofMinutes(5);
+    private static final Duration STOP_LIMIT = Duration.ofSeconds(15);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+    private static final int PROBE_LIMIT_SECONDS = 20;
+
+    private final Path dir;
+    private final LocalSettings settings;
+
+    public LocalNodes(Path dir, LocalSettings settings) throws IOException {
+        this.dir = Files.createDirectories(dir).toRealPath();
+        this.settings = settings;
+    }
+
+    public Gateway gateway(int index) {
+        return Gateway.onThisMachine(settings.port() + index);
+    }
+
+    public List<Integer> all() {
+        return IntStream.range(0, settings.nodes()).boxed().toList();
+    }
+
+    /** Launches those of the nodes that are down, and says which they were. */
+    public List<Integer> launch(List<Integer> nodes) throws IOException {
+        try (var lockFile = FileChannel.open(dir.resolve("local.lock"), CREATE, WRITE);
+                var _ = lockFile.lock()) {
+            List<Integer> down = nodes.stream().filter(index -> process(index).running().isEmpty()).toList();
+            if (!Files.exists(secretFile())) {
+                SecretCommand.writeNewSecret(secretFile());
+            }
+            for (int index : down) {
+                List<String> command = command(index);
+                settings.write(dir);
+                process(index).launch(command);
+            }
+            return down;
+        }
+    }
+
+    /** Returns when every running gateway reads the catalog and can send work to all of these nodes. */
+    public void awaitServing(List<Integer> nodes) throws IOException, InterruptedException {
+        Instant deadline = Instant.now().plus(START_LIMIT);
+        Set<Integer> gateways = new HashSet<>(all().subList(0, settings.gateways()));
+        gateways.removeIf(index -> !nodes.contains(index) && process(index).running().isEmpty());
+        while (!gateways.isEmpty()) {
+            checkStillRunning(nodes);
+            if (Instant.now().isAfter(deadline)) {
+                throw new CommandException("the nodes do not serve SQL after %d minutes; see %s/node-*/logs"
+                        .formatted(START_LIMIT.toMinutes(), dir));
+            }
+            Thread.sleep(POLL_INTERVAL);
+            // In parallel, because each gateway's first query takes seconds.
+            gateways.parallelStream().filter(index -> serves(index, nodes)).toList().forEach(gateways::remove);
+        }
+    }
+
+    /** Asks the nodes to end, kills those that linger, and says how many were running. */
+    public int stop(List<Integer> nodes) throws IOException, InterruptedException {
+        List<ProcessHandle> processes = running(nodes);
+        processes.forEach(ProcessHandle::destroy);
+        Instant deadline = Instant.now().plus(STOP_LIMIT);
+        while (!running(nodes).isEmpty()) {
+            if (Instant.now().isAfter(deadline)) {
+                running(nodes).forEach(ProcessHandle::destroyForcibly);
+            }
+            Thread.sleep(POLL_INTERVAL);
+        }
+        for (int index : nodes) {
+            process(index).forget();
+        }
+        return processes.size();
+    }
+
+    private List<ProcessHandle> running(List<Integer> nodes) {
+        return nodes.stream().map(index -> process(index).running()).flatMap(Optional::stream).toList();
+    }
+
+    private void checkStillRunning(List<Integer> nodes) throws IOException {
+        for (int index : nodes) {
+            NodeProcess node = process(index);
+            if (node.running().isEmpty()) {
+                throw new CommandException(node.name() + " did not start: " + node.lastWords());
+            }
+        }
+    }
+
+    private boolean serves(int gateway, List<Integer> nodes) {
+        try (Connection connection = gateway(gateway).connect();
+                Statement statement = connection.createStatement()) {
+            connection.setNetworkTimeout(Runnable::run, PROBE_LIMIT_SECONDS * 1000);
+            statement.setQueryTimeout(PROBE_LIMIT_SECONDS);
+            Set<Integer> active = new HashSet<>();
+            ResultSet rows = statement.executeQuery(
+                    "SELECT url_extract_port(http_uri) FROM system.runtime.nodes WHERE state = 'active'");
+            while (rows.next()) {
+                active.add(rows.getInt(1) - settings.port());
+            }
+            return active.containsAll(nodes) && statement.executeQuery("SHOW SCHEMAS").next();
+        } catch (SQLException | CommandException _) {
+            return false;
+        }
+    }
+
+    private List<String> command(int index) throws IOException {
+        List<String> command = new ArrayList<>(Host.detach());
+        int threads = Host.coreShare(settings.nodes());
+        if (settings.coresPerNode() > 0) {
+            command.addAll(Host.pin(index, settings.coresPerNode(), settings.nodes()));
+            threads = settings.coresPerNode();
+        }
+        long memory = settings.memoryBytes() > 0 ? settings.memoryBytes() : Host.memoryShare(settings.nodes());
+        String gateways = IntStream.range(0, settings.gateways())
+                .mapToObj(gateway -> gateway(gateway).uri().getAuthority())
+                .collect(joining(","));
+        command.addAll(List.of(
+                Path.of(System.getenv("WEFT_HOME"), "bin/weft").toString(),
+                "node",
+                "--dir=" + process(index).dir(),
+                "--host=127.0.0.1",
+                "--port=" + (settings.port() + index),
+                "--gateways=" + gateways,
+                "--machine=" + process(index).name(),
+                "--secret-file=" + secretFile(),
+                "--memory=" + new Size(memory),
+                "--threads=" + (settings.threads() > 0 ? settings.threads() : threads)));
+        if (settings.dedicated() && index < settings.gateways()) {
+            command.add("--dedicated");
+        }
+        return command;
+    }
+
+    private NodeProcess process(int index) {
+        return new NodeProcess(dir, index);
+    }
+
+    private Path secretFile() {
+        return dir.resolve("secret");
+    }
+}

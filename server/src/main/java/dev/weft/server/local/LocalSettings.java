@@ -1,0 +1,76 @@
+package dev.weft.server.local;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.weft.server.cli.CommandException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/**
+ * How a local cluster was last started, kept in its folder so that starting it again needs no options.
+ *
+ * @param memoryBytes for each node, or 0 for a share of the machine
+ * @param coresPerNode 0 for no pinning
+ * @param threads for each node, or 0 for a share of the cores
+ */
+public record LocalSettings(
+        int format,
+        int nodes,
+        int gateways,
+        int port,
+        boolean dedicated,
+        long memoryBytes,
+        int coresPerNode,
+        int threads) {
+    static final int FORMAT = 1;
+
+    /** A node's further ports lie this far apart. */
+    private static final int NODES_MAX = 200;
+
+    public LocalSettings {
+        require(format == FORMAT, "this local cluster was made by another version of Weft");
+        require(nodes >= 1 && nodes <= NODES_MAX, "a local cluster has 1 to " + NODES_MAX + " nodes");
+        require(gateways >= 1 && gateways <= nodes, "--gateways must be from 1 to the number of nodes");
+        require(!dedicated || gateways < nodes, "with dedicated gateways, at least one more node is needed");
+        require(port >= 1 && port + 999 <= 65535, "--port must be from 1 to 64536");
+        require(coresPerNode >= 0 && threads >= 0, "cores and threads cannot be negative");
+    }
+
+    public static LocalSettings of(int nodes, int port) {
+        return new LocalSettings(FORMAT, nodes, Math.min(nodes, 3), port, false, 0, 0, 0);
+    }
+
+    static Optional<LocalSettings> read(Path dir) throws IOException {
+        return Files.exists(file(dir))
+                ? Optional.of(new ObjectMapper().readValue(file(dir).toFile(), LocalSettings.class))
+                : Optional.empty();
+    }
+
+    void write(Path dir) throws IOException {
+        Path draft = Files.createTempFile(dir, "local", ".draft");
+        new ObjectMapper().writerWithDefaultPrettyPrinter().writeValue(draft.toFile(), this);
+        Files.move(draft, file(dir), ATOMIC_MOVE);
+    }
+
+    /** Nodes know each other by address and role, so those are fixed for life. */
+    void checkMayReplace(LocalSettings old) {
+        require(port == old.port, "this cluster was made with --port " + old.port + ", which cannot change");
+        require(
+                gateways == old.gateways && dedicated == old.dedicated,
+                "this cluster's " + old.gateways + " gateways cannot change");
+        require(nodes >= old.nodes, "this cluster has " + old.nodes + " nodes; weft drain takes one out");
+    }
+
+    private static Path file(Path dir) {
+        return dir.resolve("local.json");
+    }
+
+    private static void require(boolean condition, String otherwise) {
+        if (!condition) {
+            throw new CommandException(otherwise);
+        }
+    }
+}

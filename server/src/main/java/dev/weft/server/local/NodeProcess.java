@@ -1,0 +1,81 @@
+package dev.weft.server.local;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+
+/** The process of one local node, found through its pid file. */
+record NodeProcess(Path clusterDir, int index) {
+    String name() {
+        return "node-" + index;
+    }
+
+    Path dir() {
+        return clusterDir.resolve(name());
+    }
+
+    void launch(List<String> command) throws IOException {
+        Files.createDirectories(output().getParent());
+        Process process = new ProcessBuilder(command)
+                .directory(clusterDir.toFile())
+                .redirectInput(new File("/dev/null"))
+                .redirectErrorStream(true)
+                .redirectOutput(output().toFile())
+                .start();
+        Path draft = Files.writeString(clusterDir.resolve(name() + ".pid.draft"), process.pid() + "\n");
+        Files.move(draft, pidFile(), ATOMIC_MOVE);
+    }
+
+    /** A pid alone proves nothing, since another program may have it by now: the command must name our folder. */
+    Optional<ProcessHandle> running() {
+        return lastStarted().filter(process -> isOurChild(process) || namesOurFolder(process));
+    }
+
+    /** What a node that has ended printed last, which is why it ended. */
+    String lastWords() throws IOException {
+        List<String> lines = Files.exists(output()) ? Files.readAllLines(output()) : List.of();
+        return lines.stream()
+                .filter(line -> !line.isBlank() && !line.startsWith("WARNING"))
+                .reduce((_, later) -> later)
+                .map(line -> line.replaceFirst("^weft: ", ""))
+                .orElse("see " + dir().resolve("logs"));
+    }
+
+    void forget() throws IOException {
+        Files.deleteIfExists(pidFile());
+    }
+
+    /** A process has no command line while the launcher hands over to the JVM. */
+    private static boolean isOurChild(ProcessHandle process) {
+        return process.parent().equals(Optional.of(ProcessHandle.current()));
+    }
+
+    private boolean namesOurFolder(ProcessHandle process) {
+        return process.info().commandLine().orElse("").contains(dir() + " ");
+    }
+
+    private Optional<ProcessHandle> lastStarted() {
+        try {
+            return ProcessHandle.of(Long.parseLong(Files.readString(pidFile()).strip()));
+        } catch (NoSuchFileException | NumberFormatException _) {
+            return Optional.empty();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private Path pidFile() {
+        return clusterDir.resolve(name() + ".pid");
+    }
+
+    private Path output() {
+        return dir().resolve("logs/launcher.log");
+    }
+}

@@ -1,0 +1,2 @@
+/** A cluster of processes on one machine. */
+package dev.weft.server.local;

@@ -1,0 +1,98 @@
+package dev.weft.server.shell;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import org.jline.reader.EOFError;
+import org.jline.reader.EndOfFileException;
+import org.jline.reader.LineReader;
+import org.jline.reader.LineReaderBuilder;
+import org.jline.reader.ParsedLine;
+import org.jline.reader.UserInterruptException;
+import org.jline.reader.impl.DefaultParser;
+import org.jline.terminal.Terminal;
+import org.jline.terminal.TerminalBuilder;
+
+/** The interactive loop: editing over several lines, history, completion, and Ctrl-C to cancel. */
+public final class Shell {
+    private static final Pattern OWN_COMMAND =
+            Pattern.compile("\\s*(quit|exit|help|format\\s+(aligned|csv|json))\\s*;?\\s*", Pattern.CASE_INSENSITIVE);
+    private static final String HELP = """
+            End a statement with a semicolon. Tab completes, Ctrl-R searches the history, Ctrl-C cancels.
+              SHOW TABLES;  SHOW MODELS;  DESCRIBE name;   look around
+              format aligned | csv | json                  how rows are printed
+              quit                                         leave (or Ctrl-D)
+            """;
+
+    private Shell() {}
+
+    public static void run(Session session) throws IOException, SQLException {
+        try (Terminal terminal = TerminalBuilder.builder().system(true).build()) {
+            var completions = new Completions(session.gateway());
+            LineReader reader = reader(terminal, completions);
+            terminal.handle(Terminal.Signal.INT, _ -> session.cancel());
+            System.err.println("Connected to " + session.gateway().uri() + ". Type help for help.");
+            for (boolean more = true; more; completions.forgetNames()) {
+                try {
+                    more = act(reader.readLine("weft:" + session.schema() + "> "), session);
+                } catch (UserInterruptException _) {
+                    // Ctrl-C while typing drops the text.
+                } catch (EndOfFileException _) {
+                    more = false;
+                }
+            }
+        }
+    }
+
+    /** Says whether to go on. */
+    private static boolean act(String input, Session session) throws IOException {
+        var command = OWN_COMMAND.matcher(input);
+        if (!command.matches()) {
+            session.run(input, "");
+        } else if (command.group(2) != null) {
+            session.format(Format.valueOf(command.group(2).toUpperCase(Locale.ROOT)));
+        } else if (command.group(1).equalsIgnoreCase("help")) {
+            System.err.println(HELP);
+        } else {
+            return false;
+        }
+        return true;
+    }
+
+    private static LineReader reader(Terminal terminal, Completions completions) {
+        String history = System.getenv().getOrDefault("WEFT_HISTORY", System.getProperty("user.home") + "/.weft_history");
+        return LineReaderBuilder.builder()
+                .terminal(terminal)
+                .parser(new UntilSemicolon())
+                .completer(completions)
+                .variable(LineReader.HISTORY_FILE, Path.of(history))
+                .variable(LineReader.SECONDARY_PROMPT_PATTERN, "%P -> ")
+                .option(LineReader.Option.DISABLE_EVENT_EXPANSION, true)
+                .build();
+    }
+
+    /** Keeps Enter from ending the input until the last statement is finished. */
+    private static final class UntilSemicolon extends DefaultParser {
+        UntilSemicolon() {
+            setEscapeChars(null);
+        }
+
+        @Override
+        public ParsedLine parse(String line, int cursor, ParseContext context) {
+            if (context == ParseContext.ACCEPT_LINE
+                    && !OWN_COMMAND.matcher(line).matches()
+                    && !Statements.split(line).unfinished().isEmpty()) {
+                throw new EOFError(-1, -1, "unfinished statement");
+            }
+            return super.parse(line, cursor, context);
+        }
+
+        @Override
+        public boolean isDelimiterChar(CharSequence buffer, int position) {
+            char c = buffer.charAt(position);
+            return !Character.isLetterOrDigit(c) && c != '_' && c != '.';
+        }
+    }
+}
