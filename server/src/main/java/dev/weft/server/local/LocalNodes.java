@@ -4,7 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.stream.Collectors.joining;
 
-import dev.weft.server.admin.SecretCommand;
+import dev.weft.cluster.rpc.Secret;
 import dev.weft.server.cli.CommandException;
 import dev.weft.server.cli.Gateway;
 import dev.weft.server.cli.Size;
@@ -54,7 +54,7 @@ public final class LocalNodes {
                 var _ = lockFile.lock()) {
             List<Integer> down = nodes.stream().filter(index -> process(index).running().isEmpty()).toList();
             if (!Files.exists(secretFile())) {
-                SecretCommand.writeNewSecret(secretFile());
+                Secret.create(secretFile());
             }
             for (int index : down) {
                 List<String> command = command(index);

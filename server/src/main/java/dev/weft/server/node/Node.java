@@ -1,0 +1,62 @@
+package dev.weft.server.node;
+
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.Settings;
+import dev.weft.cluster.rpc.Address;
+import dev.weft.server.cli.Size;
+import dev.weft.sql.extension.Extension;
+import dev.weft.store.Store;
+import dev.weft.store.node.StoreNode;
+import io.airlift.log.Logger;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+
+/** Everything that runs in one process, started from the bottom up and closed from the top down. */
+final class Node implements AutoCloseable {
+    private static final Logger LOG = Logger.get(Node.class);
+
+    private final Deque<AutoCloseable> services = new ArrayDeque<>();
+    private final ClusterNode cluster;
+
+    private Node(Settings settings, Resources resources) {
+        cluster = own(ClusterNode.start(settings));
+        Store store = own(StoreNode.start(cluster, settings.directory()));
+
+        List<Extension> extensions = new ArrayList<>();
+        // ENGINE
+    }
+
+    /** Returns when the node serves. If it cannot, the process is expected to end. */
+    static Node start(Settings settings, Resources resources) {
+        LOG.info(
+                "Starting with %d threads, %s of heap and %s for training",
+                resources.threads(), new Size(resources.heapBytes()), new Size(resources.trainingBytes()));
+        var node = new Node(settings, resources);
+        LOG.info("Serving at %s after %d ms", node.address(), ManagementFactory.getRuntimeMXBean().getUptime());
+        return node;
+    }
+
+    Address address() {
+        return cluster.self().address();
+    }
+
+    private <T extends AutoCloseable> T own(T service) {
+        services.push(service);
+        return service;
+    }
+
+    @Override
+    public void close() {
+        LOG.info("Stopping");
+        for (AutoCloseable service : services) {
+            try {
+                service.close();
+            } catch (Exception e) {
+                LOG.warn(e, "%s did not stop cleanly", service.getClass().getSimpleName());
+            }
+        }
+    }
+}

@@ -1,0 +1,104 @@
+package dev.weft.server.node;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.weft.cluster.Settings;
+import dev.weft.cluster.rpc.Address;
+import dev.weft.cluster.rpc.Secret;
+import dev.weft.server.cli.Gateway;
+import dev.weft.server.cli.Size;
+import io.airlift.log.Logger;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "node",
+        sortOptions = false,
+        description = "Runs one node of a cluster. The same line works on every machine.")
+public final class NodeCommand implements Callable<Integer> {
+    private static final int PATIENCE_SECONDS = 30;
+
+    @Option(names = "--dir", required = true, paramLabel = "D", description = "Where the node keeps its files and log.")
+    private Path dir;
+
+    @Option(
+            names = "--gateways",
+            required = true,
+            split = ",",
+            paramLabel = "HOST[:PORT]",
+            description = "The cluster's one, three or five gateways. A node that finds itself here is one.")
+    private List<String> gateways;
+
+    @Option(names = "--port", paramLabel = "P", description = "Also uses P+200, +400, +600 and +800. Default: the first gateway's, or 8080.")
+    private Integer port;
+
+    @Option(names = "--host", description = "This node's name for the others. Default: found from the gateways.")
+    private String host;
+
+    @Option(names = "--machine", description = "What fails together: two copies never share one. Default: the host.")
+    private String machine;
+
+    @Option(names = "--rack", defaultValue = "default", description = "Copies are spread over racks.")
+    private String rack;
+
+    @Option(names = "--secret-file", paramLabel = "FILE", description = "From weft secret. Needed beyond loopback.")
+    private Path secretFile;
+
+    @Option(names = "--dedicated", description = "For a gateway: store and compute nothing.")
+    private boolean dedicated;
+
+    @Option(
+            names = "--memory",
+            paramLabel = "SIZE",
+            defaultValue = "${sys:weft.memory}",
+            description = "For the whole process, such as 12G. Default: three quarters of the machine's.")
+    private Size memory;
+
+    @Option(names = "--threads", paramLabel = "T", description = "How many cores to keep busy. Default: all.")
+    private int threads = Runtime.getRuntime().availableProcessors();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        var resources = new Resources(threads, memory.bytes(), Runtime.getRuntime().maxMemory());
+        Settings settings = settings(resources);
+        PrintStream terminal = System.err;
+        Path log = NodeLog.start(settings.directory());
+
+        var hint = CompletableFuture.runAsync(
+                () -> terminal.println("weft: not serving yet; are the gateways " + settings.gateways()
+                        + " up and reachable? Still trying, see " + log),
+                CompletableFuture.delayedExecutor(PATIENCE_SECONDS, SECONDS));
+        try {
+            Node node = Node.start(settings, resources);
+            Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
+            terminal.println("weft: serving at " + node.address() + "; the log is " + log);
+        } catch (RuntimeException e) {
+            Logger.get(NodeCommand.class).error(e, "The node could not start");
+            throw e;
+        } finally {
+            hint.cancel(false);
+        }
+        Thread.currentThread().join();
+        return 0;
+    }
+
+    private Settings settings(Resources resources) {
+        int usualPort = port != null ? port : Gateway.DEFAULT_PORT;
+        List<Address> addresses = gateways.stream().map(text -> Address.parse(text, usualPort)).toList();
+        return Settings.builder(dir.toAbsolutePath(), addresses, port != null ? port : addresses.getFirst().port())
+                .host(host)
+                .machine(machine)
+                .rack(rack)
+                .computes(!dedicated)
+                .cores(resources.threads())
+                .memoryBytes(resources.memoryBytes())
+                .secret(secretFile == null ? Secret.NONE : Secret.read(secretFile))
+                .build();
+    }
+}

@@ -1,0 +1,34 @@
+package dev.weft.server.node;
+
+import io.airlift.log.Level;
+import io.airlift.log.Logging;
+import io.airlift.log.LoggingConfiguration;
+import io.airlift.units.DataSize;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Sends every library's logging, and the standard streams, to one bounded file. */
+final class NodeLog {
+    /** At their usual level these would bury what the node has to say. */
+    private static final List<String> TALKATIVE =
+            List.of("org.apache.ratis", "org.eclipse.jetty", "org.hibernate", "io.airlift", "io.trino", "Bootstrap");
+
+    private NodeLog() {}
+
+    /** Levels can be changed in {@code log.properties} in the node's folder, as in {@code io.trino=INFO}. */
+    static Path start(Path nodeDirectory) throws IOException {
+        Path file = Files.createDirectories(nodeDirectory.resolve("logs")).resolve("node.log");
+        Path levels = nodeDirectory.resolve("log.properties");
+        Logging logging = Logging.initialize();
+        TALKATIVE.forEach(name -> logging.setLevel(name, Level.WARN));
+        logging.configure(new LoggingConfiguration()
+                .setConsoleEnabled(false)
+                .setLogPath(file.toString())
+                .setLevelsFile(Files.exists(levels) ? levels.toString() : null)
+                .setMaxSize(DataSize.valueOf("20MB"))
+                .setMaxTotalSize(DataSize.valueOf("200MB")));
+        return file;
+    }
+}
