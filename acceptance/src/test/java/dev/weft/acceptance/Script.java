@@ -31,7 +31,9 @@ final class Script {
                 statement.append(code, 0, code.length() - 1);
                 output(statement.toString(), sql)
                         .lines()
-                        .forEach(printed -> transcript.append(("> " + printed).stripTrailing()).append('\n'));
+                        .forEach(printed -> transcript
+                                .append(("> " + printed).stripTrailing())
+                                .append('\n'));
                 statement.setLength(0);
             } else {
                 statement.append(line).append('\n');

@@ -21,7 +21,8 @@ public record Command(List<String> words, int exitCode, String out, String err) 
             Path out = Files.createTempFile("weft-", ".out");
             Path err = Files.createTempFile("weft-", ".err");
             try {
-                var builder = new ProcessBuilder(words).redirectOutput(out.toFile()).redirectError(err.toFile());
+                var builder =
+                        new ProcessBuilder(words).redirectOutput(out.toFile()).redirectError(err.toFile());
                 builder.environment().putAll(environment);
                 int exitCode = finish(builder.start(), words);
                 return new Command(words, exitCode, Files.readString(out), Files.readString(err));

@@ -19,7 +19,9 @@ public final class Distribution {
 
     public static Command weft(List<String> arguments, Map<String, String> environment) {
         return Command.run(
-                Stream.concat(Stream.of(launcher().toString()), arguments.stream()).toList(), environment);
+                Stream.concat(Stream.of(launcher().toString()), arguments.stream())
+                        .toList(),
+                environment);
     }
 
     public static synchronized Path launcher() {
@@ -40,6 +42,9 @@ public final class Distribution {
     }
 
     private static String build() {
-        return Command.run(sourceRoot().resolve("weft").toString(), "build").orThrow().out().strip();
+        return Command.run(sourceRoot().resolve("weft").toString(), "build")
+                .orThrow()
+                .out()
+                .strip();
     }
 }

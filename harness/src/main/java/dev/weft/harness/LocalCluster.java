@@ -104,8 +104,8 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Runs {@code weft COMMAND --server URL ARGUMENTS...} against a gateway. */
     public Command weft(String command, String... arguments) {
-        List<String> words = new ArrayList<>(
-                List.of(command, "--server", server(awakeGateways().getFirst().index()).toString()));
+        List<String> words = new ArrayList<>(List.of(
+                command, "--server", server(awakeGateways().getFirst().index()).toString()));
         words.addAll(List.of(arguments));
         return Distribution.weft(words, Map.of());
     }
@@ -146,7 +146,9 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private List<LocalNode> awakeNodes() {
-        return nodes().stream().filter(node -> node.isRunning() && !node.isPaused()).toList();
+        return nodes().stream()
+                .filter(node -> node.isRunning() && !node.isPaused())
+                .toList();
     }
 
     private List<LocalNode> awakeGateways() {
@@ -178,7 +180,8 @@ public final class LocalCluster implements AutoCloseable {
     private static Path newFolder() {
         try {
             Path parent = Path.of(System.getenv().getOrDefault("WEFT_TEST_DIR", System.getProperty("java.io.tmpdir")));
-            return Files.createTempDirectory(Files.createDirectories(parent), "weft-").toRealPath();
+            return Files.createTempDirectory(Files.createDirectories(parent), "weft-")
+                    .toRealPath();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

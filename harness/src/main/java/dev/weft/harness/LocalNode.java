@@ -29,7 +29,8 @@ public final class LocalNode {
 
     /** The process that was last started, alive or not; -1 if there is none. */
     public long pid() {
-        String pid = readIfThere(cluster.dir().resolve("node-" + index + ".pid")).strip();
+        String pid =
+                readIfThere(cluster.dir().resolve("node-" + index + ".pid")).strip();
         return pid.isEmpty() ? -1 : Long.parseLong(pid);
     }
 

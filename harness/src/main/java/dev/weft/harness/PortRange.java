@@ -33,7 +33,9 @@ public final class PortRange implements AutoCloseable {
         String ports = System.getenv().getOrDefault("WEFT_TEST_PORTS", DEFAULT_PORTS);
         String[] bounds = ports.split("-");
         int width = (nodes / SLOT + 1) * SLOT;
-        for (int block = Integer.parseInt(bounds[0]); block + BLOCK - 1 <= Integer.parseInt(bounds[1]); block += BLOCK) {
+        for (int block = Integer.parseInt(bounds[0]);
+                block + BLOCK - 1 <= Integer.parseInt(bounds[1]);
+                block += BLOCK) {
             for (int first = block; first + width <= block + STRIDE; first += width) {
                 try {
                     return claim(first, width);

@@ -103,7 +103,9 @@ public final class Sql implements AutoCloseable {
     }
 
     private static Object asLists(Object value) {
-        return value instanceof Object[] elements ? Arrays.stream(elements).map(Sql::asLists).toList() : value;
+        return value instanceof Object[] elements
+                ? Arrays.stream(elements).map(Sql::asLists).toList()
+                : value;
     }
 
     @Override

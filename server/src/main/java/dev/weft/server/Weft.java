@@ -48,7 +48,7 @@ public final class Weft {
         commandLine
                 .getCommandSpec()
                 .usageMessage()
-                .footer("%nAlso: weft bench NAME, weft faults, and in the source tree ./weft build and ./weft test.");
+                .footer("  bench   Runs a benchmark.", "  faults  Checks the promises while nodes fail.");
         System.exit(commandLine.execute(arguments));
     }
 }

@@ -18,12 +18,11 @@ public final class CommandException extends RuntimeException {
 
     /** One line about any failure. */
     public static String describe(Throwable failure) {
-        String text =
-                switch (failure) {
-                    case CommandException e -> e.getMessage();
-                    case SQLException e -> Gateway.describe(e);
-                    default -> describeCause(Throwables.getRootCause(failure));
-                };
+        String text = switch (failure) {
+            case CommandException e -> e.getMessage();
+            case SQLException e -> Gateway.describe(e);
+            default -> describeCause(Throwables.getRootCause(failure));
+        };
         return text.strip().replaceAll("\\s*\\R\\s*", " ");
     }
 

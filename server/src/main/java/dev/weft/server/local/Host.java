@@ -21,7 +21,8 @@ final class Host {
     private Host() {}
 
     static long memoryShare(int nodes) {
-        long total = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        long total =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
         return Math.clamp(total * 3 / 4 / nodes, NODE_BYTES_MIN, NODE_BYTES_MAX);
     }
 
@@ -52,8 +53,11 @@ final class Host {
         return Files.readAllLines(Path.of("/proc/self/status")).stream()
                 .filter(line -> line.startsWith("Cpus_allowed_list:"))
                 .flatMap(line -> Arrays.stream(line.split("\\s+")[1].split(",")))
-                .map(range -> Arrays.stream(range.split("-")).mapToInt(Integer::parseInt).toArray())
-                .flatMap(ends -> IntStream.rangeClosed(ends[0], ends[ends.length - 1]).boxed())
+                .map(range -> Arrays.stream(range.split("-"))
+                        .mapToInt(Integer::parseInt)
+                        .toArray())
+                .flatMap(ends ->
+                        IntStream.rangeClosed(ends[0], ends[ends.length - 1]).boxed())
                 .toList();
     }
 

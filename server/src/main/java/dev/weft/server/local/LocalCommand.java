@@ -29,7 +29,8 @@ public final class LocalCommand {
 
         List<Integer> among(LocalNodes cluster) {
             if (only != null && !cluster.all().containsAll(only)) {
-                throw new CommandException("the nodes are numbered 0 to " + cluster.all().getLast());
+                throw new CommandException(
+                        "the nodes are numbered 0 to " + cluster.all().getLast());
             }
             return requireNonNullElse(only, cluster.all());
         }
@@ -92,7 +93,8 @@ public final class LocalCommand {
 
         private LocalSettings settings() throws IOException {
             Optional<LocalSettings> saved = LocalSettings.read(selection.dir);
-            LocalSettings base = saved.orElseGet(() -> LocalSettings.of(requireNonNullElse(nodes, 3), Gateway.DEFAULT_PORT));
+            LocalSettings base =
+                    saved.orElseGet(() -> LocalSettings.of(requireNonNullElse(nodes, 3), Gateway.DEFAULT_PORT));
             var settings = new LocalSettings(
                     LocalSettings.FORMAT,
                     requireNonNullElse(nodes, base.nodes()),

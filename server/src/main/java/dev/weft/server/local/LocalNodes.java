@@ -52,7 +52,9 @@ public final class LocalNodes {
     public List<Integer> launch(List<Integer> nodes) throws IOException {
         try (var lockFile = FileChannel.open(dir.resolve("local.lock"), CREATE, WRITE);
                 var _ = lockFile.lock()) {
-            List<Integer> down = nodes.stream().filter(index -> process(index).running().isEmpty()).toList();
+            List<Integer> down = nodes.stream()
+                    .filter(index -> process(index).running().isEmpty())
+                    .toList();
             if (!Files.exists(secretFile())) {
                 Secret.create(secretFile());
             }
@@ -69,7 +71,8 @@ public final class LocalNodes {
     public void awaitServing(List<Integer> nodes) throws IOException, InterruptedException {
         Instant deadline = Instant.now().plus(START_LIMIT);
         Set<Integer> gateways = new HashSet<>(all().subList(0, settings.gateways()));
-        gateways.removeIf(index -> !nodes.contains(index) && process(index).running().isEmpty());
+        gateways.removeIf(
+                index -> !nodes.contains(index) && process(index).running().isEmpty());
         while (!gateways.isEmpty()) {
             checkStillRunning(nodes);
             if (Instant.now().isAfter(deadline)) {
@@ -78,7 +81,10 @@ public final class LocalNodes {
             }
             Thread.sleep(POLL_INTERVAL);
             // In parallel, because each gateway's first query takes seconds.
-            gateways.parallelStream().filter(index -> serves(index, nodes)).toList().forEach(gateways::remove);
+            gateways.parallelStream()
+                    .filter(index -> serves(index, nodes))
+                    .toList()
+                    .forEach(gateways::remove);
         }
     }
 
@@ -100,7 +106,10 @@ public final class LocalNodes {
     }
 
     private List<ProcessHandle> running(List<Integer> nodes) {
-        return nodes.stream().map(index -> process(index).running()).flatMap(Optional::stream).toList();
+        return nodes.stream()
+                .map(index -> process(index).running())
+                .flatMap(Optional::stream)
+                .toList();
     }
 
     private void checkStillRunning(List<Integer> nodes) throws IOException {
@@ -123,7 +132,8 @@ public final class LocalNodes {
             while (rows.next()) {
                 active.add(rows.getInt(1) - settings.port());
             }
-            return active.containsAll(nodes) && statement.executeQuery("SHOW SCHEMAS").next();
+            return active.containsAll(nodes)
+                    && statement.executeQuery("SHOW SCHEMAS").next();
         } catch (SQLException | CommandException _) {
             return false;
         }

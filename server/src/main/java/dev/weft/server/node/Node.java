@@ -35,7 +35,9 @@ final class Node implements AutoCloseable {
                 "Starting with %d threads, %s of heap and %s for training",
                 resources.threads(), new Size(resources.heapBytes()), new Size(resources.trainingBytes()));
         var node = new Node(settings, resources);
-        LOG.info("Serving at %s after %d ms", node.address(), ManagementFactory.getRuntimeMXBean().getUptime());
+        LOG.info(
+                "Serving at %s after %d ms",
+                node.address(), ManagementFactory.getRuntimeMXBean().getUptime());
         return node;
     }
 

@@ -35,7 +35,10 @@ public final class NodeCommand implements Callable<Integer> {
             description = "The cluster's one, three or five gateways. A node that finds itself here is one.")
     private List<String> gateways;
 
-    @Option(names = "--port", paramLabel = "P", description = "Also uses P+200, +400, +600 and +800. Default: the first gateway's, or 8080.")
+    @Option(
+            names = "--port",
+            paramLabel = "P",
+            description = "Also uses P+200, +400, +600 and +800. Default: the first gateway's, or 8080.")
     private Integer port;
 
     @Option(names = "--host", description = "This node's name for the others. Default: found from the gateways.")
@@ -65,7 +68,8 @@ public final class NodeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        var resources = new Resources(threads, memory.bytes(), Runtime.getRuntime().maxMemory());
+        var resources =
+                new Resources(threads, memory.bytes(), Runtime.getRuntime().maxMemory());
         Settings settings = settings(resources);
         PrintStream terminal = System.err;
         Path log = NodeLog.start(settings.directory());
@@ -90,8 +94,12 @@ public final class NodeCommand implements Callable<Integer> {
 
     private Settings settings(Resources resources) {
         int usualPort = port != null ? port : Gateway.DEFAULT_PORT;
-        List<Address> addresses = gateways.stream().map(text -> Address.parse(text, usualPort)).toList();
-        return Settings.builder(dir.toAbsolutePath(), addresses, port != null ? port : addresses.getFirst().port())
+        List<Address> addresses =
+                gateways.stream().map(text -> Address.parse(text, usualPort)).toList();
+        return Settings.builder(
+                        dir.toAbsolutePath(),
+                        addresses,
+                        port != null ? port : addresses.getFirst().port())
                 .host(host)
                 .machine(machine)
                 .rack(rack)

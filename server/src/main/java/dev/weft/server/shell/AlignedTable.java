@@ -30,17 +30,20 @@ final class AlignedTable {
 
     void print(PrintWriter out) {
         print(names, out);
-        out.println(Arrays.stream(widths).mapToObj(width -> "-".repeat(width + 2)).collect(joining("+")));
+        out.println(
+                Arrays.stream(widths).mapToObj(width -> "-".repeat(width + 2)).collect(joining("+")));
         rows.forEach(row -> print(row, out));
     }
 
     private void print(List<?> row, PrintWriter out) {
-        List<List<String>> cells = row.stream().map(value -> Values.text(value).lines().toList()).toList();
+        List<List<String>> cells =
+                row.stream().map(value -> Values.text(value).lines().toList()).toList();
         int height = Math.max(1, cells.stream().mapToInt(List::size).max().orElse(0));
         for (int line = 0; line < height; line++) {
             var joined = new StringJoiner(" | ", " ", "");
             for (int column = 0; column < widths.length; column++) {
-                String text = line < cells.get(column).size() ? cells.get(column).get(line) : "";
+                String text =
+                        line < cells.get(column).size() ? cells.get(column).get(line) : "";
                 String padding = " ".repeat(widths[column] - width(text));
                 joined.add(numeric[column] ? padding + text : text + padding);
             }
@@ -50,7 +53,9 @@ final class AlignedTable {
 
     private static int width(String text) {
         return text.lines()
-                .mapToInt(line -> line.codePoints().map(c -> Math.max(0, WCWidth.wcwidth(c))).sum())
+                .mapToInt(line -> line.codePoints()
+                        .map(c -> Math.max(0, WCWidth.wcwidth(c)))
+                        .sum())
                 .max()
                 .orElse(0);
     }

@@ -48,8 +48,7 @@ public enum Format {
         return count;
     }
 
-    private void print(List<String> names, List<List<Object>> rows, boolean first, PrintWriter out)
-            throws IOException {
+    private void print(List<String> names, List<List<Object>> rows, boolean first, PrintWriter out) throws IOException {
         switch (this) {
             case ALIGNED -> new AlignedTable(names, rows).print(out);
             case CSV -> {

@@ -111,7 +111,8 @@ public final class Session implements AutoCloseable {
     }
 
     private static String cancellation(Optional<TrainingWatch> watch) {
-        return watch.map(training -> "No longer waiting. The job goes on; STOP TRAINING " + training.model() + " ends it.")
+        return watch.map(training ->
+                        "No longer waiting. The job goes on; STOP TRAINING " + training.model() + " ends it.")
                 .orElse("Cancelled.");
     }
 

@@ -62,7 +62,8 @@ public final class Shell {
     }
 
     private static LineReader reader(Terminal terminal, Completions completions) {
-        String history = System.getenv().getOrDefault("WEFT_HISTORY", System.getProperty("user.home") + "/.weft_history");
+        String history =
+                System.getenv().getOrDefault("WEFT_HISTORY", System.getProperty("user.home") + "/.weft_history");
         return LineReaderBuilder.builder()
                 .terminal(terminal)
                 .parser(new UntilSemicolon())

@@ -32,7 +32,10 @@ final class Values {
                                 Types.TIME_WITH_TIMEZONE,
                                 Types.TIMESTAMP,
                                 Types.TIMESTAMP_WITH_TIMEZONE -> results.getString(column);
-                        default -> plain(results.getObject(column), columns.getColumnTypeName(column).contains("matrix"));
+                        default ->
+                            plain(
+                                    results.getObject(column),
+                                    columns.getColumnTypeName(column).contains("matrix"));
                     });
         }
         return row;
