@@ -1,0 +1,9 @@
+package dev.weft.trainer.job.protocol;
+
+/** One epoch of one job. */
+public record RunId(String job, long epoch) {
+    @Override
+    public String toString() {
+        return job + "." + epoch;
+    }
+}

@@ -1,0 +1,331 @@
+package dev.weft.trainer.job.steering;
+
+import dev.weft.trainer.feed.Spool;
+import dev.weft.trainer.job.protocol.Failure;
+import dev.weft.trainer.job.protocol.Failure.Kind;
+import dev.weft.trainer.job.protocol.Grant;
+import dev.weft.trainer.job.protocol.Report;
+import dev.weft.trainer.job.protocol.Report.Loss;
+import dev.weft.trainer.job.protocol.Report.Saved;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.OptionalLong;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** One attempt at a job, by one set of nodes. It goes on until it is over or broken, and is never repaired. */
+final class Epoch {
+    /** Agents report at least every two seconds. */
+    private static final long SILENCE_MILLIS = 10_000;
+
+    /** How long to gather reports after a failure, before deciding who caused it. */
+    private static final long INQUEST_MILLIS = 300;
+
+    private static final long NOTICEABLE_MILLIS = 5_000;
+    private static final long PATIENCE_MILLIS = 60_000;
+
+    /** @param culprits the nodes to do without next time */
+    record Breakdown(Kind kind, String reason, List<Worker> culprits) {}
+
+    private static final class Node {
+        final Worker worker;
+        long finished;
+        long heardAt;
+
+        Node(Worker worker, long finished, long heardAt) {
+            this.worker = worker;
+            this.finished = finished;
+            this.heardAt = heardAt;
+        }
+    }
+
+    private final Opening opening;
+    private final Goal goal;
+    private final Pace pace;
+    private final Supply supply;
+    private final int patience;
+    private final SequencedMap<String, Node> nodes = new LinkedHashMap<>();
+    private final NavigableMap<Long, Loss> losses = new TreeMap<>();
+    private final Map<Long, SequencedMap<String, Saved>> saved = new HashMap<>();
+    private final SequencedMap<String, String> blames = new LinkedHashMap<>();
+
+    private Optional<Failure> failure = Optional.empty();
+    private long failedAt;
+    private OptionalLong divergedAt = OptionalLong.empty();
+    private OptionalLong committingSince = OptionalLong.empty();
+    private OptionalDouble lastLoss = OptionalDouble.empty();
+    private long progressAt;
+
+    /** @param patience how many times longer than usual to wait for nodes that seem well but do nothing */
+    Epoch(Opening opening, Goal goal, int patience, long now) {
+        this.opening = opening;
+        // A restored version is the only one to save: all those before it have their records already.
+        this.goal = opening.restoring().isPresent()
+                ? new Goal(opening.restoring().getAsLong(), Goal.NONE, Goal.NONE)
+                : goal;
+        this.pace = new Pace(
+                opening.from(),
+                this.goal.version(),
+                this.goal.deadline(),
+                this.goal.commitEvery(),
+                opening.bytesPerNode(),
+                now);
+        this.supply = new Supply(opening.from());
+        this.patience = patience;
+        this.progressAt = now;
+        opening.workers().forEach(worker -> nodes.put(worker.id(), new Node(worker, opening.from(), now)));
+    }
+
+    Command start() {
+        return steer();
+    }
+
+    void learn(Event.InEpoch event, long now, List<Command> commands) {
+        switch (event) {
+            case Event.Reported(var report) -> hear(report, now);
+            case Event.Deserted(_, var node, var reason) -> lose(nodes.get(node), reason, now);
+            case Event.Fed(_, var spool) -> supply.add(spool);
+            case Event.NotFed(_, var reason) -> supply.failed(reason, now);
+            case Event.NotCommitted(_, var reason) -> fail(Failure.of(Kind.CLUSTER, reason), now);
+            case Event.Committed(_, var version) -> {
+                long saving = saved.remove(version).values().stream()
+                        .mapToLong(Saved::millis)
+                        .max()
+                        .orElse(0);
+                pace.committed(version, saving + now - committingSince.orElseThrow(), now);
+                committingSince = OptionalLong.empty();
+                losses.headMap(version, true).clear();
+                progressAt = now;
+                commands.add(new Command.ReleaseSpools(version + 1));
+            }
+        }
+    }
+
+    private void hear(Report report, long now) {
+        Node node = nodes.get(report.node());
+        node.heardAt = now;
+        for (Loss loss : report.losses()) {
+            if (loss.iteration() > pace.committed()) {
+                losses.put(loss.iteration(), loss);
+                lastLoss = OptionalDouble.of(loss.value());
+            }
+            if (!Float.isFinite(loss.value()) && loss.iteration() < divergedAt.orElse(Long.MAX_VALUE)) {
+                divergedAt = OptionalLong.of(loss.iteration());
+            }
+        }
+        for (Saved share : report.saved()) {
+            if (share.version() > pace.committed()) {
+                saved.computeIfAbsent(share.version(), _ -> new TreeMap<>()).put(report.node(), share);
+                progressAt = now;
+            }
+        }
+        if (report.finished() > node.finished) {
+            node.finished = report.finished();
+            progressAt = now;
+            pace.finished(nodes.values().stream().mapToLong(each -> each.finished).min().orElseThrow(), now);
+            supply.consumed(pace.finished());
+        }
+        report.failure().ifPresent(reported -> hearOfFailure(node, reported, now));
+    }
+
+    private void hearOfFailure(Node node, Failure reported, long now) {
+        if (reported.kind() == Kind.DIVERGED) {
+            // The node saves its versions in order, and this is the first that it could not.
+            pace.uncommitted().stream()
+                    .filter(version -> !saved.getOrDefault(version, new TreeMap<>()).containsKey(node.worker.id()))
+                    .findFirst()
+                    .filter(version -> version < divergedAt.orElse(Long.MAX_VALUE))
+                    .ifPresent(version -> divergedAt = OptionalLong.of(version));
+            return;
+        }
+        reported.blamed().ifPresent(blamed -> blames.putIfAbsent(node.worker.id(), blamed));
+        fail(Failure.of(reported.kind(), node.worker.name() + ": " + reported.message()), now);
+    }
+
+    /** Looks for nodes that have died, restarted or fallen silent, and for work that has stopped without a word. */
+    void watch(List<Worker> alive, long now) {
+        Set<Worker> up = new HashSet<>(alive);
+        for (Node node : nodes.values()) {
+            if (!up.contains(node.worker)) {
+                lose(node, "is down or cut off", now);
+            } else if (now - node.heardAt > SILENCE_MILLIS) {
+                lose(node, "has fallen silent", now);
+            }
+        }
+        if (!isWaitingForSpool() && now - progressAt > patience * Math.max(PATIENCE_MILLIS, 20 * iterationMillis())) {
+            fail(Failure.of(Kind.CLUSTER, waitingFor()), now);
+        }
+    }
+
+    /** The driver itself was held up, so the nodes' silence means nothing. */
+    void forgiveSilence(long now) {
+        nodes.values().forEach(node -> node.heardAt = now);
+        progressAt = now;
+    }
+
+    private void lose(Node node, String reason, long now) {
+        blames.put(node.worker.id(), node.worker.id());
+        fail(Failure.of(Kind.CLUSTER, node.worker.name() + " " + reason), now);
+    }
+
+    private void fail(Failure cause, long now) {
+        if (failure.isEmpty()) {
+            failedAt = now;
+        }
+        // Broken links follow from every other kind of failure, and their reports may well arrive first.
+        if (failure.isEmpty() || (failure.get().kind() == Kind.CLUSTER && cause.kind() != Kind.CLUSTER)) {
+            failure = Optional.of(cause);
+        }
+    }
+
+    void act(long now, List<Command> commands) {
+        if (failure.isPresent()) {
+            return;
+        }
+        commit(now).ifPresent(commands::add);
+        if (divergedAt.isPresent()) {
+            return;
+        }
+        boolean idle = pace.granted() == pace.finished();
+        if (pace.advance(supply.fed(), now)) {
+            progressAt = idle ? now : progressAt;
+            commands.add(steer());
+        }
+        supply.replenish(number(), pace.granted(), pace.end(), now).ifPresent(commands::add);
+    }
+
+    private Command steer() {
+        return new Command.Steer(number(), new Grant(pace.granted(), pace.uncommitted(), supply.spools()));
+    }
+
+    /** Versions are committed in order, one at a time, once every node has saved its share and told its losses. */
+    private Optional<Command> commit(long now) {
+        OptionalLong next = nextToCommit();
+        if (committingSince.isPresent() || next.isEmpty()) {
+            return Optional.empty();
+        }
+        long version = next.getAsLong();
+        if (pace.finished() < version || !saved.containsKey(version) || saved.get(version).size() < nodes.size()) {
+            return Optional.empty();
+        }
+        committingSince = OptionalLong.of(now);
+        return Optional.of(new Command.Commit(
+                number(),
+                pace.committed(),
+                version,
+                saved.get(version).values().stream().flatMap(share -> share.part().stream()).toList(),
+                new ArrayList<>(losses.headMap(version, true).values())));
+    }
+
+    private OptionalLong nextToCommit() {
+        return pace.uncommitted().stream()
+                .mapToLong(Long::longValue)
+                .filter(version -> version < divergedAt.orElse(Long.MAX_VALUE))
+                .findFirst();
+    }
+
+    Optional<Breakdown> breakdown(long now) {
+        if (divergedAt.isPresent() && nextToCommit().isEmpty()) {
+            String reason = "Training diverged: the loss or a weight is NaN or infinite at iteration %d"
+                    .formatted(divergedAt.getAsLong());
+            return Optional.of(new Breakdown(Kind.DIVERGED, reason, List.of()));
+        }
+        return failure.filter(_ -> now - failedAt >= INQUEST_MILLIS)
+                .map(cause -> new Breakdown(
+                        cause.kind(),
+                        cause.message(),
+                        Suspects.culprits(blames).stream().map(id -> nodes.get(id).worker).toList()));
+    }
+
+    void endSoon() {
+        pace.endSoon();
+    }
+
+    boolean isOver() {
+        return pace.isOver();
+    }
+
+    private boolean isWaitingForSpool() {
+        return pace.finished() >= supply.fed() && pace.finished() < pace.end();
+    }
+
+    boolean isRestoring() {
+        return opening.restoring().isPresent();
+    }
+
+    boolean hasProgressed() {
+        return pace.committed() > opening.from();
+    }
+
+    long number() {
+        return opening.epoch();
+    }
+
+    long committed() {
+        return pace.committed();
+    }
+
+    List<Spool> spools() {
+        return supply.spools();
+    }
+
+    /** How long until the goal, if the speed is known. */
+    OptionalLong millisLeft(long now) {
+        long left = goal.deadline() == Goal.NONE ? Goal.NONE : Math.max(0, goal.deadline() - now);
+        if (goal.version() != Goal.NONE && pace.iterationMillis() > 0) {
+            left = Math.min(left, (long) ((goal.version() - pace.finished()) * pace.iterationMillis()));
+        }
+        return left == Goal.NONE ? OptionalLong.empty() : OptionalLong.of(left);
+    }
+
+    Status status(long now) {
+        Optional<String> activity = Optional.empty();
+        Optional<String> stall = failure.map(Failure::message);
+        if (isWaitingForSpool()) {
+            activity = Optional.of("sampling the source");
+            stall = stall.or(() -> supply.trouble().map(reason -> "Cannot sample the source: " + reason));
+        } else if (now - progressAt > Math.max(NOTICEABLE_MILLIS, 3 * iterationMillis())) {
+            stall = stall.or(() -> Optional.of(waitingFor()));
+        }
+        if (isRestoring()) {
+            stall = stall.or(() ->
+                    Optional.of("Version %d has lost files, and is being computed again".formatted(goal.version())));
+        }
+        return new Status(
+                pace.finished() < 0 ? OptionalLong.empty() : OptionalLong.of(pace.finished()),
+                lastLoss,
+                pace.iterationMillis() > 0 ? OptionalDouble.of(pace.iterationMillis()) : OptionalDouble.empty(),
+                millisLeft(now),
+                nodes.size(),
+                activity,
+                stall);
+    }
+
+    private long iterationMillis() {
+        return Math.max((long) pace.iterationMillis(), opening.iterationMillis());
+    }
+
+    private String waitingFor() {
+        if (pace.granted() > pace.finished()) {
+            Node slowest = nodes.values().stream()
+                    .filter(node -> node.finished == pace.finished())
+                    .findFirst()
+                    .orElseThrow();
+            return "Waiting for %s to finish iteration %d".formatted(slowest.worker.name(), pace.finished() + 1);
+        }
+        long version = nextToCommit().orElse(pace.granted());
+        return nodes.values().stream()
+                .filter(node -> !saved.getOrDefault(version, new TreeMap<>()).containsKey(node.worker.id()))
+                .findFirst()
+                .map(node -> "Waiting for %s to save version %d".formatted(node.worker.name(), version))
+                .orElse("Waiting for the catalog to commit version " + version);
+    }
+}

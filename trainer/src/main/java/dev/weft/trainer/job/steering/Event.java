@@ -1,0 +1,48 @@
+package dev.weft.trainer.job.steering;
+
+import dev.weft.trainer.feed.Spool;
+import dev.weft.trainer.job.protocol.Report;
+import java.util.List;
+
+/** What a driver learns. */
+public sealed interface Event {
+    /** Comes several times a second, with the workers that are alive. */
+    record Tick(List<Worker> alive) implements Event {}
+
+    record StopRequested() implements Event {}
+
+    /** Asks for a commit now and then a new epoch, which is laid out afresh. */
+    record LayoutOutdated(String reason) implements Event {}
+
+    record Opened(Opening opening) implements Event {}
+
+    /** Opening an epoch may work later. */
+    record NotOpened(String reason) implements Event {}
+
+    /** The job can never finish. */
+    record Doomed(String reason) implements Event {}
+
+    /** Something that happened in one epoch, and means nothing in a later one. */
+    sealed interface InEpoch extends Event {
+        long epoch();
+    }
+
+    record Reported(Report report) implements InEpoch {
+        @Override
+        public long epoch() {
+            return report.run().epoch();
+        }
+    }
+
+    /** A node refused its work, or has forgotten it. */
+    record Deserted(long epoch, String node, String reason) implements InEpoch {}
+
+    record Fed(long epoch, Spool spool) implements InEpoch {}
+
+    record NotFed(long epoch, String reason) implements InEpoch {}
+
+    record Committed(long epoch, long version) implements InEpoch {}
+
+    /** The commit was refused, or its outcome is unknown. */
+    record NotCommitted(long epoch, String reason) implements InEpoch {}
+}

@@ -1,0 +1,25 @@
+package dev.weft.trainer.job.steering;
+
+import java.util.List;
+import java.util.OptionalLong;
+
+/**
+ * An epoch that the catalog has recorded, and that is laid out.
+ *
+ * @param from the committed version that it starts from, or -1
+ * @param restoring the committed version that it computes again, because its files are lost
+ * @param workers those that take part, in the layout's order
+ * @param bytesPerNode about how much state each of them holds
+ * @param iterationMillis a rough guess at the time of an iteration
+ */
+public record Opening(
+        long epoch,
+        long from,
+        OptionalLong restoring,
+        List<Worker> workers,
+        long bytesPerNode,
+        long iterationMillis) {
+    public Opening {
+        workers = List.copyOf(workers);
+    }
+}

@@ -1,0 +1,147 @@
+package dev.weft.trainer.job.steering;
+
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+
+/** Decides, within one epoch, how far the nodes may run and which versions they save. Times are in milliseconds. */
+final class Pace {
+    private static final int ITERATIONS_AHEAD_MIN = 2;
+    private static final int ITERATIONS_AHEAD_MAX = 20_000;
+    private static final long TIME_AHEAD = 1_000;
+    private static final double COMMIT_SHARE = 0.03;
+    private static final long COMMIT_INTERVAL_MIN = 1_000;
+    private static final long COMMIT_INTERVAL_MAX = 60_000;
+
+    /** A version that is being saved is a second copy of the node's state, in memory. */
+    private static final long UNCOMMITTED_BYTES_MAX = 64L << 20;
+
+    private static final int UNCOMMITTED_MAX = 8;
+    private static final long BYTES_SAVED_PER_MILLI_GUESS = 50_000;
+
+    private final long commitEvery;
+    private final long deadline;
+    private final int uncommittedMax;
+    private final NavigableSet<Long> uncommitted = new TreeSet<>();
+
+    private long end;
+    private long granted;
+    private long finished;
+    private long committed;
+    private long committedAt;
+    private long commitCost;
+    private long finishedAt = -1;
+    private double iterationMillis;
+
+    /** @param commitEvery 0 to commit as often as is cheap */
+    Pace(long from, long end, long deadline, long commitEvery, long bytesPerNode, long now) {
+        this.end = end;
+        this.deadline = deadline;
+        this.commitEvery = commitEvery;
+        this.uncommittedMax = Math.clamp(UNCOMMITTED_BYTES_MAX / Math.max(1, bytesPerNode), 1, UNCOMMITTED_MAX);
+        this.commitCost = bytesPerNode / BYTES_SAVED_PER_MILLI_GUESS;
+        this.granted = from;
+        this.finished = from;
+        this.committed = from;
+        this.committedAt = now;
+    }
+
+    /** Grants what can be granted now, but nothing after {@code fed}. Returns whether that was anything. */
+    boolean advance(long fed, long now) {
+        long before = granted;
+        while (granted < Math.min(end, Math.min(fed, finished + iterationsAhead()))) {
+            long next = granted + 1;
+            if (next > 0 && expectedEndOf(next, now) >= deadline) {
+                end = next;
+            }
+            if (next == 0 || next == end || isCommitDue(next, fed, now)) {
+                if (uncommitted.size() == uncommittedMax) {
+                    break;
+                }
+                uncommitted.add(next);
+            }
+            granted = next;
+        }
+        return granted > before;
+    }
+
+    /** Ends the epoch at the nearest version that can still be saved. */
+    void endSoon() {
+        // Nodes may be past the point where they could set aside an iteration that was granted without being kept.
+        boolean saved = granted == committed || uncommitted.contains(granted);
+        end = Math.min(end, Math.max(0, saved ? granted : granted + 1));
+    }
+
+    /** Every node has finished this iteration. */
+    void finished(long iteration, long now) {
+        if (iteration <= finished) {
+            return;
+        }
+        // The first iteration of an epoch includes its start-up, and says nothing about the others.
+        if (finishedAt >= 0) {
+            double sample = Math.max(0.01, (double) (now - finishedAt) / (iteration - finished));
+            iterationMillis = iterationMillis == 0 ? sample : (iterationMillis + sample) / 2;
+        }
+        finished = iteration;
+        finishedAt = iteration > 0 ? now : -1;
+    }
+
+    void committed(long version, long cost, long now) {
+        uncommitted.remove(version);
+        committed = version;
+        committedAt = now;
+        commitCost = cost;
+    }
+
+    private boolean isCommitDue(long iteration, long fed, long now) {
+        if (commitEvery > 0) {
+            return iteration % commitEvery == 0;
+        }
+        // The next spool may take minutes, and work should not lie unsaved meanwhile.
+        if (iteration == fed) {
+            return true;
+        }
+        long interval = Math.clamp((long) (commitCost / COMMIT_SHARE), COMMIT_INTERVAL_MIN, COMMIT_INTERVAL_MAX);
+        return uncommitted.isEmpty() && expectedEndOf(iteration + 1, now) + commitCost > committedAt + interval;
+    }
+
+    private long expectedEndOf(long iteration, long now) {
+        return now + (long) ((iteration - finished) * iterationMillis);
+    }
+
+    long iterationsAhead() {
+        return iterationMillis == 0
+                ? ITERATIONS_AHEAD_MIN
+                : Math.clamp((long) Math.ceil(TIME_AHEAD / iterationMillis), ITERATIONS_AHEAD_MIN, ITERATIONS_AHEAD_MAX);
+    }
+
+    boolean isOver() {
+        return committed >= end;
+    }
+
+    long end() {
+        return end;
+    }
+
+    long granted() {
+        return granted;
+    }
+
+    long finished() {
+        return finished;
+    }
+
+    long committed() {
+        return committed;
+    }
+
+    /** In ascending order. */
+    List<Long> uncommitted() {
+        return List.copyOf(uncommitted);
+    }
+
+    /** Zero until it has been measured. */
+    double iterationMillis() {
+        return iterationMillis;
+    }
+}

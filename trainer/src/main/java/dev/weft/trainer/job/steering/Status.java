@@ -1,0 +1,39 @@
+package dev.weft.trainer.job.steering;
+
+import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.OptionalLong;
+
+/**
+ * How a running job is doing.
+ *
+ * @param iteration the last that every node has finished, committed or not
+ * @param activity what a job that is not iterating is busy with, when nothing is wrong
+ */
+public record Status(
+        OptionalLong iteration,
+        OptionalDouble loss,
+        OptionalDouble iterationMillis,
+        OptionalLong millisLeft,
+        int nodes,
+        Optional<String> activity,
+        Optional<String> stalledBecause) {
+    public static Status stalled(String reason) {
+        return idle(Optional.empty(), Optional.of(reason));
+    }
+
+    public static Status busy(String activity) {
+        return idle(Optional.of(activity), Optional.empty());
+    }
+
+    private static Status idle(Optional<String> activity, Optional<String> stalledBecause) {
+        return new Status(
+                OptionalLong.empty(),
+                OptionalDouble.empty(),
+                OptionalDouble.empty(),
+                OptionalLong.empty(),
+                0,
+                activity,
+                stalledBecause);
+    }
+}

@@ -1,0 +1,191 @@
+package dev.weft.trainer.job.steering;
+
+import dev.weft.trainer.job.protocol.Failure.Kind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Takes a job from epoch to epoch until it ends. Times are in milliseconds, on any clock that never goes back.
+ *
+ * <p>It knows one cure for every fault: close the epoch and open another from the last committed version. That is safe
+ * whatever happened, even to a commit of unknown outcome, because the catalog fences the old epoch in the same
+ * transaction that tells the new one where to start.
+ */
+public final class Steering {
+    private static final long RETRY_MILLIS = 500;
+    private static final long RETRY_MILLIS_MAX = 4_000;
+    private static final long PAUSE_MILLIS = 3_000;
+    private static final int UNEXPECTED_FAILURES_MAX = 3;
+    private static final int PATIENCE_DOUBLINGS_MAX = 4;
+
+    /** A new layout costs a commit and a reload, which a job that is about to end would not win back. */
+    private static final long WORTH_A_LAYOUT_MILLIS = 10_000;
+
+    private sealed interface Phase {}
+
+    private record Resting(long until) implements Phase {}
+
+    private record Awaiting(List<Worker> offered) implements Phase {}
+
+    private record Running(Epoch epoch) implements Phase {}
+
+    private record Ended() implements Phase {}
+
+    private final Goal goal;
+    private final Suspects suspects = new Suspects();
+
+    private Phase phase = new Resting(Long.MIN_VALUE);
+    private Optional<List<Worker>> alive = Optional.empty();
+    private List<Worker> considered = List.of();
+    private Optional<String> setback = Optional.empty();
+    private long tickedAt;
+    private boolean stopping;
+    private boolean changingLayout;
+    private int failuresInARow;
+    private int unexpectedInARow;
+
+    public Steering(Goal goal) {
+        this.goal = goal;
+    }
+
+    public List<Command> handle(Event event, long now) {
+        List<Command> commands = new ArrayList<>();
+        if (phase instanceof Ended) {
+            return commands;
+        }
+        learn(event, now, commands);
+        if (phase instanceof Running(var epoch)) {
+            run(epoch, now, commands);
+        }
+        if (phase instanceof Resting(long until)) {
+            rest(until, now, commands);
+        }
+        return commands;
+    }
+
+    private void learn(Event event, long now, List<Command> commands) {
+        switch (event) {
+            case Event.Tick(var workers) -> {
+                if (phase instanceof Running(var epoch) && now - tickedAt > PAUSE_MILLIS) {
+                    epoch.forgiveSilence(now);
+                }
+                if (phase instanceof Running(var epoch)) {
+                    epoch.watch(workers, now);
+                    reconsider(epoch, trusted(workers, now), now, commands);
+                }
+                alive = Optional.of(workers);
+                tickedAt = now;
+            }
+            case Event.StopRequested _ -> stopping = true;
+            case Event.LayoutOutdated _ -> changingLayout = phase instanceof Running;
+            case Event.Opened(var opening) -> {
+                considered = ((Awaiting) phase).offered();
+                Epoch epoch = new Epoch(opening, goal, 1 << Math.min(failuresInARow, PATIENCE_DOUBLINGS_MAX), now);
+                phase = new Running(epoch);
+                setback = Optional.empty();
+                if (!epoch.isOver()) {
+                    commands.add(epoch.start());
+                }
+            }
+            case Event.NotOpened(var reason) -> {
+                setback = Optional.of(reason);
+                phase = new Resting(now + RETRY_MILLIS);
+            }
+            case Event.Doomed(var reason) -> end(Optional.of(reason), commands);
+            case Event.InEpoch news -> {
+                if (phase instanceof Running(var epoch) && epoch.number() == news.epoch()) {
+                    epoch.learn(news, now, commands);
+                }
+            }
+        }
+    }
+
+    private void run(Epoch epoch, long now, List<Command> commands) {
+        if (stopping && epoch.isRestoring()) {
+            end(Optional.empty(), commands);
+            return;
+        }
+        if ((stopping || changingLayout) && !epoch.isRestoring()) {
+            epoch.endSoon();
+        }
+        epoch.act(now, commands);
+        if (epoch.hasProgressed()) {
+            failuresInARow = 0;
+            unexpectedInARow = 0;
+        }
+        if (epoch.isOver()) {
+            boolean arrived = stopping || epoch.committed() >= goal.version() || now >= goal.deadline();
+            if (!epoch.isRestoring() && (arrived || !changingLayout)) {
+                end(Optional.empty(), commands);
+            } else {
+                close(epoch, now, commands);
+            }
+            return;
+        }
+        epoch.breakdown(now).ifPresent(breakdown -> recover(epoch, breakdown, now, commands));
+    }
+
+    private void recover(Epoch epoch, Epoch.Breakdown breakdown, long now, List<Command> commands) {
+        if (breakdown.kind() == Kind.DIVERGED
+                || (breakdown.kind() == Kind.UNEXPECTED && ++unexpectedInARow == UNEXPECTED_FAILURES_MAX)) {
+            end(Optional.of(breakdown.reason()), commands);
+            return;
+        }
+        breakdown.culprits().forEach(worker -> suspects.ban(worker, now));
+        setback = Optional.of("Recovering: " + breakdown.reason());
+        close(epoch, now + Math.min(RETRY_MILLIS * failuresInARow++, RETRY_MILLIS_MAX), commands);
+        if (breakdown.kind() == Kind.SPOOL) {
+            commands.add(new Command.DiscardSpools(epoch.spools()));
+        }
+    }
+
+    private void rest(long until, long now, List<Command> commands) {
+        if (stopping || (now >= goal.deadline() && setback.isPresent())) {
+            end(Optional.empty(), commands);
+        } else if (now >= until && alive.isPresent()) {
+            List<Worker> trusted = trusted(alive.get(), now);
+            List<Worker> banned = alive.get().stream()
+                    .filter(worker -> suspects.isBanned(worker, now))
+                    .toList();
+            phase = new Awaiting(trusted);
+            commands.add(new Command.Open(trusted, banned));
+        }
+    }
+
+    /** Gives the planner one look at each node that has joined, returned or served its ban since the epoch began. */
+    private void reconsider(Epoch epoch, List<Worker> trusted, long now, List<Command> commands) {
+        if (epoch.millisLeft(now).orElse(0) > WORTH_A_LAYOUT_MILLIS
+                && !trusted.equals(considered)
+                && !considered.containsAll(trusted)) {
+            considered = trusted;
+            commands.add(new Command.Reconsider(epoch.number(), trusted));
+        }
+    }
+
+    private List<Worker> trusted(List<Worker> workers, long now) {
+        return workers.stream().filter(worker -> !suspects.isBanned(worker, now)).toList();
+    }
+
+    private void close(Epoch epoch, long restUntil, List<Command> commands) {
+        commands.add(new Command.Close(epoch.number()));
+        changingLayout = false;
+        phase = new Resting(restUntil);
+    }
+
+    private void end(Optional<String> error, List<Command> commands) {
+        if (phase instanceof Running(var epoch)) {
+            commands.add(new Command.Close(epoch.number()));
+        }
+        commands.add(new Command.End(error));
+        phase = new Ended();
+    }
+
+    public Status status(long now) {
+        return switch (phase) {
+            case Running(var epoch) -> epoch.status(now);
+            case Resting _, Awaiting _ -> setback.map(Status::stalled).orElseGet(() -> Status.busy("starting"));
+            case Ended _ -> Status.busy("ending");
+        };
+    }
+}
