@@ -1,5 +1,6 @@
 package dev.weft.trainer.job.protocol;
 
+import dev.weft.trainer.version.Loss;
 import dev.weft.trainer.version.Part;
 import java.util.List;
 import java.util.Optional;
@@ -15,9 +16,6 @@ public record Report(
         losses = List.copyOf(losses);
         saved = List.copyOf(saved);
     }
-
-    /** @param seconds since the end of the iteration before, on the node that computed the loss */
-    public record Loss(long iteration, float value, float seconds) {}
 
     /** @param part empty if the node holds none of the state */
     public record Saved(long version, Optional<Part> part, long millis) {}

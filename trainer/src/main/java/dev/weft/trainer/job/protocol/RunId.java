@@ -1,7 +1,7 @@
 package dev.weft.trainer.job.protocol;
 
 /** One epoch of one job. */
-public record RunId(String job, long epoch) {
+public record RunId(long job, long epoch) {
     @Override
     public String toString() {
         return job + "." + epoch;

@@ -2,7 +2,7 @@ package dev.weft.trainer.job.steering;
 
 import dev.weft.trainer.feed.Spool;
 import dev.weft.trainer.job.protocol.Grant;
-import dev.weft.trainer.job.protocol.Report.Loss;
+import dev.weft.trainer.version.Loss;
 import dev.weft.trainer.version.Part;
 import java.util.List;
 import java.util.Optional;

@@ -5,7 +5,7 @@ import dev.weft.trainer.job.protocol.Failure;
 import dev.weft.trainer.job.protocol.Failure.Kind;
 import dev.weft.trainer.job.protocol.Grant;
 import dev.weft.trainer.job.protocol.Report;
-import dev.weft.trainer.job.protocol.Report.Loss;
+import dev.weft.trainer.version.Loss;
 import dev.weft.trainer.job.protocol.Report.Saved;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,0 +1,20 @@
+package dev.weft.trainer.version;
+
+import dev.weft.store.Store;
+import dev.weft.trainer.feed.FeedSpec;
+import dev.weft.trainer.feed.Source;
+import dev.weft.trainer.model.Model;
+
+/**
+ * Everything that one job's iterations depend on, apart from the version that they start from. The batch of an
+ * iteration follows from its number, so the feed has no position to remember.
+ *
+ * @param after the version that the job started from, or -1
+ * @param model as it was defined then
+ */
+public record Recipe(long after, Model model, Source source) {
+    public FeedSpec feedSpec(Store store) {
+        return new FeedSpec(
+                source, model.encoding(store), model.options().seed(), model.options().batchSize());
+    }
+}

@@ -1,0 +1,22 @@
+package dev.weft.trainer.version;
+
+import dev.weft.store.FileRef;
+import java.time.Instant;
+import java.util.Optional;
+
+/**
+ * The commit record of the state after one iteration.
+ *
+ * @param fingerprint of all of the state, however it is tiled
+ * @param minCopies the fewest machines on which any of its files was synced when it was committed
+ * @param loss of the iteration that made it
+ */
+public record Version(
+        long number,
+        Instant committedAt,
+        String fingerprint,
+        int minCopies,
+        long bytes,
+        Optional<Float> loss,
+        long job,
+        FileRef manifest) {}

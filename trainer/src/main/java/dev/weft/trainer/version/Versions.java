@@ -1,0 +1,118 @@
+package dev.weft.trainer.version;
+
+import dev.weft.cluster.catalog.Entry;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.catalog.Transaction;
+import dev.weft.store.FileRef;
+import dev.weft.trainer.model.Model;
+import dev.weft.trainer.model.ModelException;
+import dev.weft.trainer.model.ModelException.Reason;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/** Where a model's versions, and the recipes that made them, are in the catalog. */
+public final class Versions {
+    private Versions() {}
+
+    public static Optional<Version> latest(Snapshot snapshot, Model model) {
+        return snapshot.last(prefix(model)).map(entry -> entry.as(Version.class));
+    }
+
+    /** -1 for a model that has never been trained. */
+    public static long latestNumber(Snapshot snapshot, Model model) {
+        return latest(snapshot, model).map(Version::number).orElse(-1L);
+    }
+
+    public static Optional<Version> find(Snapshot snapshot, Model model, long number) {
+        return snapshot.get(key(model, number), Version.class);
+    }
+
+    /**
+     * The version that a reader asks for: a given one, or else the latest.
+     *
+     * @throws ModelException if there is no such version
+     */
+    public static Version get(Snapshot snapshot, Model model, OptionalLong number) {
+        Version latest = latest(snapshot, model)
+                .orElseThrow(() -> new ModelException(
+                        Reason.NOT_FOUND,
+                        "Model '%s' has no version yet; TRAIN MODEL makes the first".formatted(model.name())));
+        if (number.isEmpty()) {
+            return latest;
+        }
+        return find(snapshot, model, number.getAsLong())
+                .orElseThrow(() -> new ModelException(
+                        Reason.NOT_FOUND,
+                        "Model '%1$s' has no version %2$d; the latest is %3$d, and %1$s.versions lists those that are kept"
+                                .formatted(model.name(), number.getAsLong(), latest.number())));
+    }
+
+    /** Those that are kept, oldest first. */
+    public static List<Version> all(Snapshot snapshot, Model model) {
+        return snapshot.scan(prefix(model), Version.class);
+    }
+
+    /** What made a committed iteration, for as long as some version of the same job is kept. */
+    public static Optional<Recipe> recipe(Snapshot snapshot, Model model, long iteration) {
+        if (iteration > latestNumber(snapshot, model)) {
+            return Optional.empty();
+        }
+        return snapshot.scan(recipePrefix(model), Recipe.class).reversed().stream()
+                .filter(recipe -> recipe.after() < iteration)
+                .findFirst();
+    }
+
+    /** Adds the next version, on condition that no other has been added, and lets go of those that are too old. */
+    public static void append(Transaction.Builder transaction, Recipe recipe, Version version) {
+        Model model = recipe.model();
+        String recipeKey = recipePrefix(model) + digits(recipe.after() + 1);
+        if (transaction.snapshot().get(recipeKey).isEmpty()) {
+            transaction.put(recipeKey, recipe, recipe.source().files());
+        }
+        put(transaction, model, version);
+        List<Version> older = all(transaction.snapshot(), model);
+        int surplus = Math.max(0, older.size() + 1 - model.options().keepVersions());
+        older.subList(0, surplus).forEach(old -> transaction.delete(key(model, old.number())));
+
+        long oldestKept = surplus < older.size() ? older.get(surplus).number() : version.number();
+        long oldestNeeded = oldestKept > recipe.after()
+                ? recipe.after()
+                : recipe(transaction.snapshot(), model, oldestKept).orElseThrow().after();
+        for (Entry entry : transaction.snapshot().scan(recipePrefix(model))) {
+            if (entry.as(Recipe.class).after() < oldestNeeded) {
+                transaction.delete(entry.key());
+            }
+        }
+    }
+
+    /** Writes one version's record, on condition that the model's versions are as they were. */
+    public static void put(Transaction.Builder transaction, Model model, Version version) {
+        transaction
+                .requireUnchangedUnder(prefix(model))
+                .put(key(model, version.number()), version, FileRef.names(List.of(version.manifest())));
+    }
+
+    public static void deleteAll(Transaction.Builder transaction, Model model) {
+        for (String prefix : List.of(prefix(model), recipePrefix(model))) {
+            transaction.requireUnchangedUnder(prefix);
+            transaction.snapshot().scan(prefix).forEach(entry -> transaction.delete(entry.key()));
+        }
+    }
+
+    private static String prefix(Model model) {
+        return "version/" + model.id() + "/";
+    }
+
+    private static String recipePrefix(Model model) {
+        return "recipe/" + model.id() + "/";
+    }
+
+    private static String key(Model model, long number) {
+        return prefix(model) + digits(number);
+    }
+
+    private static String digits(long number) {
+        return "%019d".formatted(number);
+    }
+}
