@@ -18,7 +18,8 @@ public record Definition(ModelOptions options, SourceQuery source, String progra
     public Definition altered(Map<String, Object> changes) {
         ModelOptions altered = options.altered(changes);
         boolean sameNetwork = altered.network().equals(options.network());
-        return new Definition(altered, source, sameNetwork ? program : altered.expansion().orElseThrow());
+        return new Definition(
+                altered, source, sameNetwork ? program : altered.expansion().orElseThrow());
     }
 
     /** The same model, as if its program had been written by hand. */

@@ -1,10 +1,10 @@
 package dev.weft.trainer.model;
 
+import com.google.common.base.Throwables;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import com.google.common.util.concurrent.UncheckedExecutionException;
-import com.google.common.base.Throwables;
 import dev.weft.algebra.Program;
 import dev.weft.algebra.Signature;
 import dev.weft.algebra.language.Programs;

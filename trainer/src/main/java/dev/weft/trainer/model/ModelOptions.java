@@ -72,7 +72,8 @@ public record ModelOptions(
                 values.text("id"),
                 values.choice("task", Task.class).orElse(Task.CLASSIFICATION),
                 ownProgram ? Optional.empty() : Optional.of(network(values)),
-                values.number("learning_rate", rate -> rate >= 0, "a number of at least 0").orElse(0.001),
+                values.number("learning_rate", rate -> rate >= 0, "a number of at least 0")
+                        .orElse(0.001),
                 values.count("batch_size", BATCH_SIZE_MAX).orElse(256),
                 values.integer("seed").orElse(0L),
                 values.weights("class_weights"),
@@ -98,8 +99,10 @@ public record ModelOptions(
                 values.widths("hidden").orElse(List.of(128)),
                 values.choice("activation", Activation.class).orElse(Activation.RELU),
                 values.choice("optimizer", Optimizer.class).orElse(Optimizer.ADAM),
-                values.number("weight_decay", decay -> decay >= 0, "a number of at least 0").orElse(0.0),
-                values.number("dropout", rate -> rate >= 0 && rate < 1, "at least 0 and below 1").orElse(0.0));
+                values.number("weight_decay", decay -> decay >= 0, "a number of at least 0")
+                        .orElse(0.0),
+                values.number("dropout", rate -> rate >= 0 && rate < 1, "at least 0 and below 1")
+                        .orElse(0.0));
     }
 
     /** The inverse of {@link #from}. */

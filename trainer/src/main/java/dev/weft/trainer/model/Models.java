@@ -33,6 +33,7 @@ public final class Models {
     }
 
     public static Transaction.Builder put(Transaction.Builder transaction, Model model) {
-        return transaction.put(key(model.name()), model, FileRef.names(List.of(model.inputs().encoding())));
+        return transaction.put(
+                key(model.name()), model, FileRef.names(List.of(model.inputs().encoding())));
     }
 }

@@ -66,11 +66,13 @@ public final class OptionValues {
 
     public <E extends Enum<E>> Optional<E> choice(String name, Class<E> type) {
         List<E> choices = Arrays.asList(type.getEnumConstants());
-        String expected = choices.stream().map(OptionValues::nameOf).collect(Collectors.joining("', '", "one of '", "'"));
-        return get(name, String.class, expected).map(text -> choices.stream()
-                .filter(choice -> choice.name().equalsIgnoreCase(text))
-                .findFirst()
-                .orElseThrow(() -> mustBe(name, expected)));
+        String expected =
+                choices.stream().map(OptionValues::nameOf).collect(Collectors.joining("', '", "one of '", "'"));
+        return get(name, String.class, expected)
+                .map(text -> choices.stream()
+                        .filter(choice -> choice.name().equalsIgnoreCase(text))
+                        .findFirst()
+                        .orElseThrow(() -> mustBe(name, expected)));
     }
 
     public Optional<List<Integer>> widths(String name) {
@@ -118,8 +120,8 @@ public final class OptionValues {
         return known.stream()
                 .min(Comparator.comparing((String other) ->
                                 !(other.startsWith(name) || (other.length() > 2 && name.contains(other))))
-                        .thenComparingDouble(other ->
-                                (double) editDistance(name, other) / Math.max(name.length(), other.length())))
+                        .thenComparingDouble(
+                                other -> (double) editDistance(name, other) / Math.max(name.length(), other.length())))
                 .orElseThrow();
     }
 

@@ -22,7 +22,9 @@ public final class Coverage {
                 "the nodes saved %s, but the state is %s",
                 bySlot.keySet(),
                 step.state().keySet());
-        step.state().forEach((slot, operator) -> check(slot, step.operators().get(operator).shape().whole(), bySlot.get(slot)));
+        step.state()
+                .forEach((slot, operator) ->
+                        check(slot, step.operators().get(operator).shape().whole(), bySlot.get(slot)));
     }
 
     private static void check(Slot slot, Rect whole, List<Tile> tiles) {

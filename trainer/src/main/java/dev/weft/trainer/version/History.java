@@ -59,9 +59,11 @@ public record History(List<Segment> segments, List<Loss> recent) {
             // Merging is only tidiness, and must not hold up a commit.
         }
         ByteBuffer bytes = ByteBuffer.allocate(loose.size() * LOSS_BYTES);
-        loose.forEach(loss -> bytes.putLong(loss.iteration()).putFloat(loss.value()).putFloat(loss.seconds()));
+        loose.forEach(
+                loss -> bytes.putLong(loss.iteration()).putFloat(loss.value()).putFloat(loss.seconds()));
         FileRef file = store.write(lease, placement, bytes.flip()).ref();
-        sealed.add(new Segment(file, loose.getFirst().iteration(), loose.getLast().iteration()));
+        sealed.add(
+                new Segment(file, loose.getFirst().iteration(), loose.getLast().iteration()));
         return new History(sealed, List.of());
     }
 }

@@ -50,7 +50,9 @@ public final class PartWriter implements AutoCloseable {
     /** The values are not needed once this returns. */
     public void add(Slot slot, Rect rect, Matrix values) {
         placed.add(new Placed(slot, rect, file.position() + staged));
-        long key = Hashing.farmHashFingerprint64().hashString(slot.toString(), UTF_8).asLong();
+        long key = Hashing.farmHashFingerprint64()
+                .hashString(slot.toString(), UTF_8)
+                .asLong();
         List<Span> columns = block.columns(rect, rect);
         for (Span band : block.bands(rect, rect)) {
             for (Span cols : columns) {

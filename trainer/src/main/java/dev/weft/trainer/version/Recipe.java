@@ -15,6 +15,9 @@ import dev.weft.trainer.model.Model;
 public record Recipe(long after, Model model, Source source) {
     public FeedSpec feedSpec(Store store) {
         return new FeedSpec(
-                source, model.encoding(store), model.options().seed(), model.options().batchSize());
+                source,
+                model.encoding(store),
+                model.options().seed(),
+                model.options().batchSize());
     }
 }

@@ -78,7 +78,9 @@ public final class Versions {
         long oldestKept = surplus < older.size() ? older.get(surplus).number() : version.number();
         long oldestNeeded = oldestKept > recipe.after()
                 ? recipe.after()
-                : recipe(transaction.snapshot(), model, oldestKept).orElseThrow().after();
+                : recipe(transaction.snapshot(), model, oldestKept)
+                        .orElseThrow()
+                        .after();
         for (Entry entry : transaction.snapshot().scan(recipePrefix(model))) {
             if (entry.as(Recipe.class).after() < oldestNeeded) {
                 transaction.delete(entry.key());

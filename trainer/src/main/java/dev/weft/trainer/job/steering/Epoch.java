@@ -5,8 +5,8 @@ import dev.weft.trainer.job.protocol.Failure;
 import dev.weft.trainer.job.protocol.Failure.Kind;
 import dev.weft.trainer.job.protocol.Grant;
 import dev.weft.trainer.job.protocol.Report;
-import dev.weft.trainer.version.Loss;
 import dev.weft.trainer.job.protocol.Report.Saved;
+import dev.weft.trainer.version.Loss;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -91,11 +91,11 @@ final class Epoch {
     void learn(Event.InEpoch event, long now, List<Command> commands) {
         switch (event) {
             case Event.Reported(var report) -> hear(report, now);
-            case Event.Deserted(_, var node, var reason) -> lose(nodes.get(node), reason, now);
-            case Event.Fed(_, var spool) -> supply.add(spool);
-            case Event.NotFed(_, var reason) -> supply.failed(reason, now);
-            case Event.NotCommitted(_, var reason) -> fail(Failure.of(Kind.CLUSTER, reason), now);
-            case Event.Committed(_, var version) -> {
+            case Event.Deserted(var _, var node, var reason) -> lose(nodes.get(node), reason, now);
+            case Event.Fed(var _, var spool) -> supply.add(spool);
+            case Event.NotFed(var _, var reason) -> supply.failed(reason, now);
+            case Event.NotCommitted(var _, var reason) -> fail(Failure.of(Kind.CLUSTER, reason), now);
+            case Event.Committed(var _, var version) -> {
                 long saving = saved.remove(version).values().stream()
                         .mapToLong(Saved::millis)
                         .max()
@@ -130,7 +130,12 @@ final class Epoch {
         if (report.finished() > node.finished) {
             node.finished = report.finished();
             progressAt = now;
-            pace.finished(nodes.values().stream().mapToLong(each -> each.finished).min().orElseThrow(), now);
+            pace.finished(
+                    nodes.values().stream()
+                            .mapToLong(each -> each.finished)
+                            .min()
+                            .orElseThrow(),
+                    now);
             supply.consumed(pace.finished());
         }
         report.failure().ifPresent(reported -> hearOfFailure(node, reported, now));
@@ -140,7 +145,8 @@ final class Epoch {
         if (reported.kind() == Kind.DIVERGED) {
             // The node saves its versions in order, and this is the first that it could not.
             pace.uncommitted().stream()
-                    .filter(version -> !saved.getOrDefault(version, new TreeMap<>()).containsKey(node.worker.id()))
+                    .filter(version ->
+                            !saved.getOrDefault(version, new TreeMap<>()).containsKey(node.worker.id()))
                     .findFirst()
                     .filter(version -> version < divergedAt.orElse(Long.MAX_VALUE))
                     .ifPresent(version -> divergedAt = OptionalLong.of(version));
@@ -213,7 +219,9 @@ final class Epoch {
             return Optional.empty();
         }
         long version = next.getAsLong();
-        if (pace.finished() < version || !saved.containsKey(version) || saved.get(version).size() < nodes.size()) {
+        if (pace.finished() < version
+                || !saved.containsKey(version)
+                || saved.get(version).size() < nodes.size()) {
             return Optional.empty();
         }
         committingSince = OptionalLong.of(now);
@@ -221,7 +229,9 @@ final class Epoch {
                 number(),
                 pace.committed(),
                 version,
-                saved.get(version).values().stream().flatMap(share -> share.part().stream()).toList(),
+                saved.get(version).values().stream()
+                        .flatMap(share -> share.part().stream())
+                        .toList(),
                 new ArrayList<>(losses.headMap(version, true).values())));
     }
 
@@ -242,7 +252,9 @@ final class Epoch {
                 .map(cause -> new Breakdown(
                         cause.kind(),
                         cause.message(),
-                        Suspects.culprits(blames).stream().map(id -> nodes.get(id).worker).toList()));
+                        Suspects.culprits(blames).stream()
+                                .map(id -> nodes.get(id).worker)
+                                .toList()));
     }
 
     void endSoon() {

@@ -13,12 +13,7 @@ import java.util.OptionalLong;
  * @param iterationMillis a rough guess at the time of an iteration
  */
 public record Opening(
-        long epoch,
-        long from,
-        OptionalLong restoring,
-        List<Worker> workers,
-        long bytesPerNode,
-        long iterationMillis) {
+        long epoch, long from, OptionalLong restoring, List<Worker> workers, long bytesPerNode, long iterationMillis) {
     public Opening {
         workers = List.copyOf(workers);
     }

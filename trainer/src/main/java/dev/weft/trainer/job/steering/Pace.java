@@ -112,7 +112,8 @@ final class Pace {
     long iterationsAhead() {
         return iterationMillis == 0
                 ? ITERATIONS_AHEAD_MIN
-                : Math.clamp((long) Math.ceil(TIME_AHEAD / iterationMillis), ITERATIONS_AHEAD_MIN, ITERATIONS_AHEAD_MAX);
+                : Math.clamp(
+                        (long) Math.ceil(TIME_AHEAD / iterationMillis), ITERATIONS_AHEAD_MIN, ITERATIONS_AHEAD_MAX);
     }
 
     boolean isOver() {

@@ -164,7 +164,9 @@ public final class Steering {
     }
 
     private List<Worker> trusted(List<Worker> workers, long now) {
-        return workers.stream().filter(worker -> !suspects.isBanned(worker, now)).toList();
+        return workers.stream()
+                .filter(worker -> !suspects.isBanned(worker, now))
+                .toList();
     }
 
     private void close(Epoch epoch, long restUntil, List<Command> commands) {

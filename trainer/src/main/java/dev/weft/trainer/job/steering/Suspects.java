@@ -30,7 +30,9 @@ final class Suspects {
     /** A new process is not held to account for the first death on its node. */
     boolean isBanned(Worker worker, long now) {
         Ban ban = bans.get(worker.id());
-        return ban != null && now < ban.until() && (ban.strikes() > 1 || ban.boot().equals(worker.boot()));
+        return ban != null
+                && now < ban.until()
+                && (ban.strikes() > 1 || ban.boot().equals(worker.boot()));
     }
 
     /**
@@ -50,8 +52,10 @@ final class Suspects {
             }
             if (trail.contains(node)) {
                 List<String> circle = trail.subList(trail.indexOf(node), trail.size());
-                String firstToFail =
-                        blames.keySet().stream().filter(circle::contains).findFirst().orElseThrow();
+                String firstToFail = blames.keySet().stream()
+                        .filter(circle::contains)
+                        .findFirst()
+                        .orElseThrow();
                 node = blames.get(firstToFail);
             }
             culprits.add(node);
