@@ -1,0 +1,13 @@
+package dev.weft.planner.layout;
+
+/**
+ * What the planner knows of a node.
+ *
+ * @param flops what one core does in a second, in a large matrix product
+ * @param memoryBytes the node's budget for training
+ */
+public record Machine(double flops, int cores, long memoryBytes) {
+    public double totalFlops() {
+        return flops * cores;
+    }
+}

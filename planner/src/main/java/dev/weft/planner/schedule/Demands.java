@@ -1,0 +1,38 @@
+package dev.weft.planner.schedule;
+
+import dev.weft.planner.layout.Tile;
+import dev.weft.tensor.Rect;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Which nodes need which parts of each operator's result. */
+final class Demands {
+    private final Map<Integer, Set<Tile>> wanted = new HashMap<>();
+
+    void add(int operator, Rect rect, int node) {
+        wanted.computeIfAbsent(operator, _ -> new LinkedHashSet<>()).add(new Tile(rect, node));
+    }
+
+    Set<Tile> of(int operator) {
+        return wanted.getOrDefault(operator, Set.of());
+    }
+
+    boolean covers(int operator, Rect rect, int node) {
+        return of(operator).stream()
+                .anyMatch(tile -> tile.node() == node && tile.rect().contains(rect));
+    }
+
+    /** For an operator that each node computes for itself: what to compute so that nothing is computed twice. */
+    List<Box> asBoxes(int operator) {
+        Map<Integer, List<Rect>> byNode = new TreeMap<>();
+        of(operator).forEach(tile -> Rects.merge(byNode.computeIfAbsent(tile.node(), _ -> new ArrayList<>()), tile.rect()));
+        List<Box> boxes = new ArrayList<>();
+        byNode.forEach((node, rects) -> rects.forEach(rect -> boxes.add(Box.whole(rect, node))));
+        return boxes;
+    }
+}

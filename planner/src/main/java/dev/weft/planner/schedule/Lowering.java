@@ -1,0 +1,239 @@
+package dev.weft.planner.schedule;
+
+import dev.weft.algebra.Operator;
+import dev.weft.algebra.Shape;
+import dev.weft.algebra.Slot;
+import dev.weft.planner.frame.Frame;
+import dev.weft.planner.layout.Anchor;
+import dev.weft.planner.layout.Layout;
+import dev.weft.planner.layout.Tile;
+import dev.weft.tensor.Formula;
+import dev.weft.tensor.Rect;
+import dev.weft.tensor.Span;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/** Turns a placed frame into tasks: the boxes' arithmetic in short pieces, and the transfers between them. */
+final class Lowering {
+    /** Element-wise work on a whole tile is cut to about this size, so that threads can share it. */
+    private static final int ELEMENTS_PER_TASK = 1 << 20;
+
+    /** What leaves the frame: an operator's values, handed to a task on each of the given tiles. */
+    record Outlet(Work work, int operator, int iteration, List<Tile> tiles) {}
+
+    /** A box's result in the making: the operator's own value at the end of a chain, a scratch value before. */
+    private record Link(Box box, int value, List<Rect> pieces) {}
+
+    private final Frame frame;
+    private final List<Operator> operators;
+    private final Layout layout;
+    private final Placement placement;
+    private final List<Outlet> outlets;
+    private final Set<Integer> leaving = new HashSet<>();
+    private final Demands demands = new Demands();
+    private final Map<Integer, List<Box>> boxes = new HashMap<>();
+    private final int[] values;
+    private final TaskList tasks;
+
+    private Lowering(Frame frame, Layout layout, Placement placement, List<Outlet> outlets, IntPredicate nodes) {
+        this.frame = frame;
+        this.operators = frame.operators();
+        this.layout = layout;
+        this.placement = placement;
+        this.outlets = outlets;
+        this.values = IntStream.range(0, operators.size()).toArray();
+        this.tasks = new TaskList(nodes, operators.size());
+    }
+
+    static Schedule lower(Frame frame, Layout layout, Placement placement, List<Outlet> outlets, IntPredicate nodes) {
+        Lowering lowering = new Lowering(frame, layout, placement, outlets, nodes);
+        lowering.collectDemands();
+        for (int id = 0; id < frame.operators().size(); id++) {
+            lowering.lower(id);
+        }
+        outlets.forEach(lowering::lower);
+        return new Schedule(frame, lowering.tasks.tasks());
+    }
+
+    private void collectDemands() {
+        for (Outlet outlet : outlets) {
+            leaving.add(outlet.operator());
+            outlet.tiles().forEach(tile -> demands.add(outlet.operator(), tile.rect(), tile.node()));
+        }
+        for (int id = operators.size() - 1; id >= 0; id--) {
+            Operator operator = operators.get(id);
+            boxes.put(id, placement.isFree(id) ? demands.asBoxes(id) : placement.boxes(id));
+            for (Box box : boxes.get(id)) {
+                List<Rect> operands = Operands.of(operator, box, operators);
+                for (int input = 0; input < operands.size(); input++) {
+                    demands.add(operator.inputs().get(input), operands.get(input), box.node());
+                }
+            }
+        }
+    }
+
+    private void lower(Outlet outlet) {
+        tasks.enter(outlet.iteration());
+        for (Tile tile : outlet.tiles()) {
+            tasks.addReader(outlet.work(), tile.node(), new View(values[outlet.operator()], tile.rect(), false));
+        }
+    }
+
+    private void lower(int id) {
+        tasks.enter(frame.iterations().get(id));
+        overwritable(id).ifPresent(input -> values[id] = values[input]);
+        List<Box> chained = boxes.get(id).stream()
+                .sorted(Comparator.comparingInt(box -> box.inner().from()))
+                .toList();
+        int end = chained.stream().mapToInt(box -> box.inner().to()).max().orElse(0);
+        Map<Integer, List<Link>> linksByEnd = new HashMap<>();
+        for (Box box : chained) {
+            Link link = new Link(box, box.inner().to() == end ? values[id] : tasks.newValue(), pieces(id, box));
+            linksByEnd.getOrDefault(box.inner().from(), List.of()).forEach(before -> passOn(id, before, link));
+            linksByEnd.computeIfAbsent(box.inner().to(), _ -> new ArrayList<>()).add(link);
+            if (tasks.wants(box.node())) {
+                link.pieces().forEach(piece -> compute(id, new Box(piece, box.inner(), box.node()), link.value()));
+            }
+        }
+        if (!placement.isFree(id)) {
+            for (Link link : linksByEnd.get(end)) {
+                for (Rect piece : link.pieces()) {
+                    View view = new View(link.value(), piece, shape(id).batched());
+                    tasks.deliver(view, link.box().node(), demands.of(id), isSparse(id));
+                }
+            }
+        }
+    }
+
+    /** Short pieces let the next node of a chain start early, and keep urgent tasks from waiting behind long ones. */
+    private List<Rect> pieces(int id, Box box) {
+        Rect result = box.result();
+        List<Span> rows = List.of(result.rows());
+        List<Span> cols = List.of(result.cols());
+        switch (operators.get(id)) {
+            case Operator.Read _, Operator.Batch _, Operator.Reduce _, Operator.Transpose _ -> {}
+            case Operator.Apply apply when !apply.shape().batched() ->
+                rows = Rects.pieces(result.rows(), Math.max(1, ELEMENTS_PER_TASK / result.cols().length()));
+            case Operator.Apply _ -> cols = Rects.pieces(result.cols(), layout.pieceWidth());
+            case Operator.Product product -> {
+                cols = Rects.pieces(result.cols(), layout.pieceWidth());
+                rows = product.shape().batched() ? rows : Rects.pieces(result.rows(), layout.pieceWidth());
+            }
+        }
+        List<Rect> pieces = new ArrayList<>();
+        for (Span row : rows) {
+            cols.forEach(col -> pieces.add(new Rect(row, col)));
+        }
+        return pieces;
+    }
+
+    private void passOn(int id, Link from, Link to) {
+        if (!from.box().result().overlaps(to.box().result())) {
+            return;
+        }
+        int sender = from.box().node();
+        Optional<Integer> gate = gateOf(id)
+                .filter(operator -> demands.covers(operator, from.box().result(), sender))
+                .map(operator -> values[operator]);
+        for (Rect piece : from.pieces()) {
+            if (piece.overlaps(to.box().result())) {
+                View sums = new View(from.value(), piece.intersect(to.box().result()), shape(id).batched());
+                tasks.pass(sums, sender, to.value(), to.box().node(), gate);
+            }
+        }
+    }
+
+    private void compute(int id, Box piece, int value) {
+        Operator operator = operators.get(id);
+        Pace pace = pace(operator);
+        int node = piece.node();
+        boolean continues = piece.inner().from() > 0;
+        View write = new View(value, piece.result(), pace != Pace.ONCE && operator.shape().batched());
+        List<Rect> operands = Operands.of(operator, piece, operators);
+        List<View> reads = new ArrayList<>();
+        for (int index = 0; index < operands.size(); index++) {
+            int input = operator.inputs().get(index);
+            boolean stays = operator instanceof Operator.Product && index == 1 && pace == Pace.MICRO_BATCH;
+            boolean sliced = pace != Pace.ONCE && shape(input).batched() && !stays;
+            reads.add(new View(values[input], operands.get(index), sliced));
+        }
+        Work work =
+                switch (operator) {
+                    case Operator.Read(_, Slot slot) -> new Work.Import(slot);
+                    case Operator.Batch(_, var part) -> new Work.Fetch(part);
+                    case Operator.Apply apply -> new Work.Compute(apply);
+                    case Operator.Reduce reduce -> new Work.Aggregate(reduce, continues);
+                    case Operator.Transpose _ -> new Work.Transpose();
+                    case Operator.Product product -> {
+                        reads.set(0, tasks.packed(node, reads.get(0), new Work.Pack(true, product.transposeLeft()), pace));
+                        reads.set(1, tasks.packed(node, reads.get(1), new Work.Pack(false, product.transposeRight()), pace));
+                        yield new Work.Multiply(piece.inner().length(), continues);
+                    }
+                };
+        tasks.add(work, node, pace, reads, write);
+    }
+
+    private Pace pace(Operator operator) {
+        boolean batched = operator.shape().batched();
+        return switch (operator) {
+            case Operator.Read _, Operator.Transpose _ -> Pace.ONCE;
+            case Operator.Batch _ -> Pace.GROUP;
+            case Operator.Apply _ -> batched ? Pace.MICRO_BATCH : Pace.ONCE;
+            case Operator.Reduce reduce when !shape(reduce.input()).batched() -> Pace.ONCE;
+            case Operator.Reduce reduce -> reduce.over() == Operator.Axis.ROWS ? Pace.GROUP : Pace.MICRO_BATCH;
+            case Operator.Product product when Anchor.streamsRows(product, operators) -> Pace.MICRO_BATCH;
+            case Operator.Product product -> Anchor.sumsOverBatch(product, operators) ? Pace.GROUP : Pace.ONCE;
+        };
+    }
+
+    /** Update in place: an input that is needed for nothing else, and lies where the result will, lends its memory. */
+    private Optional<Integer> overwritable(int id) {
+        if (!(operators.get(id) instanceof Operator.Apply apply) || placement.isFree(id)) {
+            return Optional.empty();
+        }
+        return apply.inputs().stream()
+                .filter(input -> !placement.isFree(input)
+                        && !(operators.get(input) instanceof Operator.Read)
+                        && !leaving.contains(input)
+                        && shape(input).equals(apply.shape())
+                        && placement.consumers(input).size() == 1
+                        && new HashSet<>(placement.tiles(input)).containsAll(placement.tiles(id)))
+                .findFirst();
+    }
+
+    /** If a sum is only ever seen through a gate that is known before it, its closed elements need not travel. */
+    private Optional<Integer> gateOf(int id) {
+        List<Integer> consumers = placement.consumers(id);
+        if (consumers.size() == 1
+                && !leaving.contains(id)
+                && operators.get(consumers.getFirst()) instanceof Operator.Apply apply
+                && apply.formula() instanceof Formula.Binary(var function, Formula.Input left, Formula.Input right)
+                && function == Formula.BinaryFunction.GATE
+                && apply.inputs().get(left.index()) == id) {
+            int gate = apply.inputs().get(right.index());
+            return gate < id && shape(gate).equals(shape(id)) ? Optional.of(gate) : Optional.empty();
+        }
+        return Optional.empty();
+    }
+
+    private boolean isSparse(int id) {
+        return operators.get(id) instanceof Operator.Apply apply
+                && switch (apply.formula()) {
+                    case Formula.Unary(var function, _) -> function == Formula.UnaryFunction.RELU;
+                    case Formula.Binary(var function, _, _) -> function == Formula.BinaryFunction.GATE;
+                    case Formula.Input _, Formula.Constant _, Formula.Parameter _, Formula.Random _ -> false;
+                };
+    }
+
+    private Shape shape(int id) {
+        return operators.get(id).shape();
+    }
+}

@@ -1,0 +1,58 @@
+package dev.weft.planner.schedule;
+
+import dev.weft.tensor.Rect;
+import dev.weft.tensor.Span;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeSet;
+
+/** Cutting and merging of rectangles. */
+final class Rects {
+    /** Pieces are a whole number of the product kernel's panels. */
+    private static final int PIECE_ALIGN = 64;
+
+    private Rects() {}
+
+    /** Near-equal pieces of at most about the given length. */
+    static List<Span> pieces(Span span, int most) {
+        int count = Math.ceilDiv(span.length(), most);
+        long length = (long) Math.ceilDiv(Math.ceilDiv(span.length(), count), PIECE_ALIGN) * PIECE_ALIGN;
+        List<Span> pieces = new ArrayList<>();
+        for (long from = span.from(); from < span.to(); from += length) {
+            pieces.add(new Span((int) from, (int) Math.min(span.to(), from + length)));
+        }
+        return pieces;
+    }
+
+    /** Cuts a span wherever one of the others begins or ends. */
+    static List<Span> cut(Span span, List<Span> others) {
+        TreeSet<Integer> borders = new TreeSet<>(List.of(span.to()));
+        for (Span other : others) {
+            borders.add(other.from());
+            borders.add(other.to());
+        }
+        List<Span> parts = new ArrayList<>();
+        int from = span.from();
+        for (int to : borders.subSet(span.from(), false, span.to(), true)) {
+            parts.add(new Span(from, to));
+            from = to;
+        }
+        return parts;
+    }
+
+    /** Adds a rectangle to disjoint ones, replacing those that it overlaps by their common hull. */
+    static void merge(List<Rect> disjoint, Rect added) {
+        Rect grown = added;
+        for (int index = disjoint.size() - 1; index >= 0; index--) {
+            Rect other = disjoint.get(index);
+            if (other.contains(grown)) {
+                return;
+            }
+            if (other.overlaps(grown)) {
+                grown = grown.hull(disjoint.remove(index));
+                index = disjoint.size();
+            }
+        }
+        disjoint.add(grown);
+    }
+}

@@ -1,0 +1,7 @@
+package dev.weft.planner.schedule;
+
+import dev.weft.planner.frame.Frame;
+import java.util.List;
+
+/** The tasks of a frame, in an order in which one thread could run them all. */
+public record Schedule(Frame frame, List<Task> tasks) {}

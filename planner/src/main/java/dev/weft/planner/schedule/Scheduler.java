@@ -1,0 +1,105 @@
+package dev.weft.planner.schedule;
+
+import dev.weft.algebra.Operator;
+import dev.weft.algebra.Program;
+import dev.weft.algebra.Shape;
+import dev.weft.algebra.Slot;
+import dev.weft.algebra.Step;
+import dev.weft.planner.frame.Frame;
+import dev.weft.planner.layout.Layout;
+import dev.weft.planner.layout.Tile;
+import dev.weft.planner.schedule.Lowering.Outlet;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.function.IntPredicate;
+
+/**
+ * Schedules the frames of one run, in order. It is deterministic, so every node runs its own and they all agree, and no
+ * schedule is ever sent anywhere.
+ */
+public final class Scheduler {
+    private record Planned(Frame frame, Map<Slot, List<Tile>> imports, List<Outlet> outlets, Schedule schedule) {}
+
+    private final Layout layout;
+    private final IntPredicate nodes;
+    private final Homes homes;
+    private final Map<Slot, List<Tile>> slots = new HashMap<>();
+    private Planned last;
+
+    /**
+     * @param steady the frames of a typical iteration, whose needs settle where the light slots live
+     * @param nodes those whose tasks are wanted
+     */
+    public Scheduler(Layout layout, List<Frame> steady, IntPredicate nodes) {
+        this.layout = layout;
+        this.nodes = nodes;
+        this.homes = new Homes(layout);
+        for (Frame frame : steady) {
+            Placement placement = new Placement(frame, layout, homes, slots);
+            advance(frame, outlets(frame, placement));
+        }
+        slots.clear();
+    }
+
+    /** Starts from a committed version, and says which node must load which tile of it. */
+    public SequencedMap<Slot, List<Tile>> resume(Program program, long version) {
+        Step step = program.step(version);
+        SequencedMap<Slot, List<Tile>> tiles = new LinkedHashMap<>();
+        step.state().forEach((slot, operator) -> {
+            Shape shape = step.operators().get(operator).shape();
+            tiles.put(slot, homes.settle(slot, shape, homes.anywhere(shape)));
+        });
+        slots.putAll(tiles);
+        return tiles;
+    }
+
+    /** A frame that repeats gets the very same schedule again. */
+    public Schedule next(Frame frame) {
+        Map<Slot, List<Tile>> imports = new HashMap<>();
+        for (Operator operator : frame.operators()) {
+            if (operator instanceof Operator.Read read && slots.containsKey(read.slot())) {
+                imports.put(read.slot(), slots.get(read.slot()));
+            }
+        }
+        if (last == null || last.frame() != frame || !last.imports().equals(imports)) {
+            Placement placement = new Placement(frame, layout, homes, imports);
+            List<Outlet> outlets = outlets(frame, placement);
+            last = new Planned(frame, imports, outlets, Lowering.lower(frame, layout, placement, outlets, nodes));
+        }
+        advance(frame, last.outlets());
+        return last.schedule();
+    }
+
+    private List<Outlet> outlets(Frame frame, Placement placement) {
+        List<Outlet> outlets = new ArrayList<>();
+        for (Frame.Result result : frame.results()) {
+            int id = result.operator();
+            Shape shape = frame.operators().get(id).shape();
+            outlets.add(
+                    switch (result) {
+                        case Frame.State(int iteration, _, Slot slot) ->
+                            new Outlet(new Work.Keep(slot), id, iteration, homes.settle(slot, shape, placement.tiles(id)));
+                        case Frame.Loss(int iteration, _) ->
+                            new Outlet(new Work.ReportLoss(), id, iteration, placement.tiles(id));
+                    });
+        }
+        frame.exports().forEach((slot, id) -> {
+            List<Tile> tiles = homes.find(slot, frame.operators().get(id).shape()).orElseGet(() -> placement.tiles(id));
+            outlets.add(new Outlet(new Work.Export(slot), id, frame.iterations().get(id), tiles));
+        });
+        return outlets;
+    }
+
+    private void advance(Frame frame, List<Outlet> outlets) {
+        frame.drops().forEach(slots::remove);
+        for (Outlet outlet : outlets) {
+            if (outlet.work() instanceof Work.Export(Slot slot)) {
+                slots.put(slot, outlet.tiles());
+            }
+        }
+    }
+}

@@ -1,0 +1,49 @@
+package dev.weft.planner.schedule;
+
+import dev.weft.planner.layout.Layout;
+import dev.weft.tensor.Span;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A block operation on one node, repeated for each slice of the batch. It waits only for the earlier tasks of its node
+ * that touch the same memory, and for its message or import.
+ *
+ * @param iteration counted from the frame's first
+ */
+public record Task(Work work, int node, int iteration, Pace pace, List<View> reads, Optional<View> write) {
+    public List<View> views() {
+        List<View> views = new ArrayList<>(reads);
+        write.ifPresent(views::add);
+        return views;
+    }
+
+    /** The rows of the batch that this task covers. */
+    public Span rows() {
+        if (pace != Pace.ONCE) {
+            for (View view : views()) {
+                if (view.sliced()) {
+                    return view.rect().rows();
+                }
+            }
+        }
+        return Span.of(1);
+    }
+
+    public int sliceCount(Layout layout) {
+        Span rows = rows();
+        int size = pace.rows(layout);
+        return (rows.to() - 1) / size - rows.from() / size + 1;
+    }
+
+    public List<Span> slices(Layout layout) {
+        Span rows = rows();
+        long size = pace.rows(layout);
+        List<Span> slices = new ArrayList<>();
+        for (int from = rows.from(); from < rows.to(); from = slices.getLast().to()) {
+            slices.add(new Span(from, (int) Math.min(rows.to(), (from / size + 1) * size)));
+        }
+        return slices;
+    }
+}

@@ -1,0 +1,44 @@
+package dev.weft.planner.schedule;
+
+import dev.weft.algebra.Operator;
+import dev.weft.algebra.Slot;
+import java.util.List;
+
+/** What a task does with the views that it reads and writes. */
+public sealed interface Work {
+    /** Reorders an operand for the product kernel. */
+    record Pack(boolean left, boolean transpose) implements Work {}
+
+    /** @param continues whether the written view already holds the partial sums of another node */
+    record Multiply(int innerLength, boolean continues) implements Work {}
+
+    record Compute(Operator.Apply apply) implements Work {}
+
+    record Aggregate(Operator.Reduce reduce, boolean continues) implements Work {}
+
+    record Transpose() implements Work {}
+
+    record Copy() implements Work {}
+
+    record Fetch(Operator.BatchPart part) implements Work {}
+
+    /**
+     * Sends one copy, which the nodes of the route pass on among themselves. A second view that is read is a gate: the
+     * elements that it closes are not sent.
+     *
+     * @param sparse whether about half of the elements are expected to be zero or gated
+     */
+    record Send(int transfer, List<Integer> route, boolean sparse) implements Work {}
+
+    record Receive(int transfer) implements Work {}
+
+    /** Takes over a tile that an earlier frame exported. */
+    record Import(Slot slot) implements Work {}
+
+    record Export(Slot slot) implements Work {}
+
+    /** Offers a tile of the iteration's version to be saved. */
+    record Keep(Slot slot) implements Work {}
+
+    record ReportLoss() implements Work {}
+}
