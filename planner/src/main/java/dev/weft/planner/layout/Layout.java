@@ -12,6 +12,8 @@ import java.util.List;
  * @param replicas how many equal sets of nodes each hold the model and take a part of the batch
  * @param homes where the matrices that cause most of the work live, in the last replica; the rest follows from these
  * @param pieceWidth the most columns of a result that one task computes
+ * @param frugal whether memory is so short that operands are packed again for each use, not kept, and that training
+ *     waits for a version to be saved rather than hold it beside the next
  */
 public record Layout(
         Geometry.Strategy strategy,
@@ -21,6 +23,7 @@ public record Layout(
         int block,
         int microBatch,
         int pieceWidth,
+        boolean frugal,
         Wire.Effort wire) {
 
     /** Sums over the batch read and write a whole tile each time, so they wait for this many rows. */
@@ -51,6 +54,6 @@ public record Layout(
     }
 
     public Layout withMicroBatch(int rows) {
-        return new Layout(strategy, machines, replicas, homes, block, rows, pieceWidth, wire);
+        return new Layout(strategy, machines, replicas, homes, block, rows, pieceWidth, frugal, wire);
     }
 }

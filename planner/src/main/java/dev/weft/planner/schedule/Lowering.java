@@ -172,6 +172,8 @@ final class Lowering {
                     case Operator.Apply apply -> new Work.Compute(apply);
                     case Operator.Reduce reduce -> new Work.Aggregate(reduce, continues);
                     case Operator.Transpose _ -> new Work.Transpose();
+                    case Operator.Product product when layout.frugal() ->
+                        new Work.MultiplyUnpacked(product, piece.inner().length(), continues);
                     case Operator.Product product -> {
                         reads.set(0, tasks.packed(node, reads.get(0), new Work.Pack(true, product.transposeLeft()), pace));
                         reads.set(1, tasks.packed(node, reads.get(1), new Work.Pack(false, product.transposeRight()), pace));

@@ -118,7 +118,7 @@ final class TaskList {
                 tasks.add(new Task(
                         new Work.Send(transfer, route, sparse), from, iteration, paceOf(source), reads, Optional.empty()));
             }
-            Work receive = new Work.Receive(transfer);
+            Work receive = new Work.Receive(transfer, route);
             View target = new View(toValue, rect, sliced);
             route.forEach(node -> add(receive, node, paceOf(source), List.of(), target));
         }

@@ -12,6 +12,9 @@ public sealed interface Work {
     /** @param continues whether the written view already holds the partial sums of another node */
     record Multiply(int innerLength, boolean continues) implements Work {}
 
+    /** A product that packs its own operands, bit by bit, and keeps nothing. */
+    record MultiplyUnpacked(Operator.Product product, int innerLength, boolean continues) implements Work {}
+
     record Compute(Operator.Apply apply) implements Work {}
 
     record Aggregate(Operator.Reduce reduce, boolean continues) implements Work {}
@@ -30,7 +33,7 @@ public sealed interface Work {
      */
     record Send(int transfer, List<Integer> route, boolean sparse) implements Work {}
 
-    record Receive(int transfer) implements Work {}
+    record Receive(int transfer, List<Integer> route) implements Work {}
 
     /** Takes over a tile that an earlier frame exported. */
     record Import(Slot slot) implements Work {}

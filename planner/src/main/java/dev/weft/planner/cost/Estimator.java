@@ -1,0 +1,189 @@
+package dev.weft.planner.cost;
+
+import dev.weft.planner.layout.Costs;
+import dev.weft.planner.layout.Layout;
+import dev.weft.planner.layout.Machine;
+import dev.weft.planner.schedule.Pace;
+import dev.weft.planner.schedule.Relay;
+import dev.weft.planner.schedule.Schedule;
+import dev.weft.planner.schedule.Task;
+import dev.weft.planner.schedule.View;
+import dev.weft.planner.schedule.Work;
+import dev.weft.tensor.Wire;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Prices the very tasks that will run, so that the cost model cannot drift from the executor. */
+public final class Estimator {
+    // Work that is bound by memory, as the floating-point operations that a core could have done instead.
+    private static final double FLOPS_PER_ELEMENT_PACKED = 110;
+    private static final double FLOPS_PER_ELEMENT_TOUCHED = 35;
+    private static final double FLOPS_PER_ELEMENT_ENCODED = 60;
+    private static final double FLOPS_PER_WEIGHT_STREAMED = 24;
+    private static final double FLOPS_PER_TASK = 1e6;
+
+    /** Half the elements, and a bitmap. */
+    private static final double SPARSE_SIZE = 0.5 + 1.0 / 32;
+
+    private static final double TIGHT_SIZE = 0.88;
+
+    private static final class Tally {
+        double arithmetic;
+        double packing;
+        double network;
+        double sent;
+        double received;
+        double memory;
+        final BitSet senders = new BitSet();
+    }
+
+    private final Layout layout;
+    private final Costs costs;
+    private final List<Machine> machines;
+    private final List<Tally> tallies = new ArrayList<>();
+    private final Map<Integer, Set<Integer>> strides = new HashMap<>();
+    private long blockOperations;
+
+    private Estimator(Layout layout, List<Machine> offered, Costs costs) {
+        this.layout = layout;
+        this.costs = costs;
+        this.machines = layout.machines().stream().map(offered::get).toList();
+        machines.forEach(_ -> tallies.add(new Tally()));
+    }
+
+    /** @param iteration the schedules of one iteration, with the tasks of all nodes */
+    public static Estimate estimate(List<Schedule> iteration, Layout layout, List<Machine> offered, Costs costs) {
+        Estimator estimator = new Estimator(layout, offered, costs);
+        double roundTrip = 0;
+        for (Schedule schedule : iteration) {
+            RoundTrip trip = new RoundTrip(layout.nodeCount());
+            schedule.tasks().forEach(task -> estimator.price(task, trip));
+            roundTrip += trip.seconds();
+        }
+        List<NodeLoad> loads = new ArrayList<>();
+        for (int node = 0; node < layout.nodeCount(); node++) {
+            Tally tally = estimator.tallies.get(node);
+            int cores = estimator.machines.get(node).cores();
+            loads.add(new NodeLoad(
+                    tally.arithmetic / cores,
+                    tally.packing / cores,
+                    tally.network / cores,
+                    (long) tally.sent,
+                    (long) tally.received,
+                    (long) tally.memory,
+                    tally.senders.cardinality()));
+        }
+        return new Estimate(loads, roundTrip, estimator.blockOperations);
+    }
+
+    private void price(Task task, RoundTrip trip) {
+        Tally tally = tallies.get(task.node());
+        Machine machine = machines.get(task.node());
+        int slices = task.sliceCount(layout);
+        blockOperations += slices;
+        tally.memory += heldBytes(task);
+        double seconds = (flops(task, slices) + FLOPS_PER_TASK * slices) / machine.flops();
+        switch (task.work()) {
+            case Work.Send send -> {
+                tally.network += seconds;
+                trip.send(task, send.transfer(), travel(task, send, slices));
+            }
+            case Work.Receive receive -> {
+                tally.network += seconds;
+                trip.receive(task, receive.transfer());
+            }
+            default -> {
+                if (task.work() instanceof Work.Pack) {
+                    tally.packing += seconds;
+                } else {
+                    tally.arithmetic += seconds;
+                }
+                // A sum that passes from replica to replica leaves each only when all its rows are in.
+                boolean whole = task.pace() == Pace.GROUP && layout.replicas() > 1;
+                if (whole || task.pace() != Pace.GROUP) {
+                    trip.compute(task, seconds / (whole ? 1 : slices), machine.cores());
+                }
+            }
+        }
+    }
+
+    private static double flops(Task task, int slices) {
+        double written = task.write().map(view -> view.rect().elements()).orElse(0L);
+        return switch (task.work()) {
+            case Work.Multiply(int inner, _) -> 2 * written * inner + FLOPS_PER_WEIGHT_STREAMED * streamed(task, slices);
+            case Work.MultiplyUnpacked(_, int inner, _) ->
+                2 * written * inner + FLOPS_PER_ELEMENT_PACKED * (streamed(task, slices) + read(task));
+            case Work.Pack _ -> FLOPS_PER_ELEMENT_PACKED * written;
+            case Work.Compute _, Work.Aggregate _, Work.Transpose _, Work.Copy _, Work.Fetch _ ->
+                FLOPS_PER_ELEMENT_TOUCHED * (written + read(task));
+            case Work.Send _ -> FLOPS_PER_ELEMENT_ENCODED * read(task);
+            case Work.Receive _ -> FLOPS_PER_ELEMENT_ENCODED * written;
+            case Work.Import _, Work.Export _, Work.Keep _, Work.ReportLoss _ -> 0;
+        };
+    }
+
+    private static double read(Task task) {
+        double elements = 0;
+        for (View view : task.reads()) {
+            elements += view.rect().elements();
+        }
+        return elements;
+    }
+
+    /** The tile that stays passes through the cache once for each slice of the batch. */
+    private static double streamed(Task task, int slices) {
+        View tile = task.pace() == Pace.GROUP ? task.write().orElseThrow() : task.reads().get(1);
+        return (double) tile.rect().elements() * slices;
+    }
+
+    /** Charges a transfer to its sender and its route, and returns how long one message takes to reach them all. */
+    private double travel(Task task, Work.Send send, int slices) {
+        double bytes = task.reads().getFirst().rect().bytes();
+        if (layout.wire() != Wire.Effort.PLAIN) {
+            bytes *= (send.sparse() ? SPARSE_SIZE : 1) * (layout.wire() == Wire.Effort.TIGHT ? TIGHT_SIZE : 1);
+        }
+        double hop = bytes * costs.secondsPerByte() + slices * costs.secondsPerMessage();
+        Tally sender = tallies.get(task.node());
+        sender.sent += bytes;
+        sender.network += hop / 2;
+        List<Integer> route = send.route();
+        double passedOn = (route.size() - 1.0) / route.size();
+        Set<Integer> ahead = strides.computeIfAbsent(route.size(), Relay::strides);
+        for (int index = 0; index < route.size(); index++) {
+            Tally taker = tallies.get(route.get(index));
+            taker.received += bytes;
+            taker.sent += bytes * passedOn;
+            taker.network += hop / 2 * (1 + passedOn);
+            taker.senders.set(task.node());
+            for (int stride : ahead) {
+                taker.senders.set(route.get(Math.floorMod(index - stride, route.size())));
+            }
+        }
+        return Relay.depth(route.size()) * (hop / slices + costs.latencySeconds());
+    }
+
+    /** Memory that a task's result occupies for much of the iteration. Most micro-batches' results are gone at once. */
+    private double heldBytes(Task task) {
+        if (task.work() instanceof Work.MultiplyUnpacked && task.pace() == Pace.GROUP) {
+            // Each piece of the gradient shares its operands with the pieces beside it.
+            View piece = task.write().orElseThrow();
+            return piece.rect().bytes() + read(task) * Float.BYTES / 2;
+        }
+        if (task.write().isEmpty()) {
+            return 0;
+        }
+        View written = task.write().get();
+        long bytes = written.rect().bytes();
+        return switch (task.work()) {
+            case Work.Import _ -> layout.frugal() ? bytes : 2 * bytes;
+            case Work.Pack _ when task.pace() == Pace.GROUP -> 1.5 * bytes;
+            case Work.Receive _ when written.sliced() -> 0.25 * bytes;
+            case Work.Multiply(_, boolean continues) when continues -> 0;
+            default -> written.sliced() || task.reads().stream().anyMatch(view -> view.value() == written.value()) ? 0 : bytes;
+        };
+    }
+}

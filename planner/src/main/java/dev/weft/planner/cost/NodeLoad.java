@@ -1,0 +1,24 @@
+package dev.weft.planner.cost;
+
+/**
+ * What one node is expected to do in an iteration. Times are for the node as a whole, with all its cores at work.
+ *
+ * @param fanIn how many nodes it receives from
+ */
+public record NodeLoad(
+        double arithmeticSeconds,
+        double packingSeconds,
+        double networkSeconds,
+        long bytesSent,
+        long bytesReceived,
+        long memoryBytes,
+        int fanIn) {
+
+    public double busySeconds() {
+        return arithmeticSeconds + packingSeconds + networkSeconds;
+    }
+
+    public long bytesMoved() {
+        return bytesSent + bytesReceived;
+    }
+}

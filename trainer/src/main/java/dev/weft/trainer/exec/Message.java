@@ -1,0 +1,15 @@
+package dev.weft.trainer.exec;
+
+import java.lang.foreign.MemorySegment;
+
+/**
+ * A block in flight, encoded.
+ *
+ * @param frame counts the run's frames from 0
+ * @param row the first row of the batch that it belongs to
+ */
+record Message(long frame, int transfer, int row, Pool.Block block, int length, int checksum) {
+    MemorySegment bytes() {
+        return block.memory().asSlice(0, length);
+    }
+}

@@ -1,0 +1,151 @@
+package dev.weft.trainer.exec;
+
+import dev.weft.planner.schedule.Pace;
+import dev.weft.planner.schedule.Work;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+
+/** Accounts for a run's time and bytes, and keeps a trace of its latest operations. */
+final class Meter {
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+    private static final int TRACE_EVENTS_MAX = 20_000;
+
+    private final long startNanos = System.nanoTime();
+    private final long startMicros = System.currentTimeMillis() * 1000;
+    private final long collectorMillisBefore = collectorMillis();
+    private final long[] nanos = new long[Activity.values().length];
+    private final long[] bytes = new long[Activity.values().length];
+    private final List<Stopwatch> computing = new ArrayList<>();
+    private final Deque<TraceEvent> trace = new ArrayDeque<>();
+    private double flops;
+    private long iterations;
+
+    /** Times the jobs of one worker. */
+    final class Stopwatch {
+        private final int thread;
+        private long changedAt = startNanos;
+        private long processorAtStart;
+        private boolean running;
+
+        private Stopwatch(int thread) {
+            this.thread = thread;
+        }
+
+        void begin() {
+            processorAtStart = THREADS.getCurrentThreadCpuTime();
+            synchronized (Meter.this) {
+                long now = System.nanoTime();
+                nanos[Activity.WAITING.ordinal()] += thread < 0 ? 0 : now - changedAt;
+                changedAt = now;
+                running = true;
+            }
+        }
+
+        void end(Job job) {
+            long processor = THREADS.getCurrentThreadCpuTime() - processorAtStart;
+            Activity activity = Activity.of(job.work());
+            synchronized (Meter.this) {
+                long elapsed = System.nanoTime() - changedAt;
+                nanos[activity.ordinal()] += processor;
+                nanos[Activity.DISPLACED.ordinal()] += thread < 0 ? 0 : elapsed - processor;
+                flops += flops(job);
+                if (trace.size() == TRACE_EVENTS_MAX) {
+                    trace.removeFirst();
+                }
+                trace.add(new TraceEvent(
+                        thread,
+                        activity,
+                        job.iteration(),
+                        job.operation().rows().from(),
+                        job.operation().task().pace() == Pace.GROUP,
+                        startMicros + (changedAt - startNanos) / 1000,
+                        (int) (elapsed / 1000)));
+                changedAt += elapsed;
+                running = false;
+            }
+        }
+    }
+
+    /** Charges all of a link thread's processor time to one activity. */
+    final class Share {
+        private final Activity activity;
+        private long processor = THREADS.getCurrentThreadCpuTime();
+
+        private Share(Activity activity) {
+            this.activity = activity;
+        }
+
+        void add(long moved) {
+            long now = THREADS.getCurrentThreadCpuTime();
+            synchronized (Meter.this) {
+                nanos[activity.ordinal()] += now - processor;
+                bytes[activity.ordinal()] += moved;
+            }
+            processor = now;
+        }
+    }
+
+    synchronized Stopwatch stopwatch(Agenda.Lane lane) {
+        if (lane == Agenda.Lane.FEED) {
+            return new Stopwatch(-1);
+        }
+        computing.add(new Stopwatch(computing.size()));
+        return computing.getLast();
+    }
+
+    Share share(Activity activity) {
+        return new Share(activity);
+    }
+
+    synchronized void countIteration() {
+        iterations++;
+    }
+
+    synchronized Profile profile(int threads, long peakMemoryBytes) {
+        long now = System.nanoTime();
+        Map<Activity, Double> seconds = new EnumMap<>(Activity.class);
+        for (Activity activity : Activity.values()) {
+            seconds.put(activity, nanos[activity.ordinal()] / 1e9);
+        }
+        for (Stopwatch stopwatch : computing) {
+            seconds.merge(Activity.WAITING, stopwatch.running ? 0 : (now - stopwatch.changedAt) / 1e9, Double::sum);
+        }
+        seconds.put(Activity.GARBAGE_COLLECTION, (collectorMillis() - collectorMillisBefore) / 1e3);
+        return new Profile(
+                (now - startNanos) / 1e9,
+                threads,
+                iterations,
+                seconds,
+                flops,
+                bytes[Activity.SENDING.ordinal()],
+                bytes[Activity.RECEIVING.ordinal()],
+                peakMemoryBytes);
+    }
+
+    synchronized List<TraceEvent> trace() {
+        return List.copyOf(trace);
+    }
+
+    private static double flops(Job job) {
+        if (!(job.work() instanceof Work.Multiply || job.work() instanceof Work.MultiplyUnpacked)) {
+            return 0;
+        }
+        List<Dataflow.Access> accesses = job.operation().accesses();
+        return 2.0
+                * accesses.getFirst().rect().elements()
+                * accesses.getLast().rect().cols().length();
+    }
+
+    private static long collectorMillis() {
+        return ManagementFactory.getGarbageCollectorMXBeans().stream()
+                .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+                .sum();
+    }
+}

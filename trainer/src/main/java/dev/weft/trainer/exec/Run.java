@@ -1,0 +1,144 @@
+package dev.weft.trainer.exec;
+
+import dev.weft.algebra.Slot;
+import dev.weft.cluster.rpc.Handshake;
+import dev.weft.planner.Planner;
+import dev.weft.planner.frame.Frame;
+import dev.weft.planner.frame.Frames;
+import dev.weft.planner.layout.Tile;
+import dev.weft.planner.schedule.Schedule;
+import dev.weft.planner.schedule.Scheduler;
+import java.nio.channels.SocketChannel;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+
+/**
+ * This node's part in one epoch of a job. It holds nothing that cannot be recomputed, so it never repairs anything:
+ * on any failure it stops, and the job starts another run from the last committed version.
+ */
+public final class Run implements AutoCloseable {
+    private final RunSpec spec;
+    private final Host host;
+    private final Pool pool;
+    private final Crew crew;
+    private final Agenda agenda;
+    private final Links links;
+    private final Meter meter = new Meter();
+    private final BlockingQueue<Agenda.Finished> reports = new LinkedBlockingQueue<>();
+
+    Run(RunSpec spec, Host host, Handshake handshake) {
+        this.spec = spec;
+        this.host = host;
+        this.pool = new Pool(spec.memoryBytes());
+        this.crew = new Crew(pool, host::failed);
+        this.agenda = new Agenda(spec.fromVersion() + 1, spec.layout().frugal() ? 0 : 1, reports::add);
+        this.links = new Links(spec, handshake, pool, crew, meter, agenda::deliver);
+        crew.start("plan", -1, this::plan);
+        crew.start("report", -1, this::report);
+        crew.start("feed", -1, () -> worker().work(Agenda.Lane.FEED));
+        for (int thread = 0; thread < spec.threads(); thread++) {
+            crew.start("compute-" + thread, -1, () -> worker().work(Agenda.Lane.COMPUTE));
+        }
+    }
+
+    /**
+     * Lets the run go as far as an iteration. A version to keep must be named no later than the call that reaches it.
+     * Calls may repeat or overtake each other.
+     */
+    public void allow(long upToIteration, Collection<Long> versionsToKeep) {
+        agenda.allow(upToIteration, versionsToKeep);
+    }
+
+    public Profile profile() {
+        return meter.profile(spec.threads(), pool.highWater());
+    }
+
+    /** The latest operations, oldest first. */
+    public List<TraceEvent> trace() {
+        return meter.trace();
+    }
+
+    /** Stops at once, without waiting for the threads. Peers that are still running will report a broken link. */
+    @Override
+    public void close() {
+        crew.stop();
+    }
+
+    boolean isStopped() {
+        return crew.isStopped();
+    }
+
+    boolean accept(SocketChannel channel, int peer, String peerId) {
+        return links.accept(channel, peer, peerId);
+    }
+
+    private Worker worker() {
+        return new Worker(agenda, pool, links, host, meter, spec.layout().wire());
+    }
+
+    /** Stays a frame ahead of the workers. */
+    private void plan() throws InterruptedException {
+        Scheduler scheduler =
+                new Scheduler(spec.layout(), Planner.steadyIteration(spec.program()), node -> node == spec.self());
+        if (spec.fromVersion() >= 0) {
+            load(scheduler);
+        }
+        long iteration = spec.fromVersion() + 1;
+        Iterator<Frame> frames = Frames.from(spec.program(), iteration);
+        Dataflow flow = null;
+        for (long number = 0; ; number++) {
+            agenda.awaitNeed(iteration);
+            Schedule schedule = scheduler.next(frames.next());
+            if (flow == null || flow.schedule() != schedule) {
+                links.prepare(schedule);
+                flow = new Dataflow(schedule, spec.layout());
+            }
+            agenda.begin(new Pass(number, iteration, flow, pool));
+            iteration += schedule.frame().completes();
+        }
+    }
+
+    private void load(Scheduler scheduler) {
+        List<Runnable> reads = new ArrayList<>();
+        scheduler.resume(spec.program(), spec.fromVersion()).forEach((slot, tiles) -> tiles.stream()
+                .filter(tile -> tile.node() == spec.self())
+                .forEach(tile -> reads.add(read(slot, tile))));
+        crew.start("load", -1, () -> reads.forEach(Runnable::run));
+    }
+
+    private Runnable read(Slot slot, Tile tile) {
+        Slots.Cell cell = agenda.promise(slot, tile.rect());
+        return () -> {
+            Held held = Held.allocate(pool, tile.rect());
+            host.readState(slot, tile.rect(), held.matrix());
+            agenda.fill(cell, held);
+        };
+    }
+
+    private void report() throws InterruptedException {
+        while (true) {
+            Agenda.Finished finished = reports.take();
+            meter.countIteration();
+            if (finished.tiles() != null) {
+                host.keep(freeze(finished.iteration(), finished.tiles()));
+            }
+            host.finished(finished.iteration(), finished.loss());
+        }
+    }
+
+    private FrozenVersion freeze(long version, List<Agenda.Kept> kept) {
+        pool.enter();
+        List<FrozenVersion.Tile> tiles = kept.stream()
+                .map(tile -> new FrozenVersion.Tile(tile.slot(), tile.rect(), tile.held().matrix()))
+                .toList();
+        return new FrozenVersion(version, tiles, () -> {
+            kept.forEach(tile -> tile.held().release());
+            agenda.saved(version);
+            pool.leave();
+        });
+    }
+}

@@ -1,0 +1,26 @@
+package dev.weft.trainer.exec;
+
+import dev.weft.algebra.Program;
+import dev.weft.planner.layout.Layout;
+import java.util.List;
+
+/**
+ * One node's part in one epoch of a job.
+ *
+ * @param id the same on all nodes, and never used again: nodes of different runs do not hear each other
+ * @param peers in the order of {@link Layout#machines}, this node included
+ * @param fromVersion the committed version to continue, or -1 to make version 0 first
+ */
+public record RunSpec(
+        String id,
+        Program program,
+        Layout layout,
+        int self,
+        List<Peer> peers,
+        long fromVersion,
+        int threads,
+        long memoryBytes) {
+
+    /** Where a node's executor listens. */
+    public record Peer(String nodeId, String host, int port) {}
+}

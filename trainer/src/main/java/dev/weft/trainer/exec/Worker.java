@@ -1,0 +1,149 @@
+package dev.weft.trainer.exec;
+
+import dev.weft.algebra.Operator;
+import dev.weft.planner.schedule.Relay;
+import dev.weft.planner.schedule.Work;
+import dev.weft.tensor.Elementwise;
+import dev.weft.tensor.Folds;
+import dev.weft.tensor.Matrix;
+import dev.weft.tensor.Packed;
+import dev.weft.tensor.Products;
+import dev.weft.tensor.Rect;
+import dev.weft.tensor.Span;
+import dev.weft.tensor.Transposes;
+import dev.weft.tensor.Wire;
+import dev.weft.trainer.exec.Dataflow.Access;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** One thread's loop: takes the most urgent job, and calls its kernel. */
+final class Worker {
+    private static final int FORMULAS_CACHED_MAX = 4096;
+
+    private final Agenda agenda;
+    private final Pool pool;
+    private final Links links;
+    private final Host host;
+    private final Meter meter;
+    private final Wire.Effort effort;
+    private final Map<Operator.Apply, Elementwise> formulas = new IdentityHashMap<>();
+
+    Worker(Agenda agenda, Pool pool, Links links, Host host, Meter meter, Wire.Effort effort) {
+        this.agenda = agenda;
+        this.pool = pool;
+        this.links = links;
+        this.host = host;
+        this.meter = meter;
+        this.effort = effort;
+    }
+
+    void work(Agenda.Lane lane) throws InterruptedException {
+        Meter.Stopwatch stopwatch = meter.stopwatch(lane);
+        while (true) {
+            Job job = agenda.take(lane);
+            stopwatch.begin();
+            run(job);
+            stopwatch.end(job);
+            agenda.done(job);
+        }
+    }
+
+    private void run(Job job) {
+        Pass pass = job.pass();
+        int index = job.operation().index();
+        List<Access> accesses = job.operation().accesses();
+        Access first = accesses.getFirst();
+        Access last = accesses.getLast();
+        switch (job.work()) {
+            case Work.Pack pack -> pack(pass, pack, first, last);
+            case Work.Multiply multiply -> {
+                Matrix sums = pass.matrix(last);
+                Products.multiply(
+                        pass.packed(first),
+                        Span.of(sums.rows()),
+                        pass.packed(accesses.get(1)),
+                        Span.of(sums.cols()),
+                        sums,
+                        multiply.continues() || continuesOwnSums(job));
+            }
+            case Work.MultiplyUnpacked(var product, _, boolean continues) ->
+                Products.multiply(
+                        pass.matrix(first),
+                        product.transposeLeft(),
+                        pass.matrix(accesses.get(1)),
+                        product.transposeRight(),
+                        pass.matrix(last),
+                        continues || continuesOwnSums(job));
+            case Work.Compute(var apply) -> compute(job, apply);
+            case Work.Aggregate(var reduce, boolean continues) -> {
+                if (reduce.over() == Operator.Axis.ROWS) {
+                    Folds.rows(reduce.fold(), pass.matrix(first), pass.matrix(last), continues || continuesOwnSums(job));
+                } else {
+                    Folds.cols(reduce.fold(), pass.matrix(first), pass.matrix(last), continues);
+                }
+            }
+            case Work.Transpose _ -> Transposes.copy(pass.matrix(first), pass.matrix(last));
+            case Work.Copy _ -> pass.matrix(first).copyTo(pass.matrix(last));
+            case Work.Fetch(var part) -> host.readBatch(job.iteration(), part, last.rect(), pass.matrix(last));
+            case Work.Send send -> send(job, send);
+            case Work.Receive _ -> {
+                Wire.decode(pass.messages[index].bytes(), pass.matrix(last));
+                pass.messages[index].block().release();
+            }
+            case Work.Import _ -> pass.adopt(last, pass.cells[index].tile());
+            case Work.Export _ -> agenda.fill(pass.cells[index], pass.share(first));
+            case Work.Keep(var slot) ->
+                agenda.offerTile(job.iteration(), new Agenda.Kept(slot, first.rect(), pass.share(first)));
+            case Work.ReportLoss _ -> agenda.setLoss(job.iteration(), pass.matrix(first).get(0, 0));
+        }
+    }
+
+    /** A sum over the batch goes on from where the previous rows left it. */
+    private static boolean continuesOwnSums(Job job) {
+        return !job.operation().firstSlice()
+                && !job.operation().task().write().orElseThrow().sliced();
+    }
+
+    private void pack(Pass pass, Work.Pack pack, Access source, Access target) {
+        Matrix matrix = pass.matrix(source);
+        int rows = pack.transpose() ? matrix.cols() : matrix.rows();
+        int cols = pack.transpose() ? matrix.rows() : matrix.cols();
+        Pool.Block block = pool.allocate(pack.left() ? Products.leftBytes(rows, cols) : Products.rightBytes(rows, cols));
+        Packed packed = pack.left()
+                ? Products.packLeft(matrix, pack.transpose(), block.memory())
+                : Products.packRight(matrix, pack.transpose(), block.memory());
+        pass.setPacked(target, block, packed);
+    }
+
+    private void compute(Job job, Operator.Apply apply) {
+        List<Access> accesses = job.operation().accesses();
+        Matrix[] inputs = new Matrix[accesses.size() - 1];
+        for (int input = 0; input < inputs.length; input++) {
+            inputs[input] = job.pass().matrix(accesses.get(input));
+        }
+        double[] parameters = new double[apply.parameters().size()];
+        for (int parameter = 0; parameter < parameters.length; parameter++) {
+            parameters[parameter] = apply.parameters().get(parameter).at(job.iteration());
+        }
+        if (formulas.size() > FORMULAS_CACHED_MAX) {
+            formulas.clear();
+        }
+        Rect rect = accesses.getLast().rect();
+        formulas.computeIfAbsent(apply, _ -> Elementwise.compile(apply.formula()))
+                .apply(inputs, parameters, job.pass().matrix(accesses.getLast()), rect.rows().from(), rect.cols().from());
+    }
+
+    private void send(Job job, Work.Send send) {
+        List<Access> accesses = job.operation().accesses();
+        Matrix values = job.pass().matrix(accesses.getFirst());
+        Matrix gate = accesses.size() > 1 ? job.pass().matrix(accesses.get(1)) : null;
+        Pool.Block block = pool.allocate(Wire.maxBytes(values.rows(), values.cols()));
+        int length = Math.toIntExact(Wire.encode(values, gate, effort, block.memory()));
+        block.trim(length);
+        int row = job.operation().rows().from();
+        int checksum = Link.checksum(block.memory().asSlice(0, length));
+        Message message = new Message(job.pass().number, send.transfer(), row, block, length, checksum);
+        links.send(message, Relay.turned(send.route(), send.transfer() + row / values.rows()));
+    }
+}
