@@ -1,7 +1,6 @@
 package dev.weft.trainer.exec;
 
 import dev.weft.tensor.Matrix;
-import dev.weft.tensor.Memory;
 import java.lang.foreign.MemorySegment;
 import java.util.Map;
 import java.util.TreeMap;
@@ -54,7 +53,7 @@ final class Pool {
     }
 
     Pool(long bytes) {
-        memory = Memory.allocate(bytes);
+        memory = Mapping.map(bytes);
         freeLengths.put(0L, bytes);
     }
 
@@ -86,7 +85,7 @@ final class Pool {
 
     void leave() {
         if (users.decrementAndGet() == 0) {
-            Memory.free(memory);
+            Mapping.unmap(memory);
         }
     }
 
