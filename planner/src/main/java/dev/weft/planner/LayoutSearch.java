@@ -124,7 +124,10 @@ final class LayoutSearch {
                 arrangements.add(new Arrangement(Strategy.DATA, replicas, replicas, 0));
             }
             for (int replicas : List.of(2, 4)) {
-                if (asked == Strategy.AUTO && few && nodes % replicas == 0 && nodes > replicas
+                if (asked == Strategy.AUTO
+                        && few
+                        && nodes % replicas == 0
+                        && nodes > replicas
                         && workload.batchRows() >= replicas) {
                     arrangements.add(new Arrangement(Strategy.PIPELINE, nodes, replicas, 0.12));
                 }
@@ -138,7 +141,8 @@ final class LayoutSearch {
         if (geometry.nodes() > 0) {
             return List.of(Math.min(geometry.nodes(), all));
         }
-        double seconds = workload.flops() / machines.get(fastestFirst.getFirst()).totalFlops();
+        double seconds =
+                workload.flops() / machines.get(fastestFirst.getFirst()).totalFlops();
         if (seconds / all > NODE_SECONDS_MIN) {
             return List.of(all);
         }
@@ -195,7 +199,8 @@ final class LayoutSearch {
             int lastReplica = estimate.nodes().size() - shares.length;
             for (int part = 0; part < shares.length; part++) {
                 double ratio = estimate.meanSeconds()
-                        / Math.max(1e-9, estimate.nodes().get(lastReplica + part).busySeconds());
+                        / Math.max(
+                                1e-9, estimate.nodes().get(lastReplica + part).busySeconds());
                 shares[part] *= Math.pow(Math.clamp(ratio, 0.5, 1.5), round < 2 ? 1 : 0.5);
             }
             latest = attempt(first.arrangement(), shares, first.plan().layout().frugal());
@@ -248,10 +253,19 @@ final class LayoutSearch {
                 : Collections.nCopies(loads.size(), line);
         List<Layout.Home> homes = IntStream.range(0, loads.size())
                 .mapToObj(index -> new Layout.Home(
-                        loads.get(index).slot(), Tiler.tile(loads.get(index).shape(), stages.get(index), geometry.block())))
+                        loads.get(index).slot(),
+                        Tiler.tile(loads.get(index).shape(), stages.get(index), geometry.block())))
                 .toList();
         int microBatch = geometry.microBatch() > 0 ? geometry.microBatch() : MICRO_BATCH_DEFAULT;
         return new Layout(
-                arrangement.strategy(), order, replicas, homes, geometry.block(), microBatch, PIECE_WIDTH, frugal, costs.wireEffort());
+                arrangement.strategy(),
+                order,
+                replicas,
+                homes,
+                geometry.block(),
+                microBatch,
+                PIECE_WIDTH,
+                frugal,
+                costs.wireEffort());
     }
 }

@@ -114,8 +114,9 @@ public final class Estimator {
     private static double flops(Task task, int slices) {
         double written = task.write().map(view -> view.rect().elements()).orElse(0L);
         return switch (task.work()) {
-            case Work.Multiply(int inner, _) -> 2 * written * inner + FLOPS_PER_WEIGHT_STREAMED * streamed(task, slices);
-            case Work.MultiplyUnpacked(_, int inner, _) ->
+            case Work.Multiply(int inner, var _) ->
+                2 * written * inner + FLOPS_PER_WEIGHT_STREAMED * streamed(task, slices);
+            case Work.MultiplyUnpacked(var _, int inner, var _) ->
                 2 * written * inner + FLOPS_PER_ELEMENT_PACKED * (streamed(task, slices) + read(task));
             case Work.Pack _ -> FLOPS_PER_ELEMENT_PACKED * written;
             case Work.Compute _, Work.Aggregate _, Work.Transpose _, Work.Copy _, Work.Fetch _ ->
@@ -136,7 +137,9 @@ public final class Estimator {
 
     /** The tile that stays passes through the cache once for each slice of the batch. */
     private static double streamed(Task task, int slices) {
-        View tile = task.pace() == Pace.GROUP ? task.write().orElseThrow() : task.reads().get(1);
+        View tile = task.pace() == Pace.GROUP
+                ? task.write().orElseThrow()
+                : task.reads().get(1);
         return (double) tile.rect().elements() * slices;
     }
 
@@ -182,8 +185,9 @@ public final class Estimator {
             case Work.Import _ -> layout.frugal() ? bytes : 2 * bytes;
             case Work.Pack _ when task.pace() == Pace.GROUP -> 1.5 * bytes;
             case Work.Receive _ when written.sliced() -> 0.25 * bytes;
-            case Work.Multiply(_, boolean continues) when continues -> 0;
-            default -> written.sliced() || task.reads().stream().anyMatch(view -> view.value() == written.value()) ? 0 : bytes;
+            case Work.Multiply(var _, boolean continues) when continues -> 0;
+            default ->
+                written.sliced() || task.reads().stream().anyMatch(view -> view.value() == written.value()) ? 0 : bytes;
         };
     }
 }

@@ -46,11 +46,17 @@ public record Explanation(
     private static final int HOMES_SHOWN_MAX = 24;
 
     public static Explanation of(
-            Program program, long firstIteration, long iterations, Geometry geometry, List<Machine> machines, Costs costs) {
+            Program program,
+            long firstIteration,
+            long iterations,
+            Geometry geometry,
+            List<Machine> machines,
+            Costs costs) {
         return of(Planner.plan(program, geometry, machines, costs), program, firstIteration, iterations, machines);
     }
 
-    public static Explanation of(Plan plan, Program program, long firstIteration, long iterations, List<Machine> machines) {
+    public static Explanation of(
+            Plan plan, Program program, long firstIteration, long iterations, List<Machine> machines) {
         Scheduler scheduler = new Scheduler(plan.layout(), Planner.steadyIteration(program), _ -> true);
         if (firstIteration > 0) {
             scheduler.resume(program, firstIteration - 1);
@@ -129,31 +135,62 @@ public record Explanation(
                 .orElseThrow();
         StringBuilder text = new StringBuilder();
         line(text, "Frames");
-        line(text, "  %,d iterations unroll to %,d operators, and run as %,d block operations",
-                iterations, operators, estimate.blockOperations() * iterations);
-        line(text, "  %,d frames of %,d shapes; the largest has %,d operators, the longest ends %d iterations",
-                frames, frameShapes, largestFrame, iterationsPerFrame);
+        line(
+                text,
+                "  %,d iterations unroll to %,d operators, and run as %,d block operations",
+                iterations,
+                operators,
+                estimate.blockOperations() * iterations);
+        line(
+                text,
+                "  %,d frames of %,d shapes; the largest has %,d operators, the longest ends %d iterations",
+                frames,
+                frameShapes,
+                largestFrame,
+                iterationsPerFrame);
         line(text, "  %s cross the cuts, all in memory; nothing is spilled", size(cutBytes));
         if (layout.frugal()) {
             line(text, "  memory is short: operands are packed again for each use, and training waits for each save");
         }
         line(text, "Layout: %s", layout.strategy());
-        line(text, "  %d of %d nodes, in %d replicas; blocks of %d, micro-batches of %d rows",
-                layout.nodeCount(), machinesOffered, layout.replicas(), layout.block(), layout.microBatch());
+        line(
+                text,
+                "  %d of %d nodes, in %d replicas; blocks of %d, micro-batches of %d rows",
+                layout.nodeCount(),
+                machinesOffered,
+                layout.replicas(),
+                layout.block(),
+                layout.microBatch());
         layout.homes().stream().limit(HOMES_SHOWN_MAX).forEach(home -> describe(text, home));
         if (layout.homes().size() > HOMES_SHOWN_MAX) {
             line(text, "  and %,d more", layout.homes().size() - HOMES_SHOWN_MAX);
         }
         line(text, "Each iteration");
-        line(text, "  %s cross the network; a node moves %s on average, %s at most, and hears from at most %d others",
-                size(estimate.networkBytes()), size(2 * estimate.networkBytes() / layout.nodeCount()), size(mostMoved()),
+        line(
+                text,
+                "  %s cross the network; a node moves %s on average, %s at most, and hears from at most %d others",
+                size(estimate.networkBytes()),
+                size(2 * estimate.networkBytes() / layout.nodeCount()),
+                size(mostMoved()),
                 estimate.maxFanIn());
-        line(text, "  the busiest node: %.3f s arithmetic, %.3f s packing, %.3f s network; the mean node: %.3f s in all",
-                busiest.arithmeticSeconds(), busiest.packingSeconds(), busiest.networkSeconds(), estimate.meanSeconds());
-        line(text, "  a micro-batch's round trip takes %.3f s; a node needs at most %s of memory",
-                estimate.roundTripSeconds(), size(estimate.maxMemoryBytes()));
-        line(text, "Expected: %.3f s an iteration, %,.0f samples a second, %.0f%% of the cluster's peak",
-                estimate.seconds(), workload.batchRows() / estimate.seconds(), 100 * shareOfPeak());
+        line(
+                text,
+                "  the busiest node: %.3f s arithmetic, %.3f s packing, %.3f s network; the mean node: %.3f s in all",
+                busiest.arithmeticSeconds(),
+                busiest.packingSeconds(),
+                busiest.networkSeconds(),
+                estimate.meanSeconds());
+        line(
+                text,
+                "  a micro-batch's round trip takes %.3f s; a node needs at most %s of memory",
+                estimate.roundTripSeconds(),
+                size(estimate.maxMemoryBytes()));
+        line(
+                text,
+                "Expected: %.3f s an iteration, %,.0f samples a second, %.0f%% of the cluster's peak",
+                estimate.seconds(),
+                workload.batchRows() / estimate.seconds(),
+                100 * shareOfPeak());
         return text.toString();
     }
 
@@ -162,14 +199,24 @@ public record Explanation(
     }
 
     private long mostMoved() {
-        return plan.estimate().nodes().stream().mapToLong(NodeLoad::bytesMoved).max().orElseThrow();
+        return plan.estimate().nodes().stream()
+                .mapToLong(NodeLoad::bytesMoved)
+                .max()
+                .orElseThrow();
     }
 
     private static void describe(StringBuilder text, Layout.Home home) {
         Rect whole = home.tiles().stream().map(Tile::rect).reduce(Rect::hull).orElseThrow();
-        long strips = home.tiles().stream().map(tile -> tile.rect().cols()).distinct().count();
-        line(text, "  %s, %,d x %,d: %d tiles in %d strips",
-                home.slot(), whole.rows().length(), whole.cols().length(), home.tiles().size(), strips);
+        long strips =
+                home.tiles().stream().map(tile -> tile.rect().cols()).distinct().count();
+        line(
+                text,
+                "  %s, %,d x %,d: %d tiles in %d strips",
+                home.slot(),
+                whole.rows().length(),
+                whole.cols().length(),
+                home.tiles().size(),
+                strips);
     }
 
     private static long crossingBytes(Frame frame) {
@@ -183,7 +230,8 @@ public record Explanation(
     public static String size(long bytes) {
         List<String> units = List.of("B", "kB", "MB", "GB", "TB", "PB");
         int unit = bytes < 1000 ? 0 : Math.min(units.size() - 1, (int) (Math.log10(bytes) / 3));
-        return String.format(Locale.ROOT, unit == 0 ? "%.0f %s" : "%.1f %s", bytes / Math.pow(1000, unit), units.get(unit));
+        return String.format(
+                Locale.ROOT, unit == 0 ? "%.0f %s" : "%.1f %s", bytes / Math.pow(1000, unit), units.get(unit));
     }
 
     private static void line(StringBuilder text, String format, Object... arguments) {

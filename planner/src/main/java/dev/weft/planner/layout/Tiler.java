@@ -24,11 +24,13 @@ public final class Tiler {
     /** A node whose share rounds to no block gets no tile. */
     public static List<Tile> tile(Shape shape, List<Share> shares, int block) {
         List<List<Share>> strips = strips(shares, stripCount(shape, shares.size(), block));
-        List<Span> widths = divide(shape.cols(), strips.stream().map(Tiler::weight).toList(), block);
+        List<Span> widths =
+                divide(shape.cols(), strips.stream().map(Tiler::weight).toList(), block);
         List<Tile> tiles = new ArrayList<>();
         for (int strip = 0; strip < strips.size(); strip++) {
             List<Share> members = strips.get(strip);
-            List<Span> heights = divide(shape.rows(), members.stream().map(Share::weight).toList(), block);
+            List<Span> heights =
+                    divide(shape.rows(), members.stream().map(Share::weight).toList(), block);
             for (int member = 0; member < members.size(); member++) {
                 Rect rect = new Rect(heights.get(member), widths.get(strip));
                 if (rect.elements() > 0) {

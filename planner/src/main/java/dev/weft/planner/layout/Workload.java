@@ -66,7 +66,8 @@ public record Workload(List<Load> heavy, double flops, long stateBytes, int batc
         for (Load load : ascending) {
             sum += load.flops();
             if (sum > LIGHT_SHARE_OF_ALL * flops
-                    || load.flops() > LIGHT_SHARE_OF_HEAVIEST * ascending.getLast().flops()) {
+                    || load.flops()
+                            > LIGHT_SHARE_OF_HEAVIEST * ascending.getLast().flops()) {
                 break;
             }
             light.add(load.slot());

@@ -30,7 +30,8 @@ final class Demands {
     /** For an operator that each node computes for itself: what to compute so that nothing is computed twice. */
     List<Box> asBoxes(int operator) {
         Map<Integer, List<Rect>> byNode = new TreeMap<>();
-        of(operator).forEach(tile -> Rects.merge(byNode.computeIfAbsent(tile.node(), _ -> new ArrayList<>()), tile.rect()));
+        of(operator)
+                .forEach(tile -> Rects.merge(byNode.computeIfAbsent(tile.node(), _ -> new ArrayList<>()), tile.rect()));
         List<Box> boxes = new ArrayList<>();
         byNode.forEach((node, rects) -> rects.forEach(rect -> boxes.add(Box.whole(rect, node))));
         return boxes;

@@ -26,7 +26,8 @@ final class Homes {
     Homes(Layout layout) {
         this.layout = layout;
         for (Layout.Home home : layout.homes()) {
-            Rect whole = home.tiles().stream().map(Tile::rect).reduce(Rect::hull).orElseThrow();
+            Rect whole =
+                    home.tiles().stream().map(Tile::rect).reduce(Rect::hull).orElseThrow();
             homes.put(new Key(home.slot(), whole), home.tiles());
         }
     }
@@ -65,7 +66,7 @@ final class Homes {
     private boolean isWholeBlocks(List<Tile> tiles) {
         return tiles.stream()
                 .map(Tile::rect)
-                .allMatch(rect -> rect.rows().from() % layout.block() == 0
-                        && rect.cols().from() % layout.block() == 0);
+                .allMatch(rect ->
+                        rect.rows().from() % layout.block() == 0 && rect.cols().from() % layout.block() == 0);
     }
 }

@@ -120,8 +120,11 @@ final class Lowering {
         List<Span> cols = List.of(result.cols());
         switch (operators.get(id)) {
             case Operator.Read _, Operator.Batch _, Operator.Reduce _, Operator.Transpose _ -> {}
-            case Operator.Apply apply when !apply.shape().batched() ->
-                rows = Rects.pieces(result.rows(), Math.max(1, ELEMENTS_PER_TASK / result.cols().length()));
+            case Operator.Apply apply
+            when !apply.shape().batched() ->
+                rows = Rects.pieces(
+                        result.rows(),
+                        Math.max(1, ELEMENTS_PER_TASK / result.cols().length()));
             case Operator.Apply _ -> cols = Rects.pieces(result.cols(), layout.pieceWidth());
             case Operator.Product product -> {
                 cols = Rects.pieces(result.cols(), layout.pieceWidth());
@@ -145,7 +148,10 @@ final class Lowering {
                 .map(operator -> values[operator]);
         for (Rect piece : from.pieces()) {
             if (piece.overlaps(to.box().result())) {
-                View sums = new View(from.value(), piece.intersect(to.box().result()), shape(id).batched());
+                View sums = new View(
+                        from.value(),
+                        piece.intersect(to.box().result()),
+                        shape(id).batched());
                 tasks.pass(sums, sender, to.value(), to.box().node(), gate);
             }
         }
@@ -156,7 +162,8 @@ final class Lowering {
         Pace pace = pace(operator);
         int node = piece.node();
         boolean continues = piece.inner().from() > 0;
-        View write = new View(value, piece.result(), pace != Pace.ONCE && operator.shape().batched());
+        View write = new View(
+                value, piece.result(), pace != Pace.ONCE && operator.shape().batched());
         List<Rect> operands = Operands.of(operator, piece, operators);
         List<View> reads = new ArrayList<>();
         for (int index = 0; index < operands.size(); index++) {
@@ -165,21 +172,21 @@ final class Lowering {
             boolean sliced = pace != Pace.ONCE && shape(input).batched() && !stays;
             reads.add(new View(values[input], operands.get(index), sliced));
         }
-        Work work =
-                switch (operator) {
-                    case Operator.Read(_, Slot slot) -> new Work.Import(slot);
-                    case Operator.Batch(_, var part) -> new Work.Fetch(part);
-                    case Operator.Apply apply -> new Work.Compute(apply);
-                    case Operator.Reduce reduce -> new Work.Aggregate(reduce, continues);
-                    case Operator.Transpose _ -> new Work.Transpose();
-                    case Operator.Product product when layout.frugal() ->
-                        new Work.MultiplyUnpacked(product, piece.inner().length(), continues);
-                    case Operator.Product product -> {
-                        reads.set(0, tasks.packed(node, reads.get(0), new Work.Pack(true, product.transposeLeft()), pace));
-                        reads.set(1, tasks.packed(node, reads.get(1), new Work.Pack(false, product.transposeRight()), pace));
-                        yield new Work.Multiply(piece.inner().length(), continues);
-                    }
-                };
+        Work work = switch (operator) {
+            case Operator.Read(var _, Slot slot) -> new Work.Import(slot);
+            case Operator.Batch(var _, var part) -> new Work.Fetch(part);
+            case Operator.Apply apply -> new Work.Compute(apply);
+            case Operator.Reduce reduce -> new Work.Aggregate(reduce, continues);
+            case Operator.Transpose _ -> new Work.Transpose();
+            case Operator.Product product
+            when layout.frugal() ->
+                new Work.MultiplyUnpacked(product, piece.inner().length(), continues);
+            case Operator.Product product -> {
+                reads.set(0, tasks.packed(node, reads.get(0), new Work.Pack(true, product.transposeLeft()), pace));
+                reads.set(1, tasks.packed(node, reads.get(1), new Work.Pack(false, product.transposeRight()), pace));
+                yield new Work.Multiply(piece.inner().length(), continues);
+            }
+        };
         tasks.add(work, node, pace, reads, write);
     }
 
@@ -229,8 +236,8 @@ final class Lowering {
     private boolean isSparse(int id) {
         return operators.get(id) instanceof Operator.Apply apply
                 && switch (apply.formula()) {
-                    case Formula.Unary(var function, _) -> function == Formula.UnaryFunction.RELU;
-                    case Formula.Binary(var function, _, _) -> function == Formula.BinaryFunction.GATE;
+                    case Formula.Unary(var function, var _) -> function == Formula.UnaryFunction.RELU;
+                    case Formula.Binary(var function, var _, var _) -> function == Formula.BinaryFunction.GATE;
                     case Formula.Input _, Formula.Constant _, Formula.Parameter _, Formula.Random _ -> false;
                 };
     }

@@ -49,8 +49,8 @@ final class Placement {
         for (int id = 0; id < operators.size(); id++) {
             survey(id);
         }
-        writes.forEach(write -> homes.find(write.getKey(), shape(write.getValue()))
-                .ifPresent(home -> adopt(write.getValue(), home)));
+        writes.forEach(write ->
+                homes.find(write.getKey(), shape(write.getValue())).ifPresent(home -> adopt(write.getValue(), home)));
         for (int id = 0; id < operators.size(); id++) {
             if (!free[id]) {
                 place(id);
@@ -92,7 +92,8 @@ final class Placement {
                 || (operator instanceof Operator.Apply
                         && operator.inputs().stream().allMatch(input -> free[input]));
         if (operator instanceof Operator.Read(var shape, var slot)) {
-            List<Tile> tiles = imports.getOrDefault(slot, homes.find(slot, shape).orElse(null));
+            List<Tile> tiles =
+                    imports.getOrDefault(slot, homes.find(slot, shape).orElse(null));
             if (tiles != null) {
                 boxes.put(id, wholeBoxes(tiles));
                 adopt(id, tiles);
@@ -156,18 +157,17 @@ final class Placement {
         }
         List<Box> parts = new ArrayList<>();
         for (Tile tile : kinTiles(anchor.operator(product, id))) {
-            Box box =
-                    switch (anchor) {
-                        case LEFT -> {
-                            Rect left = product.transposeLeft() ? tile.rect().transpose() : tile.rect();
-                            yield new Box(new Rect(left.rows(), cols), left.cols(), tile.node());
-                        }
-                        case RIGHT -> {
-                            Rect right = product.transposeRight() ? tile.rect().transpose() : tile.rect();
-                            yield new Box(new Rect(rows, right.cols()), right.rows(), tile.node());
-                        }
-                        case RESULT -> new Box(tile.rect(), inner, tile.node());
-                    };
+            Box box = switch (anchor) {
+                case LEFT -> {
+                    Rect left = product.transposeLeft() ? tile.rect().transpose() : tile.rect();
+                    yield new Box(new Rect(left.rows(), cols), left.cols(), tile.node());
+                }
+                case RIGHT -> {
+                    Rect right = product.transposeRight() ? tile.rect().transpose() : tile.rect();
+                    yield new Box(new Rect(rows, right.cols()), right.rows(), tile.node());
+                }
+                case RESULT -> new Box(tile.rect(), inner, tile.node());
+            };
             parts.addAll(streams ? splitRows(box) : sums ? splitInner(box) : List.of(box));
         }
         return parts;
@@ -196,14 +196,19 @@ final class Placement {
                     adopt(
                             product.right(),
                             downstream.stream()
-                                    .filter(tile -> tile.rect().cols().to() == next.shape().cols())
+                                    .filter(tile -> tile.rect().cols().to()
+                                            == next.shape().cols())
                                     .map(tile -> new Tile(
-                                            new Rect(Span.of(weight.rows()), tile.rect().rows()), tile.node()))
+                                            new Rect(
+                                                    Span.of(weight.rows()),
+                                                    tile.rect().rows()),
+                                            tile.node()))
                                     .toList());
                 }
                 return;
             }
-            if (!(operators.get(consumer) instanceof Operator.Apply) || !shape(consumer).equals(product.shape())) {
+            if (!(operators.get(consumer) instanceof Operator.Apply)
+                    || !shape(consumer).equals(product.shape())) {
                 return;
             }
             value = consumer;

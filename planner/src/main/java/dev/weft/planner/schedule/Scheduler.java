@@ -81,14 +81,16 @@ public final class Scheduler {
             Shape shape = frame.operators().get(id).shape();
             outlets.add(
                     switch (result) {
-                        case Frame.State(int iteration, _, Slot slot) ->
-                            new Outlet(new Work.Keep(slot), id, iteration, homes.settle(slot, shape, placement.tiles(id)));
-                        case Frame.Loss(int iteration, _) ->
+                        case Frame.State(int iteration, var _, Slot slot) ->
+                            new Outlet(
+                                    new Work.Keep(slot), id, iteration, homes.settle(slot, shape, placement.tiles(id)));
+                        case Frame.Loss(int iteration, var _) ->
                             new Outlet(new Work.ReportLoss(), id, iteration, placement.tiles(id));
                     });
         }
         frame.exports().forEach((slot, id) -> {
-            List<Tile> tiles = homes.find(slot, frame.operators().get(id).shape()).orElseGet(() -> placement.tiles(id));
+            List<Tile> tiles =
+                    homes.find(slot, frame.operators().get(id).shape()).orElseGet(() -> placement.tiles(id));
             outlets.add(new Outlet(new Work.Export(slot), id, frame.iterations().get(id), tiles));
         });
         return outlets;

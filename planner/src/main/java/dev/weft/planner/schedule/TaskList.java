@@ -80,8 +80,10 @@ final class TaskList {
         if (takers.isEmpty()) {
             return;
         }
-        List<Span> colCuts = Rects.cut(rect.cols(), takers.stream().map(tile -> tile.rect().cols()).toList());
-        for (Span rows : Rects.cut(rect.rows(), takers.stream().map(tile -> tile.rect().rows()).toList())) {
+        List<Span> colCuts = Rects.cut(
+                rect.cols(), takers.stream().map(tile -> tile.rect().cols()).toList());
+        for (Span rows : Rects.cut(
+                rect.rows(), takers.stream().map(tile -> tile.rect().rows()).toList())) {
             for (Span cols : colCuts) {
                 Rect cell = new Rect(rows, cols);
                 List<Integer> route = takers.stream()
@@ -90,7 +92,13 @@ final class TaskList {
                         .distinct()
                         .toList();
                 if (!route.isEmpty()) {
-                    send(new View(piece.value(), cell, piece.sliced()), from, piece.value(), route, Optional.empty(), sparse);
+                    send(
+                            new View(piece.value(), cell, piece.sliced()),
+                            from,
+                            piece.value(),
+                            route,
+                            Optional.empty(),
+                            sparse);
                 }
             }
         }
@@ -108,7 +116,9 @@ final class TaskList {
     private void send(View source, int from, int toValue, List<Integer> route, Optional<Integer> gate, boolean sparse) {
         Rect whole = source.rect();
         boolean sliced = source.sliced();
-        int rowsMax = sliced ? whole.rows().length() : Math.max(1, MESSAGE_ELEMENTS_MAX / whole.cols().length());
+        int rowsMax = sliced
+                ? whole.rows().length()
+                : Math.max(1, MESSAGE_ELEMENTS_MAX / whole.cols().length());
         for (Span rows : Rects.pieces(whole.rows(), rowsMax)) {
             Rect rect = new Rect(rows, whole.cols());
             int transfer = transfers++;
@@ -116,7 +126,12 @@ final class TaskList {
                 List<View> reads = new ArrayList<>(List.of(new View(source.value(), rect, sliced)));
                 gate.ifPresent(value -> reads.add(new View(value, rect, sliced)));
                 tasks.add(new Task(
-                        new Work.Send(transfer, route, sparse), from, iteration, paceOf(source), reads, Optional.empty()));
+                        new Work.Send(transfer, route, sparse),
+                        from,
+                        iteration,
+                        paceOf(source),
+                        reads,
+                        Optional.empty()));
             }
             Work receive = new Work.Receive(transfer, route);
             View target = new View(toValue, rect, sliced);

@@ -127,7 +127,9 @@ final class Agenda {
         locked(() -> {
             Pass pass = passes.get(message.frame());
             if (pass == null) {
-                earlyMessages.computeIfAbsent(message.frame(), _ -> new ArrayList<>()).add(message);
+                earlyMessages
+                        .computeIfAbsent(message.frame(), _ -> new ArrayList<>())
+                        .add(message);
             } else {
                 deliver(pass, message);
             }
@@ -189,7 +191,8 @@ final class Agenda {
         for (Job job : jobs) {
             if (job.work() instanceof Work.Import(Slot slot)) {
                 int index = job.operation().index();
-                pass.cells[index] = slots.get(slot, job.operation().accesses().getFirst().rect());
+                pass.cells[index] =
+                        slots.get(slot, job.operation().accesses().getFirst().rect());
                 pass.waits[index] += pass.cells[index].claim(job) ? 1 : 0;
             }
         }
@@ -197,8 +200,8 @@ final class Agenda {
         pass.flow.frame().exports().keySet().forEach(slots::drop);
         for (Job job : jobs) {
             if (job.work() instanceof Work.Export(Slot slot)) {
-                pass.cells[job.operation().index()] =
-                        slots.promise(slot, job.operation().accesses().getFirst().rect());
+                pass.cells[job.operation().index()] = slots.promise(
+                        slot, job.operation().accesses().getFirst().rect());
             }
         }
     }

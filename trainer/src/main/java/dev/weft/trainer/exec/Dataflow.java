@@ -31,7 +31,13 @@ final class Dataflow {
      * @param rank among the operations of an iteration that are ready, the lowest runs first
      */
     record Operation(
-            int index, Task task, Span rows, boolean firstSlice, List<Access> accesses, long rank, List<Operation> followers) {
+            int index,
+            Task task,
+            Span rows,
+            boolean firstSlice,
+            List<Access> accesses,
+            long rank,
+            List<Operation> followers) {
         @Override
         public String toString() {
             return task + " rows " + rows;
@@ -121,7 +127,13 @@ final class Dataflow {
             accesses.add(new Access(chunkOf(buffers.of(view), rect), rect));
         }
         Operation operation = new Operation(
-                operations.size(), task, rows, firstSlice, accesses, rank(task, rows, operations.size()), new ArrayList<>());
+                operations.size(),
+                task,
+                rows,
+                firstSlice,
+                accesses,
+                rank(task, rows, operations.size()),
+                new ArrayList<>());
         operations.add(operation);
         for (int index = 0; index < accesses.size(); index++) {
             Chunk chunk = chunks.get(accesses.get(index).chunk());
@@ -155,7 +167,8 @@ final class Dataflow {
         int number = (int) (rect.rows().from() / size);
         return chunkIds.computeIfAbsent(new ChunkKey(buffer, number), _ -> {
             Span rows = new Span((int) (number * size), (int) Math.min(Integer.MAX_VALUE, (number + 1) * size));
-            chunks.add(new Chunk(new Rect(buffer.rect().rows().intersect(rows), buffer.rect().cols())));
+            chunks.add(new Chunk(
+                    new Rect(buffer.rect().rows().intersect(rows), buffer.rect().cols())));
             return chunks.size() - 1;
         });
     }
@@ -166,11 +179,10 @@ final class Dataflow {
      * memory; between replicas, first piece first, so that the next replica can start on it.
      */
     private long rank(Task task, Span rows, int index) {
-        long urgency =
-                switch (task.work()) {
-                    case Work.Send _, Work.Receive _, Work.Import _, Work.Export _, Work.Keep _, Work.ReportLoss _ -> 0;
-                    default -> task.pace() == Pace.GROUP ? 2 : 1;
-                };
+        long urgency = switch (task.work()) {
+            case Work.Send _, Work.Receive _, Work.Import _, Work.Export _, Work.Keep _, Work.ReportLoss _ -> 0;
+            default -> task.pace() == Pace.GROUP ? 2 : 1;
+        };
         long row = urgency == 2 && layout.replicas() > 1 ? 0 : rows.from();
         return urgency << 60 | row << 29 | index;
     }

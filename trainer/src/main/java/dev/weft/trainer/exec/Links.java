@@ -60,7 +60,7 @@ final class Links {
         for (Task task : schedule.tasks()) {
             if (task.work() instanceof Work.Send send) {
                 send.route().forEach(this::outbox);
-            } else if (task.work() instanceof Work.Receive(_, List<Integer> route)) {
+            } else if (task.work() instanceof Work.Receive(var _, List<Integer> route)) {
                 int position = route.indexOf(spec.self());
                 Relay.strides(route.size()).forEach(stride -> outbox(route.get((position + stride) % route.size())));
             }
@@ -74,7 +74,9 @@ final class Links {
 
     /** Reads a peer's connection until the run ends, and then closes it. */
     boolean accept(SocketChannel channel, int peer, String peerId) {
-        if (peer < 0 || peer >= spec.peers().size() || !spec.peers().get(peer).nodeId().equals(peerId)) {
+        if (peer < 0
+                || peer >= spec.peers().size()
+                || !spec.peers().get(peer).nodeId().equals(peerId)) {
             return false;
         }
         return crew.start("from-" + peer, peer, () -> {

@@ -104,9 +104,11 @@ public final class Run implements AutoCloseable {
 
     private void load(Scheduler scheduler) {
         List<Runnable> reads = new ArrayList<>();
-        scheduler.resume(spec.program(), spec.fromVersion()).forEach((slot, tiles) -> tiles.stream()
-                .filter(tile -> tile.node() == spec.self())
-                .forEach(tile -> reads.add(read(slot, tile))));
+        scheduler
+                .resume(spec.program(), spec.fromVersion())
+                .forEach((slot, tiles) -> tiles.stream()
+                        .filter(tile -> tile.node() == spec.self())
+                        .forEach(tile -> reads.add(read(slot, tile))));
         crew.start("load", -1, () -> reads.forEach(Runnable::run));
     }
 
@@ -133,7 +135,8 @@ public final class Run implements AutoCloseable {
     private FrozenVersion freeze(long version, List<Agenda.Kept> kept) {
         pool.enter();
         List<FrozenVersion.Tile> tiles = kept.stream()
-                .map(tile -> new FrozenVersion.Tile(tile.slot(), tile.rect(), tile.held().matrix()))
+                .map(tile -> new FrozenVersion.Tile(
+                        tile.slot(), tile.rect(), tile.held().matrix()))
                 .toList();
         return new FrozenVersion(version, tiles, () -> {
             kept.forEach(tile -> tile.held().release());

@@ -67,7 +67,7 @@ final class Worker {
                         sums,
                         multiply.continues() || continuesOwnSums(job));
             }
-            case Work.MultiplyUnpacked(var product, _, boolean continues) ->
+            case Work.MultiplyUnpacked(var product, var _, boolean continues) ->
                 Products.multiply(
                         pass.matrix(first),
                         product.transposeLeft(),
@@ -78,7 +78,8 @@ final class Worker {
             case Work.Compute(var apply) -> compute(job, apply);
             case Work.Aggregate(var reduce, boolean continues) -> {
                 if (reduce.over() == Operator.Axis.ROWS) {
-                    Folds.rows(reduce.fold(), pass.matrix(first), pass.matrix(last), continues || continuesOwnSums(job));
+                    Folds.rows(
+                            reduce.fold(), pass.matrix(first), pass.matrix(last), continues || continuesOwnSums(job));
                 } else {
                     Folds.cols(reduce.fold(), pass.matrix(first), pass.matrix(last), continues);
                 }
@@ -95,7 +96,8 @@ final class Worker {
             case Work.Export _ -> agenda.fill(pass.cells[index], pass.share(first));
             case Work.Keep(var slot) ->
                 agenda.offerTile(job.iteration(), new Agenda.Kept(slot, first.rect(), pass.share(first)));
-            case Work.ReportLoss _ -> agenda.setLoss(job.iteration(), pass.matrix(first).get(0, 0));
+            case Work.ReportLoss _ ->
+                agenda.setLoss(job.iteration(), pass.matrix(first).get(0, 0));
         }
     }
 
@@ -109,7 +111,8 @@ final class Worker {
         Matrix matrix = pass.matrix(source);
         int rows = pack.transpose() ? matrix.cols() : matrix.rows();
         int cols = pack.transpose() ? matrix.rows() : matrix.cols();
-        Pool.Block block = pool.allocate(pack.left() ? Products.leftBytes(rows, cols) : Products.rightBytes(rows, cols));
+        Pool.Block block =
+                pool.allocate(pack.left() ? Products.leftBytes(rows, cols) : Products.rightBytes(rows, cols));
         Packed packed = pack.left()
                 ? Products.packLeft(matrix, pack.transpose(), block.memory())
                 : Products.packRight(matrix, pack.transpose(), block.memory());
@@ -131,7 +134,12 @@ final class Worker {
         }
         Rect rect = accesses.getLast().rect();
         formulas.computeIfAbsent(apply, _ -> Elementwise.compile(apply.formula()))
-                .apply(inputs, parameters, job.pass().matrix(accesses.getLast()), rect.rows().from(), rect.cols().from());
+                .apply(
+                        inputs,
+                        parameters,
+                        job.pass().matrix(accesses.getLast()),
+                        rect.rows().from(),
+                        rect.cols().from());
     }
 
     private void send(Job job, Work.Send send) {
