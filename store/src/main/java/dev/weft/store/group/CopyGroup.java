@@ -1,0 +1,72 @@
+package dev.weft.store.group;
+
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.membership.Member;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * A few nodes that each keep a copy of the same files. A group whose members are changing is <em>moving</em>, and takes
+ * no new files until the move is over.
+ *
+ * @param copies how many members it should have, machines permitting
+ */
+public record CopyGroup(int id, int copies, List<Holder> holders) {
+    public static final String PREFIX = "store/group/";
+
+    /**
+     * @param machine remembered so that an error can name it after the node is gone
+     * @param joining it has not been shown to have every file yet
+     * @param leaving it keeps its copies until those who stay have theirs
+     */
+    public record Holder(String node, String machine, boolean joining, boolean leaving) {
+        public static Holder of(Member member) {
+            return new Holder(member.id(), member.machine(), false, false);
+        }
+
+        public static Holder newcomer(Member member) {
+            return new Holder(member.id(), member.machine(), true, false);
+        }
+
+        public Holder leaving(boolean leaves) {
+            return new Holder(node, machine, joining, leaves);
+        }
+    }
+
+    public CopyGroup {
+        holders = List.copyOf(holders);
+    }
+
+    public static String key(int id) {
+        return PREFIX + id;
+    }
+
+    public static Optional<CopyGroup> in(Snapshot snapshot, int id) {
+        return snapshot.get(key(id), CopyGroup.class);
+    }
+
+    public boolean moving() {
+        return holders.stream().anyMatch(holder -> holder.joining() || holder.leaving());
+    }
+
+    /** The ids of all holders. */
+    public List<String> nodes() {
+        return holders.stream().map(Holder::node).toList();
+    }
+
+    public Stream<Holder> staying() {
+        return holders.stream().filter(holder -> !holder.leaving());
+    }
+
+    public CopyGroup with(List<Holder> others) {
+        return new CopyGroup(id, copies, others);
+    }
+
+    /** The group once its move is over. */
+    public CopyGroup settled() {
+        return with(staying()
+                .map(holder -> new Holder(holder.node(), holder.machine(), false, false))
+                .toList());
+    }
+}

@@ -1,0 +1,131 @@
+package dev.weft.store.group;
+
+import static java.util.Comparator.comparingLong;
+
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.catalog.Entry;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.catalog.Transaction;
+import dev.weft.cluster.membership.Member;
+import dev.weft.store.Placement;
+import dev.weft.store.StoreException;
+import dev.weft.store.StoreException.Reason;
+import dev.weft.store.group.CopyGroup.Holder;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Chooses the group for a new file, and records the group in the catalog if it is new. */
+public final class GroupChooser {
+    private static final int ATTEMPTS_MAX = 10;
+
+    /** Keeps ids, which are part of every file reference, short. */
+    private static final int ID_MASK = (1 << 24) - 1;
+
+    /** @param revision of the group's entry; its members refuse the file if they know of a later one */
+    public record Choice(int group, long revision, List<Member> members) {}
+
+    private record Plan(List<Member> usable, List<Entry> groups, HomeGroups homes) {}
+
+    private final ClusterNode cluster;
+    private final GroupView view;
+    private final Map<Integer, Plan> lastPlanByCopies = new ConcurrentHashMap<>();
+
+    public GroupChooser(ClusterNode cluster, GroupView view) {
+        this.cluster = cluster;
+        this.view = view;
+    }
+
+    /**
+     * @param salt spreads the files of a writer that holds no data itself
+     * @return nothing if too few machines are usable just now
+     * @throws StoreException if the cluster is too small even with all its nodes up
+     */
+    public Optional<Choice> choose(Placement placement, long salt, Set<String> avoided) {
+        Snapshot snapshot = view.atLeast(0);
+        if (machines(storing(snapshot)) < placement.copies()) {
+            // Settle for fewer copies only on the word of a majority.
+            snapshot = view.refresh();
+        }
+        for (int attempt = 0; attempt < ATTEMPTS_MAX; attempt++) {
+            List<Member> storing = storing(snapshot);
+            List<Member> usable = storing.stream()
+                    .filter(member -> cluster.membership().isAlive(member.id()) && !avoided.contains(member.id()))
+                    .toList();
+            if (machines(usable) < copiesNeeded(placement, machines(storing))) {
+                return Optional.empty();
+            }
+            List<Entry> groups = snapshot.scan(CopyGroup.PREFIX);
+            HomeGroups homes = homes(usable, groups, placement.copies());
+            List<Member> members = placement.key().isPresent()
+                    ? homes.forKey(placement.key().getAsLong())
+                    : homes.of(cluster.self().id()).orElseGet(() -> homes.forKey(salt));
+            Optional<Choice> choice = find(groups, members, placement.copies());
+            if (choice.isPresent()) {
+                return choice;
+            }
+            snapshot = view.atLeast(register(snapshot, members, placement.copies()));
+        }
+        return Optional.empty();
+    }
+
+    private static long copiesNeeded(Placement placement, long machines) {
+        if (machines < placement.minCopies()) {
+            throw new StoreException(
+                    Reason.TOO_FEW_MACHINES,
+                    "This needs %d copies on as many machines, but the cluster has only %d that can store files"
+                            .formatted(placement.minCopies(), machines));
+        }
+        return Math.max(placement.minCopies(), Math.min(Math.min(2, placement.copies()), machines));
+    }
+
+    private HomeGroups homes(List<Member> usable, List<Entry> groups, int copies) {
+        Plan plan = lastPlanByCopies.get(copies);
+        if (plan == null || !plan.usable().equals(usable) || !plan.groups().equals(groups)) {
+            List<CopyGroup> oldestFirst = groups.stream()
+                    .sorted(comparingLong(Entry::revision))
+                    .map(entry -> entry.as(CopyGroup.class))
+                    .toList();
+            plan = new Plan(usable, groups, new HomeGroups(usable, oldestFirst, copies));
+            lastPlanByCopies.put(copies, plan);
+        }
+        return plan.homes();
+    }
+
+    private static Optional<Choice> find(List<Entry> groups, List<Member> members, int copies) {
+        List<Holder> wanted = members.stream().map(Holder::of).toList();
+        for (Entry entry : groups) {
+            CopyGroup group = entry.as(CopyGroup.class);
+            if (group.copies() == copies
+                    && group.holders().size() == wanted.size()
+                    && group.holders().containsAll(wanted)) {
+                return Optional.of(new Choice(group.id(), entry.revision(), members));
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Partners that found the same group at the same time derive the same id, so only one of them succeeds. */
+    private long register(Snapshot snapshot, List<Member> members, int copies) {
+        int id = (int) HomeGroups.hash(copies, members) & ID_MASK;
+        while (CopyGroup.in(snapshot, id).isPresent()) {
+            id++;
+        }
+        var group = new CopyGroup(id, copies, members.stream().map(Holder::of).toList());
+        Transaction.Builder transaction =
+                Transaction.on(snapshot).requireAbsent(CopyGroup.key(id)).put(CopyGroup.key(id), group);
+        // A node that has begun to drain must not slip into a new group.
+        members.forEach(member -> transaction.requireUnchanged(Member.key(member.id())));
+        return cluster.catalog().commit(transaction.build()).revision();
+    }
+
+    private static List<Member> storing(Snapshot snapshot) {
+        return Member.allIn(snapshot).stream().filter(Member::takesWork).toList();
+    }
+
+    private static long machines(List<Member> members) {
+        return members.stream().map(Member::machine).distinct().count();
+    }
+}

@@ -1,0 +1,47 @@
+package dev.weft.store.group;
+
+import dev.weft.cluster.catalog.Catalog;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.membership.Member;
+import java.util.concurrent.atomic.AtomicReference;
+
+/** What this node knows of groups and members. It may be stale, but never goes backwards. */
+public final class GroupView {
+    private final Catalog catalog;
+    private final AtomicReference<Snapshot> fetched = new AtomicReference<>(Snapshot.EMPTY);
+    private volatile long firstFetchedRevision = -1;
+
+    public GroupView(Catalog catalog) {
+        this.catalog = catalog;
+        catalog.follow(CopyGroup.PREFIX);
+    }
+
+    public Snapshot current() {
+        Snapshot followed = catalog.latest();
+        return followed.covers(CopyGroup.PREFIX) ? newer(fetched.get(), followed) : fetched.get();
+    }
+
+    /** Linearizable. */
+    public Snapshot refresh() {
+        Snapshot fresh = fetched.accumulateAndGet(catalog.snapshot(CopyGroup.PREFIX, Member.PREFIX), GroupView::newer);
+        if (firstFetchedRevision < 0) {
+            firstFetchedRevision = fresh.revision();
+        }
+        return fresh;
+    }
+
+    /** A view that has reached the revision, and is no older than any that an earlier process on this disk had. */
+    public Snapshot atLeast(long revision) {
+        return firstFetchedRevision < 0 || current().revision() < revision ? refresh() : current();
+    }
+
+    /** No earlier process on this disk can have heard of a later revision than this. */
+    public long revisionAtStart() {
+        atLeast(0);
+        return firstFetchedRevision;
+    }
+
+    private static Snapshot newer(Snapshot first, Snapshot second) {
+        return first.revision() >= second.revision() ? first : second;
+    }
+}

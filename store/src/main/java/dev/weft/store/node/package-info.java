@@ -1,0 +1,2 @@
+/** Puts the store's parts together on one node. */
+package dev.weft.store.node;

@@ -1,0 +1,144 @@
+package dev.weft.store.transfer;
+
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.Deadline;
+import dev.weft.cluster.membership.Member;
+import dev.weft.store.FileRef;
+import dev.weft.store.Placement;
+import dev.weft.store.StoreException;
+import dev.weft.store.StoreException.Reason;
+import dev.weft.store.StoredFile;
+import dev.weft.store.disk.Draft;
+import dev.weft.store.group.GroupChooser;
+import dev.weft.store.group.GroupChooser.Choice;
+import dev.weft.store.group.GroupView;
+import dev.weft.store.transfer.Wire.Piece;
+import dev.weft.store.transfer.Wire.Receipt;
+import dev.weft.store.transfer.Wire.Verdict;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Executor;
+
+/**
+ * Gets a finished draft onto every node of a copy group. The group is chosen only now, and the draft stays at hand, so
+ * a node that fails costs one more attempt with another group and nothing else.
+ */
+public final class Replicator {
+    /** How long, from the first setback, to go on trying when there is no other group to turn to. */
+    private static final Duration PATIENCE = Duration.ofSeconds(6);
+
+    private static final Duration PAUSE = Duration.ofMillis(250);
+    private static final int ATTEMPTS_MAX = 40;
+
+    private final ClusterNode cluster;
+    private final Executor executor;
+    private final GroupView view;
+    private final GroupChooser chooser;
+    private final Inbox inbox;
+    private final Suspects suspects;
+
+    public Replicator(ClusterNode cluster, Executor executor, GroupView view, Inbox inbox) {
+        this.cluster = cluster;
+        this.executor = executor;
+        this.view = view;
+        this.chooser = new GroupChooser(cluster, view);
+        this.inbox = inbox;
+        this.suspects = new Suspects(cluster.clock());
+    }
+
+    /** @param file describes the sealed draft, in any group */
+    StoredFile replicate(Draft draft, FileRef file, Placement placement) {
+        try {
+            return new Replication(draft, file, placement).run();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new StoreException(Reason.UNREACHABLE, "Interrupted while copying a file", e);
+        }
+    }
+
+    private final class Replication {
+        private final Draft draft;
+        private final FileRef sealed;
+        private final Placement placement;
+        private final Set<String> avoided = suspects.current();
+        private final Set<String> full = new HashSet<>();
+        private Receipt setback = new Receipt(Verdict.FAILED, "the others are down");
+        private boolean synced;
+
+        Replication(Draft draft, FileRef sealed, Placement placement) {
+            this.draft = draft;
+            this.sealed = sealed;
+            this.placement = placement;
+        }
+
+        StoredFile run() throws InterruptedException {
+            Deadline deadline = null;
+            for (int attempt = 0; attempt < ATTEMPTS_MAX; attempt++) {
+                Optional<Choice> choice = chooser.choose(placement, sealed.id().serial(), avoided);
+                if (choice.isPresent() && copyTo(choice.get(), attempt)) {
+                    return new StoredFile(
+                            sealed.inGroup(choice.get().group()),
+                            choice.get().members().stream().map(Member::machine).toList());
+                }
+                deadline = deadline == null ? Deadline.after(PATIENCE, cluster.clock()) : deadline;
+                if (choice.isEmpty()) {
+                    if (deadline.passed() || (!full.isEmpty() && avoided.equals(full))) {
+                        break;
+                    }
+                    avoided.retainAll(full);
+                    cluster.clock().sleep(PAUSE);
+                }
+            }
+            if (setback.verdict() == Verdict.DISK_FULL) {
+                throw new StoreException(Reason.DISK_FULL, setback.problem());
+            }
+            throw new StoreException(
+                    Reason.TOO_FEW_MACHINES, "Too few machines can take a copy of a new file: " + setback.problem());
+        }
+
+        private boolean copyTo(Choice choice, int attempt) throws InterruptedException {
+            FileRef file = sealed.inGroup(choice.group());
+            var first = new Piece(file, attempt, choice.revision(), 0);
+            List<Upload> uploads = choice.members().stream()
+                    .filter(member -> !member.id().equals(cluster.self().id()))
+                    .map(peer -> new Upload(cluster, executor, peer, draft, first))
+                    .toList();
+            boolean keepsCopy = uploads.size() < choice.members().size();
+            try {
+                if (keepsCopy && !synced) {
+                    draft.sync();
+                    synced = true;
+                }
+                for (Upload upload : uploads) {
+                    Receipt receipt = upload.await();
+                    if (receipt.verdict() != Verdict.TAKEN) {
+                        return learnFrom(receipt, upload.peer());
+                    }
+                }
+            } finally {
+                uploads.forEach(Upload::cancel);
+            }
+            return !keepsCopy
+                    || inbox.admit(draft, file, choice.revision())
+                    || learnFrom(Receipt.GROUP_CHANGED, cluster.self());
+        }
+
+        /** Always false: the attempt has failed. */
+        private boolean learnFrom(Receipt receipt, Member node) {
+            setback = receipt;
+            if (receipt.verdict() == Verdict.GROUP_CHANGED) {
+                view.refresh();
+                return false;
+            }
+            avoided.add(node.id());
+            suspects.add(node.id());
+            if (receipt.verdict() == Verdict.DISK_FULL) {
+                full.add(node.id());
+            }
+            return false;
+        }
+    }
+}

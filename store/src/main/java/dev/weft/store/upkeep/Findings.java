@@ -1,0 +1,114 @@
+package dev.weft.store.upkeep;
+
+import dev.weft.cluster.membership.Member;
+import dev.weft.store.FileRef;
+import dev.weft.store.StoreStatus;
+import dev.weft.store.group.CopyGroup;
+import dev.weft.store.group.CopyGroup.Holder;
+import dev.weft.store.upkeep.Sweep.Holding;
+import dev.weft.store.upkeep.Sweep.Report;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * What follows from one round's reports. Pure.
+ *
+ * @param members by id
+ * @param reports by node id, from those that answered
+ */
+record Findings(Map<String, Member> members, Reachability live, Map<String, Report> reports) {
+    /** Whether the group's leavers may go: all who stay have every file that is alive or may yet be committed. */
+    boolean canSettle(CopyGroup group) {
+        if (!hasWitness(group)) {
+            return false;
+        }
+        if (group.staying().findAny().isEmpty()) {
+            return isEmpty(group);
+        }
+        Set<FileRef> unlisted = unlisted(group);
+        return group.staying().allMatch(holder -> {
+            Report report = reports.get(holder.node());
+            return report != null
+                    && report.of(group.id()).missing() == 0
+                    && new HashSet<>(report.of(group.id()).unlisted()).containsAll(unlisted);
+        });
+    }
+
+    boolean isEmpty(CopyGroup group) {
+        return live.files(group.id()).isEmpty() && holdings(group).allMatch(holding -> holding.kept() == 0);
+    }
+
+    Set<FileRef> unlisted(CopyGroup group) {
+        Set<FileRef> unlisted = new LinkedHashSet<>();
+        holdings(group).forEach(holding -> unlisted.addAll(holding.unlisted()));
+        return unlisted;
+    }
+
+    StoreStatus status(List<CopyGroup> groups) {
+        long machines = members.values().stream()
+                .filter(Member::takesWork)
+                .map(Member::machine)
+                .distinct()
+                .count();
+        List<StoreStatus.Group> summaries =
+                groups.stream().map(group -> summarize(group, machines)).toList();
+        return new StoreStatus(
+                summaries.stream().mapToLong(StoreStatus.Group::files).sum(),
+                summaries.stream().mapToLong(StoreStatus.Group::bytes).sum(),
+                summaries.stream().mapToLong(StoreStatus.Group::missingCopies).sum(),
+                summaries,
+                reports.entrySet().stream()
+                        .map(report -> summarize(report.getKey(), report.getValue()))
+                        .toList());
+    }
+
+    /**
+     * A write is acknowledged only once every holder has it, so any one holder from before the move knows of all the
+     * files that are not committed yet. If all of those are gone, so are the files.
+     */
+    private boolean hasWitness(CopyGroup group) {
+        List<String> witnesses = group.holders().stream()
+                .filter(holder -> !holder.joining() && members.containsKey(holder.node()))
+                .map(Holder::node)
+                .toList();
+        return witnesses.isEmpty() || witnesses.stream().anyMatch(reports::containsKey);
+    }
+
+    private Stream<Holding> holdings(CopyGroup group) {
+        return group.nodes().stream()
+                .filter(reports::containsKey)
+                .map(node -> reports.get(node).of(group.id()));
+    }
+
+    private StoreStatus.Group summarize(CopyGroup group, long machines) {
+        long files = live.files(group.id()).size();
+        long vacancies =
+                Math.max(0, Math.min(group.copies(), machines) - group.staying().count());
+        long missing = group.staying()
+                .map(holder -> reports.get(holder.node()))
+                .mapToLong(
+                        report -> report == null ? files : report.of(group.id()).missing())
+                .sum();
+        return new StoreStatus.Group(
+                group.id(),
+                group.copies(),
+                group.nodes(),
+                group.holders().stream()
+                        .filter(Holder::joining)
+                        .map(Holder::node)
+                        .toList(),
+                files,
+                live.bytes(group.id()),
+                missing + vacancies * files);
+    }
+
+    private static StoreStatus.Node summarize(String node, Report report) {
+        long missing =
+                report.groups().values().stream().mapToLong(Holding::missing).sum();
+        return new StoreStatus.Node(node, report.files(), report.bytes(), report.freeBytes(), missing);
+    }
+}

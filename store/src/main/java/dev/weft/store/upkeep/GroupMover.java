@@ -1,0 +1,87 @@
+package dev.weft.store.upkeep;
+
+import static java.util.stream.Collectors.toSet;
+
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.catalog.Transaction;
+import dev.weft.cluster.membership.Member;
+import dev.weft.store.group.CopyGroup;
+import dev.weft.store.group.Regrouping;
+import io.airlift.log.Logger;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+
+/** Starts and ends the moves of groups, retires groups that stay empty, and removes members that have drained. */
+final class GroupMover {
+    private static final Logger log = Logger.get(GroupMover.class);
+    private static final int GRACE_PERIODS_BEFORE_RETIRING = 10;
+
+    private final ClusterNode cluster;
+    private final Stopwatches<String> silence;
+    private final Stopwatches<Integer> emptiness;
+
+    GroupMover(ClusterNode cluster, Duration grace) {
+        this.cluster = cluster;
+        this.silence = new Stopwatches<>(cluster.clock(), grace);
+        this.emptiness = new Stopwatches<>(cluster.clock(), grace.multipliedBy(GRACE_PERIODS_BEFORE_RETIRING));
+    }
+
+    void act(Snapshot snapshot, List<CopyGroup> groups, Findings findings) {
+        List<Member> members = Member.allIn(snapshot);
+        Set<String> answered = findings.reports().keySet();
+        Set<String> givenUp = silence.overdue(members.stream()
+                .map(Member::id)
+                .filter(id -> !answered.contains(id))
+                .toList());
+        Set<Integer> idle = emptiness.overdue(
+                groups.stream().filter(findings::isEmpty).map(CopyGroup::id).toList());
+        var regrouping = new Regrouping(members, answered, givenUp, groups);
+        for (CopyGroup group : groups) {
+            CopyGroup next = idle.contains(group.id()) ? retiring(group) : regrouping.plan(group);
+            if (!next.equals(group)) {
+                change(snapshot, group, next);
+            } else if (group.moving() && findings.canSettle(group)) {
+                change(snapshot, group, group.settled());
+            }
+        }
+        removeDrained(members, groups);
+    }
+
+    private static CopyGroup retiring(CopyGroup group) {
+        return group.with(
+                group.holders().stream().map(holder -> holder.leaving(true)).toList());
+    }
+
+    private void change(Snapshot snapshot, CopyGroup group, CopyGroup next) {
+        String key = CopyGroup.key(group.id());
+        Transaction.Builder transaction = Transaction.on(snapshot).requireUnchanged(key);
+        // Do not count on a node that has since been removed or has begun to drain.
+        next.staying().forEach(holder -> transaction.requireUnchanged(Member.key(holder.node())));
+        if (next.holders().isEmpty()) {
+            transaction.delete(key);
+        } else {
+            transaction.put(key, next);
+        }
+        if (cluster.catalog().commit(transaction.build()).committed()) {
+            log.info(
+                    "Copy group %d %s %s",
+                    group.id(),
+                    next.moving() ? "is moving to" : "is now on",
+                    next.staying().map(CopyGroup.Holder::machine).toList());
+        }
+    }
+
+    private void removeDrained(List<Member> members, List<CopyGroup> groups) {
+        Set<String> holding =
+                groups.stream().flatMap(group -> group.nodes().stream()).collect(toSet());
+        for (Member member : members) {
+            // A gateway stays: it still has a vote.
+            if (member.state() == Member.State.DRAINING && !member.gateway() && !holding.contains(member.id())) {
+                cluster.membership().remove(member.id());
+                log.info("Node %s on machine %s has drained and left", member.id(), member.machine());
+            }
+        }
+    }
+}

@@ -1,0 +1,19 @@
+package dev.weft.store.upkeep;
+
+import dev.weft.store.FileRef;
+import java.util.Set;
+
+/**
+ * Which files the steward knows all about. Such a file is garbage unless the steward lists it, and stays garbage: its
+ * lease is over, so no commit can bring it in, and no entry or pin has it to pass on.
+ *
+ * @param revision of the steward's snapshot
+ * @param openLeases the numbers of the leases in that snapshot
+ * @param uncertainUpTo files of leases up to this number may be alive though unlisted
+ */
+record Horizon(long revision, Set<Long> openLeases, long uncertainUpTo) {
+    boolean covers(FileRef file) {
+        long lease = file.id().lease();
+        return uncertainUpTo < lease && lease <= revision && !openLeases.contains(lease);
+    }
+}

@@ -1,0 +1,111 @@
+package dev.weft.store.upkeep;
+
+import static java.util.stream.Collectors.toMap;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.catalog.Entry;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.membership.Member;
+import dev.weft.store.FileRef;
+import dev.weft.store.Manifest;
+import dev.weft.store.StoreStatus;
+import dev.weft.store.group.CopyGroup;
+import dev.weft.store.transfer.Fanout;
+import dev.weft.store.upkeep.Sweep.Report;
+import io.airlift.log.Logger;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+
+/**
+ * Runs rounds of upkeep for the whole cluster. It keeps nothing that it could not work out again, and two stewards at
+ * once are safe: what is garbage at one revision stays garbage, and every change to a group is conditional.
+ */
+public final class Steward {
+    private static final Logger log = Logger.get(Steward.class);
+    private static final Duration SWEEP_TIMEOUT = Duration.ofSeconds(10);
+
+    private final ClusterNode cluster;
+    private final Fanout fanout;
+    private final Function<FileRef, Manifest> manifests;
+    private final Reachability live = new Reachability();
+    private final Census census;
+    private final ListSender lists;
+    private final GroupMover mover;
+    private Findings lastFindings = new Findings(Map.of(), live, Map.of());
+
+    /** @param grace how long a node may be silent before its leases are ended and its copies made elsewhere */
+    public Steward(
+            ClusterNode cluster,
+            Fanout fanout,
+            Function<FileRef, Manifest> manifests,
+            Duration grace,
+            RandomGenerator random) {
+        this.cluster = cluster;
+        this.fanout = fanout;
+        this.manifests = manifests;
+        this.census = new Census(cluster, fanout, grace);
+        this.lists = new ListSender(cluster.rpc(), live, random);
+        this.mover = new GroupMover(cluster, grace);
+    }
+
+    public StoreStatus round() {
+        Snapshot snapshot = cluster.catalog().snapshot();
+        Census.Result claimed = census.take(snapshot);
+        lists.nextRound();
+        live.update(claimed.roots(), snapshot.revision(), this::childrenOf);
+        long uncertainUpTo = claimed.complete() ? live.uncertainUpTo() : Long.MAX_VALUE;
+        var horizon = new Horizon(snapshot.revision(), claimed.openLeases(), uncertainUpTo);
+
+        List<CopyGroup> groups = snapshot.scan(CopyGroup.PREFIX, CopyGroup.class);
+        Map<String, Member> members = Member.allIn(snapshot).stream().collect(toMap(Member::id, member -> member));
+        lastFindings = new Findings(members, live, sweep(snapshot, groups, horizon));
+        StoreStatus status = lastFindings.status(groups);
+        mover.act(snapshot, groups, lastFindings);
+        return status;
+    }
+
+    private Map<String, Report> sweep(Snapshot snapshot, List<CopyGroup> groups, Horizon horizon) {
+        ListMultimap<String, CopyGroup> groupsByNode = ArrayListMultimap.create();
+        groups.forEach(group -> group.nodes().forEach(node -> groupsByNode.put(node, group)));
+        long groupsRevision = snapshot.scan(CopyGroup.PREFIX).stream()
+                .mapToLong(Entry::revision)
+                .max()
+                .orElse(0);
+        List<Member> nodes = Member.allIn(snapshot).stream()
+                .filter(member -> member.computes() || groupsByNode.containsKey(member.id()))
+                .filter(member -> cluster.membership().isAlive(member.id()))
+                .toList();
+        return fanout.ask(nodes, node -> sweep(node, groupsByNode.get(node.id()), groupsRevision, horizon));
+    }
+
+    private Report sweep(Member node, List<CopyGroup> groups, long groupsRevision, Horizon horizon) {
+        List<CopyGroup> moving = groups.stream().filter(CopyGroup::moving).toList();
+        List<FileRef> unlisted = moving.stream()
+                .flatMap(group -> lastFindings.unlisted(group).stream())
+                .toList();
+        return lists.sendThen(node, ids(groups), stamp -> {
+            var sweep = new Sweep(stamp, horizon, groupsRevision, ids(moving), unlisted);
+            return cluster.rpc().call(node, Sweep.RUN, sweep, SWEEP_TIMEOUT);
+        });
+    }
+
+    private Optional<List<FileRef>> childrenOf(FileRef manifest) {
+        try {
+            return Optional.of(manifests.apply(manifest).children());
+        } catch (ClusterException e) {
+            log.debug("Cannot read a manifest: %s", e.getMessage());
+            return Optional.empty();
+        }
+    }
+
+    private static List<Integer> ids(List<CopyGroup> groups) {
+        return groups.stream().map(CopyGroup::id).toList();
+    }
+}

@@ -1,0 +1,39 @@
+package dev.weft.store.upkeep;
+
+import dev.weft.cluster.rpc.Endpoint;
+import dev.weft.store.FileRef;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The steward's order to one node.
+ *
+ * @param listStamp names the list of live files, sent beforehand, that the order goes with
+ * @param groupsRevision when a group last changed
+ * @param movingGroups those of the node's groups that are moving
+ * @param unlisted files of those groups that another holder has and that may yet turn out to be alive
+ */
+record Sweep(long listStamp, Horizon horizon, long groupsRevision, List<Integer> movingGroups, List<FileRef> unlisted) {
+    static final Endpoint<Edit, Void> EDIT = new Endpoint<>("store.list", Edit.class, Void.class);
+    static final Endpoint<Sweep, Report> RUN = new Endpoint<>("store.sweep", Sweep.class, Report.class);
+
+    /** The stamp of the empty list. */
+    static final long EMPTY_LIST = 0;
+
+    /** Turns one list of live files into another. It travels with the files to add, and then those to remove. */
+    record Edit(long fromStamp, long toStamp) {}
+
+    /** @param groups those in which the node has or lacks anything */
+    record Report(long files, long bytes, long freeBytes, Map<Integer, Holding> groups) {
+        Holding of(int group) {
+            return groups.getOrDefault(group, new Holding(0, 0, List.of()));
+        }
+    }
+
+    /**
+     * @param kept how many copies the node has that are not garbage
+     * @param missing how many listed files it has no good copy of
+     * @param unlisted if the group is moving, the kept files that are not on the list
+     */
+    record Holding(long kept, long missing, List<FileRef> unlisted) {}
+}

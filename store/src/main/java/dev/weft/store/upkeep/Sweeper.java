@@ -1,0 +1,131 @@
+package dev.weft.store.upkeep;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
+import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.rpc.Parcel;
+import dev.weft.cluster.rpc.Rpc;
+import dev.weft.store.FileRef;
+import dev.weft.store.disk.LocalCopies;
+import dev.weft.store.group.GroupView;
+import dev.weft.store.transfer.FileRefs;
+import dev.weft.store.transfer.Inbox;
+import dev.weft.store.upkeep.Sweep.Edit;
+import dev.weft.store.upkeep.Sweep.Holding;
+import dev.weft.store.upkeep.Sweep.Report;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Compares this node's disk with the steward's list of the live files in the node's groups. */
+public final class Sweeper {
+    private static final int DELETIONS_PER_SWEEP_MAX = 10_000;
+
+    private final LocalCopies copies;
+    private final GroupView view;
+    private final Inbox inbox;
+    private final Repairer repairer;
+
+    private Set<FileRef> listed = new HashSet<>();
+    private long listStamp = Sweep.EMPTY_LIST;
+    private long sweptRevision;
+
+    public Sweeper(LocalCopies copies, GroupView view, Inbox inbox, Repairer repairer) {
+        this.copies = copies;
+        this.view = view;
+        this.inbox = inbox;
+        this.repairer = repairer;
+    }
+
+    public void serve(Rpc rpc) {
+        rpc.handleParcels(Sweep.EDIT, edit -> {
+            edit(edit.value(), edit.data());
+            return Parcel.of(null);
+        });
+        rpc.handle(Sweep.RUN, this::run);
+    }
+
+    private synchronized void edit(Edit edit, ByteBuffer files) {
+        if (edit.fromStamp() == Sweep.EMPTY_LIST) {
+            listed = new HashSet<>();
+        } else {
+            requireList(edit.fromStamp());
+        }
+        listed.addAll(FileRefs.read(files));
+        FileRefs.read(files).forEach(listed::remove);
+        listStamp = edit.toStamp();
+    }
+
+    private Report run(Sweep sweep) {
+        inbox.fence(sweep.groupsRevision());
+        long revisionAtStart = view.revisionAtStart();
+        synchronized (this) {
+            requireList(sweep.listStamp());
+            // A delayed order may be from before we joined a group, and would take that group's files for strays.
+            if (sweep.horizon().revision() < Math.max(sweptRevision, revisionAtStart)) {
+                throw new ClusterException("The order to sweep is out of date");
+            }
+            sweptRevision = sweep.horizon().revision();
+            deleteGarbage(sweep.horizon());
+            List<FileRef> missing =
+                    listed.stream().filter(file -> !copies.has(file)).toList();
+            List<FileRef> toFetch = new ArrayList<>(missing);
+            sweep.unlisted().stream()
+                    .filter(file -> !isGarbage(file, sweep.horizon()))
+                    .forEach(toFetch::add);
+            repairer.assign(toFetch);
+            return report(sweep, missing);
+        }
+    }
+
+    private void deleteGarbage(Horizon horizon) {
+        int deleted = 0;
+        for (FileRef file : Iterables.concat(copies.good(), copies.damaged())) {
+            if (isGarbage(file, horizon) && deleted++ < DELETIONS_PER_SWEEP_MAX) {
+                copies.delete(file);
+            }
+        }
+    }
+
+    private boolean isGarbage(FileRef file, Horizon horizon) {
+        return horizon.covers(file) && !listed.contains(file);
+    }
+
+    private Report report(Sweep sweep, List<FileRef> missingFiles) {
+        Multiset<Integer> missing = HashMultiset.create();
+        missingFiles.forEach(file -> missing.add(file.group()));
+        Multiset<Integer> kept = HashMultiset.create();
+        ListMultimap<Integer, FileRef> unlisted = ArrayListMultimap.create();
+        long files = 0;
+        long bytes = 0;
+        for (FileRef file : copies.good()) {
+            files++;
+            bytes += file.size();
+            if (!isGarbage(file, sweep.horizon())) {
+                kept.add(file.group());
+                if (sweep.movingGroups().contains(file.group()) && !listed.contains(file)) {
+                    unlisted.put(file.group(), file);
+                }
+            }
+        }
+        Map<Integer, Holding> groups = new TreeMap<>();
+        for (int group : Sets.union(kept.elementSet(), missing.elementSet())) {
+            groups.put(group, new Holding(kept.count(group), missing.count(group), unlisted.get(group)));
+        }
+        return new Report(files, bytes, copies.freeBytes(), groups);
+    }
+
+    private void requireList(long stamp) {
+        if (stamp != listStamp) {
+            throw new ClusterException("This node has another list of live files");
+        }
+    }
+}
