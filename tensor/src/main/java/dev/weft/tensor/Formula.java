@@ -20,6 +20,30 @@ public sealed interface Formula {
 
     record Binary(BinaryFunction function, Formula left, Formula right) implements Formula {}
 
+    /** Whole powers up to 64 are repeated products, and 1/2 is a root. Any other is exp(exponent * ln(base)). */
+    static Formula power(Formula base, double exponent) {
+        if (exponent == 0) {
+            return new Constant(1);
+        }
+        if (exponent < 0) {
+            return new Binary(BinaryFunction.DIVIDE, new Constant(1), power(base, -exponent));
+        }
+        if (exponent == 0.5) {
+            return new Unary(UnaryFunction.SQRT, base);
+        }
+        if (exponent != Math.rint(exponent) || exponent > 64) {
+            Formula logarithm = new Unary(UnaryFunction.LN, base);
+            return new Unary(
+                    UnaryFunction.EXP, new Binary(BinaryFunction.MULTIPLY, new Constant((float) exponent), logarithm));
+        }
+        if (exponent == 1) {
+            return base;
+        }
+        Formula half = power(base, Math.floor(exponent / 2));
+        Formula square = new Binary(BinaryFunction.MULTIPLY, half, half);
+        return exponent % 2 == 0 ? square : new Binary(BinaryFunction.MULTIPLY, square, base);
+    }
+
     enum Distribution {
         /** In [0, 1). */
         UNIFORM,

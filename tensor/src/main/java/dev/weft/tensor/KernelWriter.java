@@ -58,7 +58,7 @@ final class KernelWriter {
                 .orElseThrow();
         byte[] bytes = ClassFile.of()
                 .build(
-                        ClassDesc.of(type.getPackageName(), name),
+                        ClassDesc.of(type.getPackageName(), "Generated" + name),
                         builder -> builder.withInterfaceSymbols(describe(type))
                                 .withMethodBody(
                                         INIT_NAME,

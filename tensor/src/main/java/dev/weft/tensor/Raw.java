@@ -32,6 +32,10 @@ final class Raw {
     /** Changes no real address, but shows the JIT that it is in bounds. */
     static final long ADDRESS_MASK = (1L << 60) - 1;
 
+    static {
+        Jit.spareKernelsFromC1();
+    }
+
     private Raw() {}
 
     /** The address of the first element, once it is certain that all elements lie in live memory. */

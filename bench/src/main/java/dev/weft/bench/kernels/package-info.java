@@ -1,0 +1,2 @@
+/** Benchmarks of single kernels, which need no cluster. */
+package dev.weft.bench.kernels;

@@ -1,0 +1,46 @@
+package dev.weft.tensor;
+
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import javax.management.JMException;
+import javax.management.ObjectName;
+
+/**
+ * Keeps HotSpot's first compiler, C1, away from the large kernels, with a compiler directive (JEP 165).
+ *
+ * <p>While C2 is busy, C1 compiles a hot method without profiling, and later once more with it. A large vector kernel
+ * fits C1's limits the first time but not the second, and then never reaches C2: it runs a hundred times slower for the
+ * life of the process. Without C1, the interpreter gathers the profile and the kernel goes straight to C2.
+ */
+final class Jit {
+    private static final String DIRECTIVE = """
+            [{match: ["dev/weft/tensor/Generated*.*", "dev/weft/tensor/Curves.*", "dev/weft/tensor/RandomStrips.*",
+                      "dev/weft/tensor/Fingerprint.ofRow", "dev/weft/tensor/Exponents.*"],
+              c1: {Exclude: true}}]
+            """;
+
+    private Jit() {}
+
+    static void spareKernelsFromC1() {
+        try {
+            Path file = Files.createTempFile("weft-jit", ".json");
+            try {
+                Files.writeString(file, DIRECTIVE);
+                ManagementFactory.getPlatformMBeanServer()
+                        .invoke(
+                                new ObjectName("com.sun.management:type=DiagnosticCommand"),
+                                "compilerDirectivesAdd",
+                                new Object[] {new String[] {file.toString()}},
+                                new String[] {String[].class.getName()});
+            } finally {
+                Files.delete(file);
+            }
+        } catch (IOException | JMException e) {
+            System.getLogger(Jit.class.getName())
+                    .log(Level.WARNING, "Cannot direct the JIT, so kernels may stay slow", e);
+        }
+    }
+}
