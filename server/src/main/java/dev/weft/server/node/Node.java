@@ -5,6 +5,7 @@ import dev.weft.cluster.Settings;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.server.cli.Size;
 import dev.weft.sql.extension.Extension;
+import dev.weft.sql.matrix.MatrixExtension;
 import dev.weft.store.Store;
 import dev.weft.store.node.StoreNode;
 import io.airlift.log.Logger;
@@ -26,6 +27,7 @@ final class Node implements AutoCloseable {
         Store store = own(StoreNode.start(cluster, settings.directory()));
 
         List<Extension> extensions = new ArrayList<>();
+        extensions.add(new MatrixExtension());
         // ENGINE
     }
 
