@@ -9,6 +9,7 @@ import dev.weft.cluster.rpc.Handshake;
 import dev.weft.cluster.rpc.Rpc;
 import dev.weft.cluster.rpc.Secret;
 import java.net.InetAddress;
+import java.util.function.UnaryOperator;
 
 /** This process's place in a cluster. */
 public interface ClusterNode extends AutoCloseable {
@@ -19,7 +20,7 @@ public interface ClusterNode extends AutoCloseable {
      * @throws ClusterException for what waiting cannot cure: a taken port, a wrong secret, another cluster's disk
      */
     static ClusterNode start(Settings settings) {
-        throw new ClusterException("Not available yet");
+        return new NetworkNode(settings, UnaryOperator.identity());
     }
 
     String clusterId();

@@ -26,6 +26,7 @@ public final class MemoryCatalog implements Catalog {
 
     @Override
     public Outcome commit(Transaction transaction) {
+        transaction.encode(); // Refuses one that is too large for the real log.
         Outcome outcome;
         synchronized (state) {
             outcome = state.apply(transaction).orElseThrow(CatalogState::forgotten);

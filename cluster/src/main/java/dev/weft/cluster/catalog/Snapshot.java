@@ -37,6 +37,10 @@ public final class Snapshot {
         return prefixes;
     }
 
+    int size() {
+        return entries.size();
+    }
+
     public boolean covers(String keyOrPrefix) {
         return prefixes.stream().anyMatch(keyOrPrefix::startsWith);
     }

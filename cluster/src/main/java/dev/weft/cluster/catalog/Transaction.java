@@ -2,6 +2,7 @@ package dev.weft.cluster.catalog;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Json;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -24,6 +25,8 @@ import java.util.UUID;
  */
 public record Transaction(
         String requestId, long baseRevision, List<Condition> conditions, List<Put> puts, List<String> deletes) {
+    private static final int BYTES_MAX = 1 << 20;
+
     public record Put(String key, String json, List<String> roots) {
         public Put {
             requireNonNull(key, "key");
@@ -43,6 +46,16 @@ public record Transaction(
     /** Starts a transaction from a recent snapshot. Only what is explicitly required of that snapshot is checked. */
     public static Builder on(Snapshot snapshot) {
         return new Builder(snapshot);
+    }
+
+    /** As it travels and is logged. */
+    public byte[] encode() {
+        byte[] json = Json.toBytes(this);
+        if (json.length > BYTES_MAX) {
+            throw new ClusterException("A change to the catalog may take %d KB, and this takes %d KB"
+                    .formatted(BYTES_MAX >> 10, json.length >> 10));
+        }
+        return json;
     }
 
     public boolean writesNothing() {

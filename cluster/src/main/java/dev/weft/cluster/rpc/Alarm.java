@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** A deadline for a blocking channel, which has none of its own: unless the alarm is closed first, the channel is. */
 final class Alarm implements AutoCloseable {
@@ -17,14 +18,20 @@ final class Alarm implements AutoCloseable {
         TIMER.setRemoveOnCancelPolicy(true);
     }
 
+    private final AtomicBoolean armed = new AtomicBoolean(true);
     private final ScheduledFuture<?> pending;
 
-    private Alarm(ScheduledFuture<?> pending) {
-        this.pending = pending;
+    private Alarm(Closeable channel, Duration after) {
+        Runnable ring = () -> {
+            if (armed.getAndSet(false)) {
+                closeQuietly(channel);
+            }
+        };
+        pending = TIMER.schedule(ring, NANOSECONDS.convert(after), NANOSECONDS);
     }
 
     static Alarm closing(Closeable channel, Duration after) {
-        return new Alarm(TIMER.schedule(() -> closeQuietly(channel), after.toNanos(), NANOSECONDS));
+        return new Alarm(channel, after);
     }
 
     static void closeQuietly(Closeable channel) {
@@ -35,8 +42,14 @@ final class Alarm implements AutoCloseable {
         }
     }
 
+    /** False if it is too late, and the channel is closed or about to be. */
+    boolean disarm() {
+        pending.cancel(false);
+        return armed.getAndSet(false);
+    }
+
     @Override
     public void close() {
-        pending.cancel(false);
+        disarm();
     }
 }

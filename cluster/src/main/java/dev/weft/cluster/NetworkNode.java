@@ -1,0 +1,200 @@
+package dev.weft.cluster;
+
+import com.google.common.io.Closer;
+import dev.weft.cluster.base.Clock;
+import dev.weft.cluster.catalog.Catalog;
+import dev.weft.cluster.catalog.RemoteCatalog;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.membership.CatalogMembership;
+import dev.weft.cluster.membership.Hearsay;
+import dev.weft.cluster.membership.HeartbeatMonitor;
+import dev.weft.cluster.membership.HeartbeatSender;
+import dev.weft.cluster.membership.Liveness;
+import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.membership.Membership;
+import dev.weft.cluster.membership.Reports;
+import dev.weft.cluster.raft.RaftCatalog;
+import dev.weft.cluster.rpc.Address;
+import dev.weft.cluster.rpc.Handshake;
+import dev.weft.cluster.rpc.Rpc;
+import dev.weft.cluster.rpc.Secret;
+import dev.weft.cluster.rpc.SocketRpc;
+import io.airlift.log.Logger;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
+
+/** A real node: the parts of this module, wired to sockets and a disk. */
+final class NetworkNode implements ClusterNode {
+    private static final Logger log = Logger.get(NetworkNode.class);
+
+    private final Settings settings;
+    private final Location location;
+    private final Closer parts = Closer.create();
+    private final String bootId = Identity.randomId();
+    private final Identity identity;
+    private final SocketRpc rpc;
+    private final Catalog catalog;
+    private final Membership membership;
+
+    /** @param gatewayLinks stands between the gateways and their sockets, where a test can cut the network */
+    NetworkNode(Settings settings, UnaryOperator<Rpc> gatewayLinks) {
+        this.settings = settings;
+        this.location = Location.of(settings);
+        try {
+            Path directory = settings.directory().resolve("cluster");
+            identity = Identity.open(directory);
+            parts.register(identity::close);
+            Handshake handshake = new Handshake(settings.secret(), identity.nodeId());
+            rpc = new SocketRpc(handshake, Address::rpcPort);
+            parts.register(rpc::close);
+            rpc.listen(
+                    location.listenOn(location.address().rpcPort()),
+                    Thread.ofVirtual().name("rpc-", 0).factory());
+            Member self = describeSelf();
+            Joiner joiner = new Joiner(identity, self, settings.gateways(), rpc);
+            Liveness liveness;
+            Optional<Hearsay> hearsay = Optional.empty();
+            if (location.gateway()) {
+                RaftCatalog replicated = startReplica(directory.resolve("raft"), handshake, gatewayLinks);
+                catalog = replicated;
+                joiner.join(replicated, () -> replicated.claimSeat(settings.gateways()));
+                liveness = startMonitor(replicated);
+            } else {
+                RemoteCatalog remote =
+                        new RemoteCatalog(rpc, this::gateways, bootId.hashCode(), listenerThread("catalog-listeners"));
+                catalog = remote;
+                joiner.join(remote, () -> {});
+                hearsay = Optional.of(new Hearsay(remote, clock(), listenerThread("member-listeners")));
+                liveness = hearsay.get();
+            }
+            Reports reports = new Reports(self.id(), bootId);
+            membership = new CatalogMembership(self, catalog, rpc, liveness, reports, Thread::startVirtualThread);
+            parts.register(new HeartbeatSender(clusterId(), reports, catalog, rpc, hearsay)::close);
+            log.info("Node %s at %s has joined cluster %s", self.id(), self.address(), clusterId());
+        } catch (RuntimeException e) {
+            close();
+            throw e;
+        }
+    }
+
+    private Member describeSelf() {
+        Address address = location.address();
+        return new Member(
+                identity.nodeId(),
+                address,
+                settings.machine().orElse(address.host()),
+                settings.rack(),
+                location.gateway(),
+                settings.computes() || !location.gateway(),
+                settings.cores(),
+                settings.memoryBytes(),
+                Member.State.ACTIVE);
+    }
+
+    private RaftCatalog startReplica(Path directory, Handshake handshake, UnaryOperator<Rpc> gatewayLinks) {
+        SocketRpc links = new SocketRpc(handshake, Address::raftPort);
+        parts.register(links::close);
+        links.listen(
+                location.listenOn(location.address().raftPort()),
+                Thread.ofPlatform().daemon().name("raft-rpc-", 0).factory());
+        RaftCatalog replicated = new RaftCatalog(
+                directory,
+                location.address(),
+                settings.gateways(),
+                identity::clusterId,
+                gatewayLinks.apply(links),
+                listenerThread("catalog-listeners"));
+        parts.register(replicated::close);
+        // Fall silent before the replica stops, as a killed process does, rather than answer from a closing one.
+        parts.register(links::close);
+        return replicated;
+    }
+
+    private HeartbeatMonitor startMonitor(RaftCatalog replicated) {
+        HeartbeatMonitor monitor = new HeartbeatMonitor(
+                clusterId(), replicated, rpc, replicated::leader, clock(), listenerThread("member-listeners"));
+        parts.register(monitor::close);
+        rpc.onDisconnect(monitor::suspect);
+        return monitor;
+    }
+
+    /** Those named at the start, until the catalog can say. */
+    private List<Address> gateways() {
+        Snapshot latest = catalog.latest();
+        if (!latest.covers(Member.PREFIX)) {
+            return settings.gateways();
+        }
+        return Member.allIn(latest).stream()
+                .filter(Member::gateway)
+                .map(Member::address)
+                .toList();
+    }
+
+    /** One thread, which ends by itself when there is nothing to tell. */
+    private static Executor listenerThread(String name) {
+        return new ThreadPoolExecutor(
+                0,
+                1,
+                10,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                Thread.ofPlatform().daemon().name(name).factory());
+    }
+
+    @Override
+    public String clusterId() {
+        return identity.clusterId();
+    }
+
+    @Override
+    public String bootId() {
+        return bootId;
+    }
+
+    @Override
+    public Rpc rpc() {
+        return rpc;
+    }
+
+    @Override
+    public Catalog catalog() {
+        return catalog;
+    }
+
+    @Override
+    public Membership membership() {
+        return membership;
+    }
+
+    @Override
+    public Clock clock() {
+        return Clock.SYSTEM;
+    }
+
+    @Override
+    public Secret secret() {
+        return settings.secret();
+    }
+
+    @Override
+    public InetAddress bindAddress() {
+        return location.bindAddress();
+    }
+
+    @Override
+    public synchronized void close() {
+        try {
+            parts.close();
+        } catch (IOException e) {
+            log.warn(e, "The node did not stop cleanly");
+        }
+    }
+}

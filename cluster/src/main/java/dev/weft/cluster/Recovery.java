@@ -1,0 +1,37 @@
+package dev.weft.cluster;
+
+import dev.weft.cluster.raft.RaftCatalog;
+import dev.weft.cluster.rpc.Address;
+import dev.weft.cluster.rpc.Handshake;
+import dev.weft.cluster.rpc.Peer;
+import dev.weft.cluster.rpc.RpcException;
+import dev.weft.cluster.rpc.Secret;
+import dev.weft.cluster.rpc.SocketRpc;
+import java.time.Duration;
+import java.util.List;
+
+/** The operator's command for gateways that cannot prove that they know every committed change. */
+public final class Recovery {
+    private Recovery() {}
+
+    /**
+     * Has the waiting gateways go on with the newest catalog that any of those running holds. A majority must be
+     * running, if need be on empty disks. Changes that only the absent gateways or lost disks held are lost.
+     *
+     * @return a line to print for each gateway
+     */
+    public static List<String> force(List<Address> gateways, Secret secret) {
+        try (SocketRpc rpc = new SocketRpc(new Handshake(secret, "operator"), Address::raftPort)) {
+            return gateways.stream().map(gateway -> force(rpc, gateway)).toList();
+        }
+    }
+
+    private static String force(SocketRpc rpc, Address gateway) {
+        try {
+            String reason = rpc.call(Peer.at(gateway), RaftCatalog.FORCE, null, Duration.ofSeconds(3));
+            return gateway + (reason == null ? " was not waiting" : " will go on, although " + reason);
+        } catch (RpcException e) {
+            return e.getMessage();
+        }
+    }
+}

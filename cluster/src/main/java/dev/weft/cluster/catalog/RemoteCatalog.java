@@ -1,0 +1,106 @@
+package dev.weft.cluster.catalog;
+
+import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.base.Registration;
+import dev.weft.cluster.rpc.Address;
+import dev.weft.cluster.rpc.Endpoint;
+import dev.weft.cluster.rpc.Peer;
+import dev.weft.cluster.rpc.Rpc;
+import java.time.Duration;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** The catalog on a worker: calls go to any gateway, and the followed prefixes arrive with heartbeats. */
+public final class RemoteCatalog implements Catalog {
+    private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(3);
+
+    private final Rpc rpc;
+    private final Supplier<List<Address>> gateways;
+    private final Publisher publisher;
+    /** Stays with a gateway while it answers. */
+    private volatile int gatewayIndex;
+
+    private volatile Snapshot lastRead = Snapshot.EMPTY;
+
+    /** @param spread picks the first gateway to try, so that workers do not all pick the same */
+    public RemoteCatalog(Rpc rpc, Supplier<List<Address>> gateways, int spread, Executor listenerThread) {
+        this.rpc = rpc;
+        this.gateways = gateways;
+        this.gatewayIndex = spread;
+        this.publisher = new Publisher(Snapshot.empty(List.of()), listenerThread);
+    }
+
+    @Override
+    public Snapshot snapshot(String... prefixes) {
+        Snapshot last = lastRead;
+        Snapshot held = last.prefixes().equals(List.of(prefixes)) ? last : Snapshot.empty(List.of(prefixes));
+        Snapshot read = refresh(held, since -> call(CatalogService.READ, since));
+        lastRead = read;
+        return read;
+    }
+
+    @Override
+    public Snapshot latest() {
+        return publisher.latest();
+    }
+
+    @Override
+    public synchronized void follow(String prefix) {
+        TreeSet<String> prefixes = new TreeSet<>(latest().prefixes());
+        prefixes.add(prefix);
+        // A heartbeat may bring a newer snapshot of the old prefixes while we fetch the new ones.
+        while (!latest().covers(prefix)) {
+            publisher.offer(snapshot(prefixes.toArray(String[]::new)));
+        }
+    }
+
+    /** Brings the followed prefixes up to date, by asking a gateway once or, after a deletion, twice. */
+    public void catchUp(Function<Delta.Since, Delta> ask) {
+        publisher.offer(refresh(latest(), ask));
+    }
+
+    private static Snapshot refresh(Snapshot held, Function<Delta.Since, Delta> ask) {
+        return ask.apply(Delta.Since.of(held))
+                .applyTo(held)
+                .orElseGet(() -> refresh(Snapshot.empty(held.prefixes()), ask));
+    }
+
+    @Override
+    public Outcome commit(Transaction transaction) {
+        transaction.encode(); // Refuses one that is too large, which no resending would cure.
+        return call(CatalogService.COMMIT, transaction);
+    }
+
+    private <Q, R> R call(Endpoint<Q, R> endpoint, Q request) {
+        return Attempts.repeat(deadline -> {
+            List<Address> candidates = gateways.get();
+            int index = gatewayIndex;
+            Peer gateway = Peer.at(candidates.get(Math.floorMod(index, candidates.size())));
+            try {
+                return rpc.call(gateway, endpoint, request, deadline.remainingUpTo(ATTEMPT_TIMEOUT));
+            } catch (ClusterException e) {
+                gatewayIndex = index + 1;
+                throw e;
+            }
+        });
+    }
+
+    @Override
+    public Registration onChange(Consumer<Snapshot> listener) {
+        return publisher.onChange(listener);
+    }
+
+    @Override
+    public boolean isLeader() {
+        return false;
+    }
+
+    @Override
+    public Registration onLeadership(Consumer<Boolean> listener) {
+        return publisher.onLeadership(listener);
+    }
+}

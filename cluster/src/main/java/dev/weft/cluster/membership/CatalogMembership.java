@@ -1,0 +1,115 @@
+package dev.weft.cluster.membership;
+
+import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.base.Poll;
+import dev.weft.cluster.base.Registration;
+import dev.weft.cluster.catalog.Catalog;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.rpc.Endpoint;
+import dev.weft.cluster.rpc.Rpc;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Members from the catalog, and their health from a {@link Liveness}. */
+public final class CatalogMembership implements Membership {
+    static final Endpoint<Void, Void> PROBE = new Endpoint<>("member.probe", Void.class, Void.class);
+
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
+
+    private final Member asStarted;
+    private final Catalog catalog;
+    private final Rpc rpc;
+    private final Liveness liveness;
+    private final Reports reports;
+    private final Executor probeThreads;
+
+    public CatalogMembership(
+            Member self, Catalog catalog, Rpc rpc, Liveness liveness, Reports reports, Executor probeThreads) {
+        this.asStarted = self;
+        this.catalog = catalog;
+        this.rpc = rpc;
+        this.liveness = liveness;
+        this.reports = reports;
+        this.probeThreads = probeThreads;
+        rpc.handle(PROBE, _ -> null);
+    }
+
+    @Override
+    public Member self() {
+        return member(asStarted.id()).orElse(asStarted);
+    }
+
+    @Override
+    public List<Member> members() {
+        return Member.allIn(catalog.latest());
+    }
+
+    @Override
+    public Optional<Member> member(String id) {
+        return Member.in(catalog.latest(), id);
+    }
+
+    @Override
+    public boolean isAlive(String id) {
+        return member(id).isPresent() && (id.equals(asStarted.id()) || !liveness.isDown(id));
+    }
+
+    @Override
+    public Optional<Pulse> pulse(String id) {
+        return liveness.pulse(id);
+    }
+
+    @Override
+    public void publish(String name, Supplier<?> report) {
+        reports.publish(name, report);
+    }
+
+    @Override
+    public Registration onChange(Consumer<Change> listener) {
+        return liveness.onChange(listener);
+    }
+
+    @Override
+    public Optional<Member> leader() {
+        return liveness.leader()
+                .flatMap(address -> members().stream()
+                        .filter(member -> member.address().equals(address))
+                        .findAny());
+    }
+
+    @Override
+    public void probeMajority(Snapshot snapshot) {
+        List<Member> members = Member.allIn(snapshot);
+        int majority = members.size() / 2 + 1;
+        List<Member> answered =
+                Poll.gather(members, this::probe, sofar -> sofar.size() >= majority, PROBE_TIMEOUT, probeThreads);
+        if (answered.size() < majority) {
+            throw new NoMajority(answered.size(), members.size());
+        }
+    }
+
+    private Member probe(Member member) {
+        rpc.call(member, PROBE, null, PROBE_TIMEOUT);
+        return member;
+    }
+
+    @Override
+    public void setState(String id, Member.State state) {
+        catalog.update(snapshot -> Roster.setState(snapshot, id, state));
+    }
+
+    @Override
+    public void remove(String id) {
+        catalog.update(snapshot -> {
+            if (Member.in(snapshot, id).filter(Member::gateway).isPresent() && isAlive(id)) {
+                throw new ClusterException("Node " + id + " is a running gateway; stop it before removing it");
+            }
+            probeMajority(snapshot);
+            return Roster.remove(snapshot, id);
+        });
+    }
+}

@@ -1,0 +1,80 @@
+package dev.weft.cluster.membership;
+
+import dev.weft.cluster.base.Loop;
+import dev.weft.cluster.catalog.Catalog;
+import dev.weft.cluster.catalog.Delta;
+import dev.weft.cluster.rpc.Address;
+import dev.weft.cluster.rpc.Peer;
+import dev.weft.cluster.rpc.Rpc;
+import dev.weft.cluster.rpc.RpcException;
+import io.airlift.log.Logger;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+
+/** Sends heartbeats, from a platform thread for each gateway, so that neither busy work nor a dead gateway delays one. */
+public final class HeartbeatSender implements AutoCloseable {
+    private static final Logger log = Logger.get(HeartbeatSender.class);
+    private static final Duration TIMEOUT = Duration.ofSeconds(3);
+    private static final long INTERVAL_MILLIS_MIN = 250;
+    private static final long INTERVAL_MILLIS_MAX = 1000;
+    private static final long INTERVAL_MILLIS_PER_MEMBER = 10;
+
+    private final String clusterId;
+    private final Reports reports;
+    private final Catalog catalog;
+    private final Rpc rpc;
+    private final Optional<Hearsay> hearsay;
+    private final Map<Address, Loop> loops = new HashMap<>();
+    private final Loop supervisor;
+    private volatile Duration interval = Duration.ofMillis(INTERVAL_MILLIS_MIN);
+    private boolean closed;
+
+    /** @param hearsay present on a worker */
+    public HeartbeatSender(String clusterId, Reports reports, Catalog catalog, Rpc rpc, Optional<Hearsay> hearsay) {
+        this.clusterId = clusterId;
+        this.reports = reports;
+        this.catalog = catalog;
+        this.rpc = rpc;
+        this.hearsay = hearsay;
+        this.supervisor = Loop.start("heartbeats", () -> interval, this::followGateways);
+    }
+
+    private synchronized void followGateways() {
+        List<Member> members = Member.allIn(catalog.latest());
+        interval = Duration.ofMillis(
+                Math.clamp(members.size() * INTERVAL_MILLIS_PER_MEMBER, INTERVAL_MILLIS_MIN, INTERVAL_MILLIS_MAX));
+        List<Address> gateways = closed
+                ? List.of()
+                : members.stream().filter(Member::gateway).map(Member::address).toList();
+        for (Address gateway : List.copyOf(loops.keySet())) {
+            if (!gateways.contains(gateway)) {
+                loops.remove(gateway).close();
+            }
+        }
+        for (Address gateway : gateways) {
+            loops.computeIfAbsent(
+                    gateway, _ -> Loop.start("heartbeat-" + gateway, () -> interval, () -> beat(gateway)));
+        }
+    }
+
+    private void beat(Address gateway) {
+        Function<Optional<Delta.Since>, Heartbeat.Reply> send = following -> rpc.call(
+                Peer.at(gateway), Heartbeat.ENDPOINT, new Heartbeat(clusterId, reports.pulse(), following), TIMEOUT);
+        try {
+            hearsay.ifPresentOrElse(worker -> worker.beat(gateway, send), () -> send.apply(Optional.empty()));
+        } catch (RpcException e) {
+            log.debug("A heartbeat failed: %s", e.getMessage());
+        }
+    }
+
+    @Override
+    public synchronized void close() {
+        closed = true;
+        supervisor.close();
+        loops.values().forEach(Loop::close);
+    }
+}

@@ -1,0 +1,18 @@
+package dev.weft.cluster.membership;
+
+import dev.weft.cluster.base.Registration;
+import dev.weft.cluster.rpc.Address;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** Where a node gets its opinion of who is up: a gateway from heartbeats, and a worker from the gateways. */
+public interface Liveness {
+    /** A member of which nothing is known yet is given the benefit of the doubt. */
+    boolean isDown(String id);
+
+    Optional<Pulse> pulse(String id);
+
+    Optional<Address> leader();
+
+    Registration onChange(Consumer<Membership.Change> listener);
+}

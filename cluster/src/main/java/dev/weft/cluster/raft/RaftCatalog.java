@@ -1,0 +1,260 @@
+package dev.weft.cluster.raft;
+
+import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.base.Deadline;
+import dev.weft.cluster.base.Poll;
+import dev.weft.cluster.base.Registration;
+import dev.weft.cluster.catalog.Attempts;
+import dev.weft.cluster.catalog.Catalog;
+import dev.weft.cluster.catalog.CatalogState;
+import dev.weft.cluster.catalog.Outcome;
+import dev.weft.cluster.catalog.Publisher;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.catalog.Transaction;
+import dev.weft.cluster.membership.Roster;
+import dev.weft.cluster.rpc.Address;
+import dev.weft.cluster.rpc.Endpoint;
+import dev.weft.cluster.rpc.Parcel;
+import dev.weft.cluster.rpc.Peer;
+import dev.weft.cluster.rpc.Rpc;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+
+/** The catalog on a gateway. Commits go to the leader; reads are served from the local replica, behind a barrier. */
+public final class RaftCatalog implements Catalog, AutoCloseable {
+    /** The operator's command to a waiting gateway. The answer says what it was waiting for, or is null. */
+    public static final Endpoint<Void, String> FORCE = new Endpoint<>("raft.force", Void.class, String.class);
+
+    private static final Endpoint<Void, Outcome> SUBMIT = new Endpoint<>("raft.submit", Void.class, Outcome.class);
+    private static final Endpoint<Void, Long> READ_INDEX = new Endpoint<>("raft.read-index", Void.class, Long.class);
+    private static final Endpoint<Address, Void> ADMIT = new Endpoint<>("raft.admit", Address.class, Void.class);
+
+    /** Short enough to turn from a frozen leader to its successor within one call's patience. */
+    private static final Duration LEADER_TIMEOUT = Duration.ofMillis(1500);
+
+    private static final Duration ADMIT_TIMEOUT = Duration.ofSeconds(30);
+
+    private final Address self;
+    private final Rpc rpc;
+    private final Publisher publisher;
+    private final ReplicaKeeper keeper;
+    private final Map<Address, Semaphore> questionPermits = new ConcurrentHashMap<>();
+    private final SharedBarrier barrier = new SharedBarrier();
+    private final ExecutorService threads = Executors.newCachedThreadPool(
+            Thread.ofPlatform().daemon().name("catalog-poll-", 0).factory());
+
+    /**
+     * @param rpc for the gateways alone, and served by platform threads so that no other work can delay an election
+     * @param clusterId empty until the disk has belonged to a cluster
+     */
+    public RaftCatalog(
+            Path directory,
+            Address self,
+            List<Address> gateways,
+            Supplier<String> clusterId,
+            Rpc rpc,
+            Executor listenerThread) {
+        this.self = self;
+        this.rpc = rpc;
+        this.publisher = new Publisher(Snapshot.EMPTY, listenerThread);
+        this.keeper = new ReplicaKeeper(directory, self, gateways, clusterId, rpc, threads, publisher);
+        rpc.handleParcels(
+                RatisTransport.VOTE,
+                in -> RatisTransport.parcel(replica().vote(RequestVoteRequestProto.parseFrom(in.data()))));
+        rpc.handleParcels(
+                RatisTransport.APPEND,
+                in -> RatisTransport.parcel(replica().append(AppendEntriesRequestProto.parseFrom(in.data()))));
+        rpc.handleParcels(
+                RatisTransport.INSTALL,
+                in -> RatisTransport.parcel(replica().install(InstallSnapshotRequestProto.parseFrom(in.data()))));
+        rpc.handle(Rejoiner.STANDING, _ -> replica().standing(clusterId.get()));
+        rpc.handle(READ_INDEX, _ -> confirmedCommitIndex());
+        rpc.handleParcels(
+                SUBMIT,
+                in -> Parcel.of(replica()
+                        .submit(in.data().array(), Deadline.after(Attempts.PATIENCE))
+                        .orElse(null)));
+        rpc.handle(ADMIT, this::admit);
+        rpc.handle(FORCE, _ -> force());
+    }
+
+    @Override
+    public Snapshot snapshot(String... prefixes) {
+        return Attempts.repeat(deadline -> {
+            barrier.pass(this::catchUpWithLeader, deadline);
+            return publisher.latest();
+        });
+    }
+
+    private Void catchUpWithLeader(Deadline deadline) throws InterruptedException {
+        Address leader = requireLeader();
+        long index = leader.equals(self)
+                ? confirmedCommitIndex()
+                : rpc.call(Peer.at(leader), READ_INDEX, null, deadline.remainingUpTo(LEADER_TIMEOUT));
+        if (!replica().awaitApplied(index, deadline)) {
+            throw new ClusterException("This gateway is still catching up");
+        }
+        return null;
+    }
+
+    /**
+     * Raft's read index: our commit index, once a majority has said, after we read it, that it knows no later term.
+     * Ratis has its own, but skips the majority when nothing was committed since the last read, and so lets a replaced
+     * leader answer.
+     */
+    private long confirmedCommitIndex() {
+        Replica replica = replica();
+        long term = replica.term();
+        long index = replica.commitIndexAsLeaderOf(term)
+                .orElseThrow(() -> new ClusterException("This gateway does not lead"));
+        Voters voters = replica.voters();
+        Predicate<List<Standing>> confirmed = answers -> {
+            List<Address> loyal = new ArrayList<>(List.of(self));
+            answers.stream()
+                    .filter(one -> one.caughtUp() && one.term() <= term)
+                    .forEach(one -> loyal.add(one.address()));
+            return voters.isMajority(loyal);
+        };
+        List<Address> others =
+                voters.all().stream().filter(voter -> !voter.equals(self)).toList();
+        if (!confirmed.test(Poll.gather(others, this::askStanding, confirmed, LEADER_TIMEOUT, threads))) {
+            throw new ClusterException("No majority confirms that this gateway leads");
+        }
+        return index;
+    }
+
+    /** A frozen gateway would otherwise hold a thread and a connection for every read. */
+    private Standing askStanding(Address other) {
+        Semaphore permits = questionPermits.computeIfAbsent(other, _ -> new Semaphore(16));
+        if (!permits.tryAcquire()) {
+            throw new ClusterException("The gateway at " + other + " is not answering");
+        }
+        try {
+            return rpc.call(Peer.at(other), Rejoiner.STANDING, null, LEADER_TIMEOUT);
+        } finally {
+            permits.release();
+        }
+    }
+
+    @Override
+    public Outcome commit(Transaction transaction) {
+        byte[] encoded = transaction.encode();
+        Optional<Outcome> decided = Attempts.repeat(deadline -> {
+            Optional<Outcome> outcome = submit(encoded, deadline);
+            if (outcome.isPresent()) {
+                publisher.awaitRevision(outcome.get().revision(), deadline);
+            }
+            return outcome;
+        });
+        return decided.orElseThrow(CatalogState::forgotten);
+    }
+
+    private Optional<Outcome> submit(byte[] transaction, Deadline deadline) throws InterruptedException {
+        Address leader = requireLeader();
+        if (leader.equals(self)) {
+            return replica().submit(transaction, deadline);
+        }
+        Parcel<Void> request = new Parcel<>(null, ByteBuffer.wrap(transaction));
+        return Optional.ofNullable(
+                rpc.exchange(Peer.at(leader), SUBMIT, request, deadline.remainingUpTo(LEADER_TIMEOUT))
+                        .value());
+    }
+
+    /** The gateway that leads, as far as this one knows. */
+    public Optional<Address> leader() {
+        return replica().leader();
+    }
+
+    private Address requireLeader() {
+        if (!replica().isCaughtUp()) {
+            throw new ClusterException("This gateway is not answering, because "
+                    + keeper.rejoiner().reason());
+        }
+        return leader().orElseThrow(() -> new ClusterException("The gateways have no leader"));
+    }
+
+    /** If the leader does not count this gateway as a voter, asks for the seat of one that has been removed. */
+    public void claimSeat(List<Address> gateways) {
+        for (Standing other : Poll.gather(gateways, this::askStanding, _ -> false, LEADER_TIMEOUT, threads)) {
+            if (other.leader() && !other.voters().contains(self)) {
+                rpc.call(Peer.at(other.address()), ADMIT, self, ADMIT_TIMEOUT);
+            }
+        }
+    }
+
+    private Void admit(Address newcomer) throws InterruptedException {
+        Set<Address> voters = replica().voters().current();
+        Set<Address> vacant = new HashSet<>(voters);
+        Snapshot snapshot = snapshot();
+        vacant.removeIf(voter -> !Roster.wasRemoved(snapshot, voter));
+        Set<Address> next = new HashSet<>(voters);
+        if (next.add(newcomer)) {
+            next.remove(vacant.stream()
+                    .findAny()
+                    .orElseThrow(() -> new ClusterException("The cluster's gateways are " + voters
+                            + "; remove one of them to make room for " + newcomer)));
+            replica().setVoters(voters, next, Deadline.after(ADMIT_TIMEOUT));
+        }
+        return null;
+    }
+
+    private String force() {
+        if (replica().isCaughtUp()) {
+            return null;
+        }
+        Rejoiner rejoiner = keeper.rejoiner();
+        String reason = rejoiner.reason();
+        rejoiner.force();
+        return reason;
+    }
+
+    private Replica replica() {
+        return keeper.replica();
+    }
+
+    @Override
+    public Snapshot latest() {
+        return publisher.latest();
+    }
+
+    @Override
+    public void follow(String prefix) {}
+
+    @Override
+    public Registration onChange(Consumer<Snapshot> listener) {
+        return publisher.onChange(listener);
+    }
+
+    @Override
+    public boolean isLeader() {
+        return publisher.isLeader();
+    }
+
+    @Override
+    public Registration onLeadership(Consumer<Boolean> listener) {
+        return publisher.onLeadership(listener);
+    }
+
+    @Override
+    public void close() {
+        keeper.close();
+    }
+}

@@ -1,0 +1,72 @@
+package dev.weft.cluster.raft;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.logging.Level;
+import java.util.logging.Logger;
+import org.apache.ratis.RaftConfigKeys;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.RaftServerConfigKeys.LeaderElection;
+import org.apache.ratis.server.RaftServerConfigKeys.Log;
+import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
+import org.apache.ratis.server.RaftServerConfigKeys.Snapshot;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+
+/** Where we depart from Ratis's defaults, and why. */
+final class RatisSettings {
+    static final int ENTRIES_PER_IMAGE = 4096;
+
+    /** Ratis narrates every step, and every retry to a dead peer. Held here, because loggers are held weakly. */
+    private static final List<Logger> QUIETED = List.of(
+            Logger.getLogger("org.apache.ratis"), Logger.getLogger("org.apache.ratis.server.leader.LogAppender"));
+
+    private RatisSettings() {}
+
+    static RaftProperties of(Path directory) {
+        QUIETED.getFirst().setLevel(Level.WARNING);
+        QUIETED.getLast().setLevel(Level.SEVERE);
+        RaftProperties properties = new RaftProperties();
+        RaftConfigKeys.Rpc.setType(properties, new RatisTransport.Type());
+        RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
+
+        // The default of 150 ms is shorter than a busy core or a garbage collection can keep a thread waiting.
+        Rpc.setTimeoutMin(properties, millis(1000));
+        Rpc.setTimeoutMax(properties, millis(1500));
+        Rpc.setFirstElectionTimeoutMin(properties, millis(200));
+        Rpc.setFirstElectionTimeoutMax(properties, millis(600));
+        Rpc.setSleepTime(properties, millis(100));
+        // A leader that lost its majority would sit out for 10 s, though its log may be the only one that can win.
+        LeaderElection.setLeaderStepDownWaitTime(properties, millis(2000));
+        // By default a pause of a minute closes the server for good.
+        RaftServerConfigKeys.setCloseThreshold(
+                properties, millis(Duration.ofDays(3650).toMillis()));
+        RaftServerConfigKeys.setStagingTimeout(properties, millis(30_000));
+        // The state machine recognises resends, for as long as it needs to.
+        RaftServerConfigKeys.RetryCache.setExpiryTime(properties, millis(5000));
+
+        Snapshot.setAutoTriggerEnabled(properties, true);
+        Snapshot.setAutoTriggerThreshold(properties, ENTRIES_PER_IMAGE);
+        Snapshot.setRetentionFileNum(properties, 2);
+        Snapshot.setTriggerWhenStopEnabled(properties, false);
+        // Otherwise the log grows for as long as any gateway is down.
+        Log.setPurgeUptoSnapshotIndex(properties, true);
+        Log.setPurgePreservationLogNum(properties, ENTRIES_PER_IMAGE / 4);
+        // Recording each commit in the log would double the syncs. Followers hear of commits from the transport.
+        Log.setLogMetadataEnabled(properties, false);
+        Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("2MB"));
+        Log.setPreallocatedSize(properties, SizeInBytes.valueOf("2MB"));
+        Log.setWriteBufferSize(properties, SizeInBytes.valueOf("3MB"));
+        Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf("2MB"));
+        Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("1MB"));
+        return properties;
+    }
+
+    private static TimeDuration millis(long count) {
+        return TimeDuration.valueOf(count, MILLISECONDS);
+    }
+}

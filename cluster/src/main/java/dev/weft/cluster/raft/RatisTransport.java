@@ -1,0 +1,226 @@
+package dev.weft.cluster.raft;
+
+import dev.weft.cluster.base.Deadline;
+import dev.weft.cluster.rpc.Address;
+import dev.weft.cluster.rpc.Endpoint;
+import dev.weft.cluster.rpc.Parcel;
+import dev.weft.cluster.rpc.Peer;
+import dev.weft.cluster.rpc.Rpc;
+import dev.weft.cluster.rpc.RpcException;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcFactory;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+
+/** Sends Ratis's messages as calls of ours. {@link Replica} receives them. */
+final class RatisTransport implements ServerFactory, RaftServerRpc {
+    static final Endpoint<Void, Void> VOTE = new Endpoint<>("raft.vote", Void.class, Void.class);
+    static final Endpoint<Void, Void> APPEND = new Endpoint<>("raft.append", Void.class, Void.class);
+    static final Endpoint<Void, Void> INSTALL = new Endpoint<>("raft.install", Void.class, Void.class);
+
+    /** A vote counts only if it arrives this soon after its election began. See {@link Rejoiner}. */
+    static final Duration ELECTION_WINDOW = Duration.ofMillis(1500);
+
+    private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration INSTALL_TIMEOUT = Duration.ofSeconds(20);
+
+    private final Rpc rpc;
+    private final Address self;
+    private final Predicate<RequestVoteRequestProto> mayStand;
+    private final Map<RaftPeerId, LogAppender> appenders = new ConcurrentHashMap<>();
+    private long electionTerm;
+    private Deadline electionEnd;
+
+    /** Ratis makes this by reflection, from its name, and asks it for the transport that we left in the parameters. */
+    public static final class Type implements RpcType {
+        @Override
+        public String name() {
+            return Type.class.getName();
+        }
+
+        @Override
+        public RpcFactory newFactory(Parameters parameters) {
+            return parameters.get(name(), RatisTransport.class);
+        }
+    }
+
+    RatisTransport(Rpc rpc, Address self, Predicate<RequestVoteRequestProto> mayStand) {
+        this.rpc = rpc;
+        this.self = self;
+        this.mayStand = mayStand;
+    }
+
+    Parameters asParameters() {
+        Parameters parameters = new Parameters();
+        parameters.put(getRpcType().name(), this, RatisTransport.class);
+        return parameters;
+    }
+
+    /** Tells followers of a commit now. Not those that lag, for whom heartbeats would crowd out the entries. */
+    void announceCommit(long index) {
+        for (LogAppender appender : appenders.values()) {
+            if (appender.getFollower().getNextIndex() >= index) {
+                appender.triggerHeartbeat();
+            }
+        }
+    }
+
+    @Override
+    public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+        if (!mayStand.test(request)) {
+            return refusal(request, request.getCandidateTerm());
+        }
+        Deadline end =
+                request.getPreVote() ? Deadline.after(ELECTION_WINDOW) : endOfElection(request.getCandidateTerm());
+        RequestVoteReplyProto reply =
+                RequestVoteReplyProto.parseFrom(send(request.getServerRequest(), VOTE, request, end.remaining()));
+        if (end.passed()) {
+            throw new IOException("The vote came too late");
+        }
+        return reply;
+    }
+
+    private synchronized Deadline endOfElection(long term) throws IOException {
+        if (term < electionTerm) {
+            throw new IOException("The election is over");
+        }
+        if (term > electionTerm) {
+            electionTerm = term;
+            electionEnd = Deadline.after(ELECTION_WINDOW);
+        }
+        return electionEnd;
+    }
+
+    @Override
+    public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
+        AppendEntriesReplyProto reply =
+                AppendEntriesReplyProto.parseFrom(send(request.getServerRequest(), APPEND, request, APPEND_TIMEOUT));
+        LogAppender appender =
+                appenders.get(RaftPeerId.valueOf(request.getServerRequest().getReplyId()));
+        // Ratis never lowers its idea of what a follower holds, so one that has lost entries needs a fresh appender.
+        if (reply.getResult() == AppendResult.INCONSISTENCY
+                && appender.isRunning()
+                && reply.getNextIndex() <= appender.getFollower().getMatchIndex()) {
+            appender.getLeaderState().restart(appender);
+            throw new InterruptedIOException("The follower has lost entries");
+        }
+        return reply;
+    }
+
+    @Override
+    public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
+        try {
+            return InstallSnapshotReplyProto.parseFrom(
+                    send(request.getServerRequest(), INSTALL, request, INSTALL_TIMEOUT));
+        } catch (IOException e) {
+            // Ratis retries an image without a pause, which would spin for as long as the follower is down.
+            LockSupport.parkNanos(Duration.ofMillis(200).toNanos());
+            throw e;
+        }
+    }
+
+    @Override
+    public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+            throws IOException {
+        throw new IOException("Leadership is never handed over");
+    }
+
+    private ByteBuffer send(
+            RaftRpcRequestProto header, Endpoint<Void, Void> endpoint, MessageLite message, Duration timeout)
+            throws IOException {
+        Peer peer = Peer.at(Voters.address(RaftPeerId.valueOf(header.getReplyId())));
+        try {
+            return rpc.exchange(peer, endpoint, parcel(message), timeout).data();
+        } catch (RpcException e) {
+            throw Thread.currentThread().isInterrupted()
+                    ? new InterruptedIOException()
+                    : new IOException(e.getMessage());
+        }
+    }
+
+    static Parcel<Void> parcel(MessageLite message) {
+        return new Parcel<>(null, ByteBuffer.wrap(message.toByteArray()));
+    }
+
+    static RequestVoteReplyProto refusal(RequestVoteRequestProto request, long term) {
+        return RequestVoteReplyProto.newBuilder()
+                .setServerReply(refusal(request.getServerRequest()))
+                .setTerm(term)
+                .build();
+    }
+
+    static RaftRpcReplyProto refusal(RaftRpcRequestProto request) {
+        return RaftRpcReplyProto.newBuilder()
+                .setRequestorId(request.getRequestorId())
+                .setReplyId(request.getReplyId())
+                .setRaftGroupId(request.getRaftGroupId())
+                .setCallId(request.getCallId())
+                .setSuccess(false)
+                .build();
+    }
+
+    @Override
+    public LogAppender newLogAppender(RaftServer.Division server, LeaderState state, FollowerInfo follower) {
+        LogAppender appender = ServerFactory.super.newLogAppender(server, state, follower);
+        appenders.put(follower.getId(), appender);
+        return appender;
+    }
+
+    @Override
+    public RaftServerRpc newRaftServerRpc(RaftServer server) {
+        return this;
+    }
+
+    @Override
+    public RpcType getRpcType() {
+        return new Type();
+    }
+
+    @Override
+    public InetSocketAddress getInetSocketAddress() {
+        return self.socket(self.raftPort());
+    }
+
+    // The connections are the Rpc's to open, mend and close.
+
+    @Override
+    public void start() {}
+
+    @Override
+    public void addRaftPeers(Collection<RaftPeer> peers) {}
+
+    @Override
+    public void handleException(RaftPeerId peer, Exception failure, boolean reconnect) {}
+
+    @Override
+    public void close() {}
+}

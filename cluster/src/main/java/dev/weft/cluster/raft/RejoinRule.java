@@ -1,0 +1,93 @@
+package dev.weft.cluster.raft;
+
+import static java.util.Comparator.comparing;
+import static java.util.Comparator.naturalOrder;
+
+import dev.weft.cluster.rpc.Address;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Decides, from what the others say, how much a restarted gateway may have promised in its earlier life.
+ *
+ * <p>Raft needs a voter to remember two things: the highest term it has seen, and the entries it has acknowledged. A
+ * restarted gateway cannot tell whether its disk does. So it finds a bound on both, in one of two ways.
+ *
+ * <p><b>From a working majority</b>: a majority of the voters that are all caught up, and so do not include us. Every
+ * majority we ever joined shares one of them, so their highest term is at least that of any leader we helped to elect.
+ * The leader of that term must be among them, because it may still count our lost acknowledgement of an entry that only
+ * it holds. Its log has everything committed, and everything we acknowledged to it.
+ *
+ * <p><b>From everyone</b>. Every election and commit reached a majority; if only a minority of the disks have forgotten,
+ * someone remembers each. Nobody can be left out, since the one who remembers may be the absent one. Old disks cannot
+ * be counted, but empty ones can, and with too many of those we refuse.
+ */
+final class RejoinRule {
+    private RejoinRule() {}
+
+    sealed interface Verdict {}
+
+    /**
+     * We promised nothing beyond this term and this log.
+     *
+     * @param leaderless whether there may be no leader to catch up from, so that we must help to elect one
+     */
+    record Bound(long term, Position last, boolean leaderless) implements Verdict {}
+
+    record Wait(String reason) implements Verdict {}
+
+    /** @param forced the operator accepts the loss of whatever only the absent gateways and lost disks held */
+    static Verdict decide(Standing self, List<Standing> answers, boolean forced) {
+        List<Standing> all = Stream.concat(Stream.of(self), answers.stream()).toList();
+        if (all.stream()
+                        .map(Standing::clusterId)
+                        .filter(id -> !id.isEmpty())
+                        .distinct()
+                        .count()
+                > 1) {
+            List<Standing> ours = answers.stream()
+                    .filter(other -> other.clusterId().equals(self.clusterId()))
+                    .toList();
+            Verdict amongOurs = decide(self, ours, false);
+            return amongOurs instanceof Bound
+                    ? amongOurs
+                    : new Wait("the gateways' disks belong to different clusters");
+        }
+        Standing newest = all.stream().max(comparing(Standing::last)).orElseThrow();
+        Set<Address> voters = newest.voters();
+        List<Standing> heard =
+                all.stream().filter(one -> voters.contains(one.address())).toList();
+        long term = all.stream().mapToLong(Standing::term).max().orElseThrow();
+        int majority = voters.size() / 2 + 1;
+
+        List<Standing> working =
+                heard.stream().filter(one -> one != self && one.caughtUp()).toList();
+        if (working.size() >= majority && working.stream().anyMatch(one -> one.leader() && one.term() == term)) {
+            return new Bound(term, newest.last(), false);
+        }
+        if (forced && heard.size() >= majority) {
+            return new Bound(term, newest.last(), true);
+        }
+        if (newest.last().equals(Position.NONE)
+                && all.stream().anyMatch(one -> !one.voters().equals(voters))) {
+            return new Wait("the gateways were started with different lists of gateways");
+        }
+        if (heard.size() < voters.size()) {
+            List<String> absent = voters.stream()
+                    .filter(voter ->
+                            heard.stream().noneMatch(one -> one.address().equals(voter)))
+                    .map(Address::toString)
+                    .sorted(naturalOrder())
+                    .toList();
+            return new Wait(
+                    "no majority of the gateways is working, and there is no answer from " + String.join(", ", absent));
+        }
+        boolean founded = !newest.last().equals(Position.NONE)
+                || all.stream().anyMatch(one -> !one.clusterId().isEmpty());
+        if (founded && heard.stream().filter(Standing::blank).count() >= majority) {
+            return new Wait("a majority of the gateways have lost their disks, so committed changes may be lost");
+        }
+        return new Bound(term, newest.last(), true);
+    }
+}

@@ -1,0 +1,83 @@
+package dev.weft.cluster.raft;
+
+import dev.weft.cluster.base.Deadline;
+import dev.weft.cluster.base.Poll;
+import dev.weft.cluster.base.Reminder;
+import dev.weft.cluster.raft.RejoinRule.Bound;
+import dev.weft.cluster.raft.RejoinRule.Wait;
+import dev.weft.cluster.rpc.Address;
+import dev.weft.cluster.rpc.Endpoint;
+import dev.weft.cluster.rpc.Peer;
+import dev.weft.cluster.rpc.Rpc;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executor;
+
+/** Questions the other gateways on behalf of a replica that has just started, until {@link RejoinRule} is satisfied. */
+final class Rejoiner {
+    static final Endpoint<Void, Standing> STANDING = new Endpoint<>("raft.standing", Void.class, Standing.class);
+
+    private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+    private final Replica replica;
+    private final Rpc rpc;
+    private final Executor threads;
+    private final Set<Address> known;
+    private final Reminder reminder = new Reminder();
+
+    /**
+     * A candidate may still be collecting votes to add to one from our earlier life. Among three gateways we hear from
+     * it in any case. Among five we may not, so we let its window close first: then those who elected it can tell us.
+     */
+    private final Deadline earlierElectionsOver = Deadline.after(RatisTransport.ELECTION_WINDOW.plusMillis(500));
+
+    private volatile Deadline forcedUntil = Deadline.after(Duration.ZERO);
+    private volatile String reason = "it has only just started";
+
+    Rejoiner(Replica replica, List<Address> gateways, Rpc rpc, Executor threads) {
+        this.replica = replica;
+        this.known = new HashSet<>(gateways);
+        this.rpc = rpc;
+        this.threads = threads;
+    }
+
+    /** The operator's word holds for the situation that the operator saw, so it soon lapses. */
+    void force() {
+        forcedUntil = Deadline.after(Duration.ofSeconds(15));
+    }
+
+    String reason() {
+        return reason;
+    }
+
+    void step(String clusterId) {
+        Standing self = replica.standing(clusterId);
+        known.addAll(self.voters());
+        known.remove(self.address());
+        boolean patient = !earlierElectionsOver.passed();
+        List<Standing> answers = Poll.gather(
+                List.copyOf(known),
+                other -> rpc.call(Peer.at(other), STANDING, null, TIMEOUT),
+                sofar -> !patient && RejoinRule.decide(self, sofar, false) instanceof Bound,
+                TIMEOUT,
+                threads);
+        boolean everyoneAnswered = answers.size() == known.size();
+        answers.forEach(answer -> known.addAll(answer.voters()));
+        switch (RejoinRule.decide(self, answers, !forcedUntil.passed())) {
+            case Bound bound
+            when everyoneAnswered || !patient -> {
+                replica.gate().learn(bound);
+                reason = "it is catching up";
+            }
+            case Bound _ -> {}
+            case Wait(String why) -> {
+                reason = why;
+                reminder.waiting(
+                        "This gateway neither votes nor answers, because %s. If that cannot be mended, see 'weft recover'"
+                                .formatted(why));
+            }
+        }
+    }
+}

@@ -1,0 +1,247 @@
+package dev.weft.cluster.raft;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.base.Deadline;
+import dev.weft.cluster.base.DurableFiles;
+import dev.weft.cluster.base.Json;
+import dev.weft.cluster.catalog.Outcome;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.rpc.Address;
+import dev.weft.cluster.rpc.Rpc;
+import io.airlift.log.Logger;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorage.StartupOption;
+import org.apache.ratis.statemachine.SnapshotInfo;
+
+/** One life of a Ratis server, with every message to or from it passing a {@link VoterGate}. */
+final class Replica implements AutoCloseable {
+    private static final Logger log = Logger.get(Replica.class);
+    private static final RaftGroupId GROUP = RaftGroupId.valueOf(new UUID(0x57454654, 1));
+
+    private final Address self;
+    private final VoterGate gate = new VoterGate();
+    private final ClientId clientId = ClientId.randomId();
+    private final CatalogMachine machine;
+    private final RaftServer server;
+    private final RaftServer.Division division;
+
+    /** @param founders the voters, unless the log says otherwise */
+    Replica(Path directory, Address self, Collection<Address> founders, Rpc rpc, Consumer<Snapshot> onSnapshot)
+            throws IOException {
+        this.self = self;
+        RatisTransport transport = new RatisTransport(rpc, self, this::mayVote);
+        machine = new CatalogMachine(onSnapshot, transport::announceCommit);
+        DurableFiles.createDirectories(directory);
+        server = RaftServer.newBuilder()
+                .setServerId(Voters.id(self))
+                .setGroup(RaftGroup.valueOf(GROUP, Voters.peers(founders)))
+                .setProperties(RatisSettings.of(directory))
+                .setParameters(transport.asParameters())
+                .setStateMachine(machine)
+                .setOption(StartupOption.RECOVER)
+                .build();
+        try {
+            division = server.getDivision(GROUP);
+            server.start();
+            syncDirectories(directory);
+        } catch (IOException | RuntimeException e) {
+            server.close();
+            throw e;
+        }
+    }
+
+    /** Ratis syncs its files, but not the directories that it makes for them. */
+    private static void syncDirectories(Path root) throws IOException {
+        try (Stream<Path> paths = Files.walk(root, 2)) {
+            for (Path directory : paths.filter(Files::isDirectory).toList()) {
+                DurableFiles.sync(directory);
+            }
+        }
+    }
+
+    VoterGate gate() {
+        return gate;
+    }
+
+    boolean isAlive() {
+        return division.getInfo().isAlive();
+    }
+
+    /** Whether it leads, and has committed an entry of its own term. */
+    boolean isLeader() {
+        return division.getInfo().isLeaderReady();
+    }
+
+    Optional<Address> leader() {
+        return Optional.ofNullable(division.getInfo().getLeaderId()).map(Voters::address);
+    }
+
+    long term() {
+        return Math.max(division.getInfo().getCurrentTerm(), gate.termFloor());
+    }
+
+    Voters voters() {
+        return Voters.of(division.getRaftConf());
+    }
+
+    Standing standing(String clusterId) {
+        // The term is read on both sides, so that leadership of one term is never claimed for another.
+        long term = term();
+        boolean leads = isLeader();
+        Position last = last();
+        long termAfter = term();
+        return new Standing(
+                self, clusterId, voters().all(), termAfter, last, gate.caughtUp(last), leads && term == termAfter);
+    }
+
+    boolean isCaughtUp() {
+        return gate.caughtUp(last());
+    }
+
+    /** The index of the last commit, if this replica believes that it leads in the term. */
+    OptionalLong commitIndexAsLeaderOf(long term) {
+        boolean leads = isLeader();
+        long index = division.getRaftLog().getLastCommittedIndex();
+        return leads && term() == term ? OptionalLong.of(index) : OptionalLong.empty();
+    }
+
+    boolean awaitApplied(long index, Deadline deadline) throws InterruptedException {
+        return machine.awaitApplied(index, deadline);
+    }
+
+    /** On the leader, orders and applies a transaction. Empty if it is too old to judge. */
+    Optional<Outcome> submit(byte[] transaction, Deadline deadline) throws InterruptedException {
+        RaftClientRequest request = RaftClientRequest.newBuilder()
+                .setClientId(clientId)
+                .setCallId(CallId.getAndIncrement())
+                .setServerId(server.getId())
+                .setGroupId(GROUP)
+                .setType(RaftClientRequest.writeRequestType())
+                .setMessage(CatalogMachine.entry(transaction))
+                .build();
+        RaftClientReply reply = await(() -> server.submitClientRequestAsync(request), deadline);
+        return Optional.ofNullable(Json.read(reply.getMessage().getContent().toByteArray(), Outcome.class));
+    }
+
+    /** On the leader, changes the voters by joint consensus. */
+    void setVoters(Collection<Address> expected, Collection<Address> voters, Deadline deadline)
+            throws InterruptedException {
+        SetConfigurationRequest.Arguments arguments = SetConfigurationRequest.Arguments.newBuilder()
+                .setMode(SetConfigurationRequest.Mode.COMPARE_AND_SET)
+                .setServersInCurrentConf(Voters.peers(expected))
+                .setListenersInCurrentConf(List.of())
+                .setServersInNewConf(Voters.peers(voters))
+                .setListenersInNewConf(List.of())
+                .build();
+        SetConfigurationRequest request =
+                new SetConfigurationRequest(clientId, server.getId(), GROUP, CallId.getAndIncrement(), arguments);
+        await(() -> server.setConfigurationAsync(request), deadline);
+    }
+
+    private interface Request {
+        CompletableFuture<RaftClientReply> send() throws IOException;
+    }
+
+    private static RaftClientReply await(Request request, Deadline deadline) throws InterruptedException {
+        try {
+            RaftClientReply reply = request.send().get(deadline.remaining().toNanos(), NANOSECONDS);
+            if (!reply.isSuccess()) {
+                throw new ClusterException("This gateway does not lead", reply.getException());
+            }
+            return reply;
+        } catch (IOException | ExecutionException | TimeoutException | RejectedExecutionException e) {
+            throw new ClusterException("The gateways did not agree in time", e);
+        }
+    }
+
+    RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException {
+        if (!mayVote(request)) {
+            return RatisTransport.refusal(request, term());
+        }
+        // Ratis discounts votes from empty logs, by this field. The gate has already done that job, more exactly.
+        return server.requestVote(request).toBuilder().clearLastEntry().build();
+    }
+
+    private boolean mayVote(RequestVoteRequestProto request) {
+        // A pre-vote promises nothing. Refusing it for its term would keep the candidate from ever raising that term.
+        long term = request.getPreVote() ? Long.MAX_VALUE : request.getCandidateTerm();
+        return gate.mayVote(term, Position.of(TermIndex.valueOf(request.getCandidateLastEntry())), last());
+    }
+
+    AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException {
+        if (isSuperseded(request.getLeaderTerm())) {
+            return AppendEntriesReplyProto.newBuilder()
+                    .setServerReply(RatisTransport.refusal(request.getServerRequest()))
+                    .setResult(AppendResult.NOT_LEADER)
+                    .setTerm(term())
+                    .build();
+        }
+        return server.appendEntries(request);
+    }
+
+    InstallSnapshotReplyProto install(InstallSnapshotRequestProto request) throws IOException {
+        if (isSuperseded(request.getLeaderTerm())) {
+            return InstallSnapshotReplyProto.newBuilder()
+                    .setServerReply(RatisTransport.refusal(request.getServerRequest()))
+                    .setResult(InstallSnapshotResult.NOT_LEADER)
+                    .setTerm(term())
+                    .build();
+        }
+        return server.installSnapshot(request);
+    }
+
+    private boolean isSuperseded(long leaderTerm) throws IOException {
+        if (gate.isShut()) {
+            throw new IOException("This gateway does not yet know which leaders it may follow");
+        }
+        return leaderTerm < gate.termFloor();
+    }
+
+    private Position last() {
+        Position inLog = Position.of(division.getRaftLog().getLastEntryTermIndex());
+        SnapshotInfo image = machine.getLatestSnapshot();
+        Position inImage = image == null ? Position.NONE : Position.of(image.getTermIndex());
+        return inLog.reaches(inImage) ? inLog : inImage;
+    }
+
+    @Override
+    public void close() {
+        try {
+            server.close();
+        } catch (IOException e) {
+            log.warn(e, "The catalog's replica did not close cleanly");
+        }
+    }
+}

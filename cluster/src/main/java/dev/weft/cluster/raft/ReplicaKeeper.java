@@ -1,0 +1,141 @@
+package dev.weft.cluster.raft;
+
+import com.google.common.base.Throwables;
+import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.base.Deadline;
+import dev.weft.cluster.base.Loop;
+import dev.weft.cluster.catalog.Publisher;
+import dev.weft.cluster.rpc.Address;
+import dev.weft.cluster.rpc.Rpc;
+import io.airlift.log.Logger;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+
+/** Keeps a replica running: opens it, sees it through the rejoin rule, and opens another if a disk error closes it. */
+final class ReplicaKeeper implements AutoCloseable {
+    private static final Logger log = Logger.get(ReplicaKeeper.class);
+    private static final Duration TICK = Duration.ofMillis(50);
+    private static final Duration REOPEN_PAUSE = Duration.ofSeconds(3);
+    private static final long ROOM_BYTES_MIN = 16 << 20;
+
+    private final Path directory;
+    private final Address self;
+    private final List<Address> gateways;
+    private final Supplier<String> clusterId;
+    private final Rpc rpc;
+    private final Executor threads;
+    private final Publisher publisher;
+    private final Loop loop;
+    private volatile Replica replica;
+    private volatile Rejoiner rejoiner;
+    private Deadline nextReopen = Deadline.after(Duration.ZERO);
+    private long ledTerm;
+    private boolean closed;
+
+    ReplicaKeeper(
+            Path directory,
+            Address self,
+            List<Address> gateways,
+            Supplier<String> clusterId,
+            Rpc rpc,
+            Executor threads,
+            Publisher publisher) {
+        this.directory = directory;
+        this.self = self;
+        this.gateways = gateways;
+        this.clusterId = clusterId;
+        this.rpc = rpc;
+        this.threads = threads;
+        this.publisher = publisher;
+        open();
+        this.loop = Loop.start("catalog-keeper", () -> TICK, this::tick);
+    }
+
+    Replica replica() {
+        return replica;
+    }
+
+    Rejoiner rejoiner() {
+        return rejoiner;
+    }
+
+    private void tick() {
+        if (!replica.isAlive()) {
+            publisher.setLeader(false);
+            reopen();
+        } else if (!replica.isCaughtUp()) {
+            rejoiner.step(clusterId.get());
+        } else {
+            long term = replica.term();
+            boolean leads = replica.isLeader();
+            if (leads && term != ledTerm) {
+                // Another may have led in between, even if we never saw ourselves follow.
+                publisher.setLeader(false);
+                ledTerm = term;
+                log.info("This gateway leads the catalog, in term %d", term);
+            }
+            publisher.setLeader(leads);
+        }
+    }
+
+    private synchronized void reopen() {
+        if (!closed && nextReopen.passed()) {
+            log.warn("The catalog's replica has stopped; starting it again");
+            nextReopen = Deadline.after(REOPEN_PAUSE);
+            replica.close();
+            try {
+                open();
+            } catch (ClusterException e) {
+                log.warn("%s", e.getMessage());
+            }
+        }
+    }
+
+    private void open() {
+        Replica opened;
+        try {
+            opened = newReplica();
+        } catch (IOException | RuntimeException e) {
+            opened = openAfresh(e);
+        }
+        rejoiner = new Rejoiner(opened, gateways, rpc, threads);
+        replica = opened;
+    }
+
+    /** A damaged log is as good as an empty disk, which the rejoin rule knows how to refill. */
+    private Replica openAfresh(Exception damage) {
+        String problem = "Cannot open the catalog in %s: %s"
+                .formatted(directory, Throwables.getRootCause(damage).getMessage());
+        try {
+            // With no other copy, or no room, it is not for us to give this one up.
+            if (gateways.size() == 1 || Files.getFileStore(directory).getUsableSpace() < ROOM_BYTES_MIN) {
+                throw new ClusterException(problem, damage);
+            }
+            Files.move(
+                    directory,
+                    Files.createTempDirectory(directory.getParent(), "damaged-").resolve("raft"));
+            log.warn("%s. It is set aside, and will be fetched from the other gateways", problem);
+            return newReplica();
+        } catch (IOException | CompletionException e) {
+            throw new ClusterException(problem, e);
+        }
+    }
+
+    private Replica newReplica() throws IOException {
+        return new Replica(directory, self, gateways, rpc, publisher::offer);
+    }
+
+    @Override
+    public synchronized void close() {
+        closed = true;
+        loop.close();
+        replica.close();
+        publisher.setLeader(false);
+    }
+}

@@ -1,0 +1,42 @@
+package dev.weft.cluster.raft;
+
+import dev.weft.cluster.raft.RejoinRule.Bound;
+
+/**
+ * Makes a restarted gateway behave as if it remembered all that it may have promised. It starts shut; once
+ * {@link RejoinRule} has given a bound it admits what is safe under that bound; once the log has reached the bound, Raft's
+ * own rules protect the log again.
+ */
+final class VoterGate {
+    private Bound bound;
+    private boolean caughtUp;
+
+    synchronized void learn(Bound found) {
+        // Each bound is valid alone. The first term stands, as a later one would only bar us from new elections. The
+        // latest log stands, as an earlier one may end in an uncommitted entry that has since gone with its disk.
+        bound = bound == null ? found : new Bound(bound.term(), found.last(), found.leaderless());
+    }
+
+    synchronized boolean isShut() {
+        return bound == null;
+    }
+
+    /** Notes our log's progress, and tells whether it has ever reached the bound. */
+    synchronized boolean caughtUp(Position ourLast) {
+        caughtUp |= bound != null && ourLast.reaches(bound.last());
+        return caughtUp;
+    }
+
+    /** A leader of an earlier term may have been replaced with our forgotten vote, and must not have our help. */
+    synchronized long termFloor() {
+        return bound == null ? 0 : bound.term();
+    }
+
+    /** Whether to let Raft consider a vote in this term, for a candidate that may be ourselves. */
+    synchronized boolean mayVote(long term, Position candidateLast, Position ourLast) {
+        if (bound == null || term <= bound.term()) {
+            return false;
+        }
+        return caughtUp(ourLast) || (bound.leaderless() && candidateLast.reaches(bound.last()));
+    }
+}

@@ -1,0 +1,231 @@
+package dev.weft.cluster;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import dev.weft.cluster.base.Deadline;
+import dev.weft.cluster.catalog.Catalog;
+import dev.weft.cluster.catalog.CatalogUnavailable;
+import dev.weft.cluster.catalog.Transaction;
+import dev.weft.cluster.rpc.Address;
+import dev.weft.cluster.rpc.Endpoint;
+import dev.weft.cluster.rpc.Parcel;
+import dev.weft.cluster.rpc.Peer;
+import dev.weft.cluster.rpc.Rpc;
+import dev.weft.cluster.rpc.Secret;
+import dev.weft.cluster.rpc.Unreachable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Real nodes, with real sockets, disks and Ratis servers, in the test's process. Nodes are numbered, gateways first. */
+final class TestCluster implements AutoCloseable {
+    static final Secret SECRET = Secret.of("the secret of a cluster under test");
+
+    private static final Duration PATIENCE = Duration.ofSeconds(90);
+
+    private final Path root;
+    private final int basePort = TestPorts.reserve(8);
+    private final Map<Integer, Launch> launches = new ConcurrentHashMap<>();
+    private volatile List<Address> gateways;
+    private volatile BiPredicate<Integer, Integer> blocked = (_, _) -> false;
+
+    private record Launch(Thread thread, CompletableFuture<ClusterNode> node) {}
+
+    TestCluster(Path root, int gatewayCount, int workerCount) {
+        this.root = root;
+        nameGateways(IntStream.range(0, gatewayCount).toArray());
+        start(IntStream.range(0, gatewayCount + workerCount).toArray());
+    }
+
+    void nameGateways(int... numbers) {
+        gateways = IntStream.of(numbers).mapToObj(this::address).toList();
+    }
+
+    List<Address> gateways() {
+        return gateways;
+    }
+
+    Address address(int number) {
+        return new Address("127.0.0.1", basePort + number);
+    }
+
+    Path directory(int number) {
+        return root.resolve("node-" + number);
+    }
+
+    Settings.Builder settings(int number) {
+        return Settings.builder(directory(number), gateways, basePort + number).secret(SECRET);
+    }
+
+    /** Begins to start nodes, which may have to wait for others. */
+    void launch(int... numbers) {
+        for (int number : numbers) {
+            Settings settings = settings(number).build();
+            CompletableFuture<ClusterNode> node = new CompletableFuture<>();
+            Thread thread = Thread.ofPlatform().start(() -> {
+                try {
+                    node.complete(new NetworkNode(settings, links -> new CuttableLinks(number, links)));
+                } catch (RuntimeException e) {
+                    node.completeExceptionally(e);
+                }
+            });
+            launches.put(number, new Launch(thread, node));
+        }
+    }
+
+    void start(int... numbers) {
+        launch(numbers);
+        IntStream.of(numbers).forEach(this::node);
+    }
+
+    ClusterNode node(int number) {
+        return launches.get(number)
+                .node()
+                .copy()
+                .orTimeout(PATIENCE.toSeconds(), SECONDS)
+                .join();
+    }
+
+    Optional<ClusterNode> nodeIfStarted(int number) {
+        return Optional.ofNullable(launches.get(number))
+                .map(Launch::node)
+                .filter(node -> node.isDone() && !node.isCompletedExceptionally())
+                .map(CompletableFuture::join);
+    }
+
+    Catalog catalog(int number) {
+        return node(number).catalog();
+    }
+
+    void stop(int... numbers) {
+        for (int number : numbers) {
+            Launch launch = launches.remove(number);
+            launch.thread().interrupt();
+            launch.node()
+                    .thenAccept(ClusterNode::close)
+                    .exceptionally(_ -> null)
+                    .join();
+        }
+    }
+
+    /** Drops the gateways' messages from one to another wherever the rule says. */
+    void block(BiPredicate<Integer, Integer> rule) {
+        blocked = rule;
+    }
+
+    void isolate(int number) {
+        block((from, to) -> (from == number) != (to == number));
+    }
+
+    void heal() {
+        block((_, _) -> false);
+    }
+
+    int awaitLeaderAmong(int... numbers) {
+        int[] leader = new int[1];
+        await(
+                "a leader",
+                () -> IntStream.of(numbers)
+                        .anyMatch(number -> catalog(leader[0] = number).isLeader()));
+        return leader[0];
+    }
+
+    /** Writes through a node, however many elections that takes. */
+    void put(int number, String key, String value) {
+        await(
+                "a commit",
+                () -> succeeds(() -> catalog(number)
+                        .update(snapshot ->
+                                Transaction.on(snapshot).put(key, value).build())));
+    }
+
+    Optional<String> get(int number, String key) {
+        await("a read", () -> succeeds(() -> catalog(number).snapshot()));
+        return catalog(number).snapshot(key).get(key, String.class);
+    }
+
+    void wipe(int number) throws IOException {
+        MoreFiles.deleteRecursively(directory(number), RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+
+    void backUp(int number) throws IOException {
+        copy(directory(number), root.resolve("backup-" + number));
+    }
+
+    void restore(int number) throws IOException {
+        wipe(number);
+        copy(root.resolve("backup-" + number), directory(number));
+    }
+
+    private static void copy(Path from, Path to) throws IOException {
+        try (Stream<Path> paths = Files.walk(from)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, to.resolve(from.relativize(path)));
+            }
+        }
+    }
+
+    static boolean succeeds(Runnable call) {
+        try {
+            call.run();
+            return true;
+        } catch (CatalogUnavailable _) {
+            return false;
+        }
+    }
+
+    static void await(String what, BooleanSupplier condition) {
+        Deadline deadline = Deadline.after(PATIENCE);
+        while (!condition.getAsBoolean()) {
+            if (deadline.passed()) {
+                throw new AssertionError("Gave up waiting for " + what);
+            }
+            LockSupport.parkNanos(10_000_000);
+        }
+    }
+
+    @Override
+    public void close() {
+        List.copyOf(launches.keySet()).forEach(this::stop);
+    }
+
+    private final class CuttableLinks implements Rpc {
+        private final int self;
+        private final Rpc real;
+
+        CuttableLinks(int self, Rpc real) {
+            this.self = self;
+            this.real = real;
+        }
+
+        @Override
+        public <Q, R> void handleParcels(Endpoint<Q, R> endpoint, Handler<Parcel<Q>, Parcel<R>> handler) {
+            real.handleParcels(endpoint, handler);
+        }
+
+        @Override
+        public <Q, R> Parcel<R> exchange(Peer peer, Endpoint<Q, R> endpoint, Parcel<Q> request, Duration timeout) {
+            int other = peer.address().port() - basePort;
+            if (!blocked.test(self, other)) {
+                Parcel<R> response = real.exchange(peer, endpoint, request, timeout);
+                if (!blocked.test(other, self)) {
+                    return response;
+                }
+            }
+            throw new Unreachable(peer, "the network is cut", null);
+        }
+    }
+}
