@@ -37,6 +37,14 @@ public record Encoding(List<Feature> features, Optional<Target> target, Optional
         return target.map(Target::width).orElse(0);
     }
 
+    /** The names of the columns that training reads: the features, the label and the id. */
+    public List<String> columns() {
+        List<String> names = new ArrayList<>(features.stream().map(Feature::column).toList());
+        target.ifPresent(label -> names.add(label.column()));
+        id.map(Id::column).filter(name -> !names.contains(name)).ifPresent(names::add);
+        return names;
+    }
+
     public List<Input> inputs() {
         List<Input> inputs = new ArrayList<>();
         for (Feature feature : features) {

@@ -1,0 +1,68 @@
+package dev.weft.trainer.feed.encoding;
+
+import dev.weft.trainer.feed.encoding.Column.Kind;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Which of a source's columns is the label, which the id, and so which are features. */
+public record Roles(List<Column> columns, int label, int id, boolean regression) {
+    private static final int NONE = -1;
+    private static final Set<Kind> LABEL_KINDS = Set.of(Kind.NUMBER, Kind.CATEGORY, Kind.DATE);
+
+    public static Roles assign(List<Column> columns, EncodingOptions options) {
+        Set<String> names = new HashSet<>();
+        for (Column column : columns) {
+            if (!names.add(column.name().toLowerCase(Locale.ROOT))) {
+                throw new EncodingException("The model's query has two columns named '%s'".formatted(column.name()));
+            }
+        }
+        int label = options.label().map(name -> Column.positionOf(name, columns)).orElse(NONE);
+        int id = options.id().map(name -> Column.positionOf(name, columns)).orElse(NONE);
+        Roles roles = new Roles(columns, label, id, options.regression());
+        roles.check();
+        return roles;
+    }
+
+    boolean hasLabel() {
+        return label != NONE;
+    }
+
+    boolean hasId() {
+        return id != NONE;
+    }
+
+    int[] features() {
+        return IntStream.range(0, columns.size())
+                .filter(column -> column != label && column != id)
+                .toArray();
+    }
+
+    private void check() {
+        if (features().length == 0) {
+            throw new EncodingException("The model's query has no feature: every column is the label or the id");
+        }
+        for (int feature : features()) {
+            if (columns.get(feature).kind() == Kind.UNSUPPORTED) {
+                throw wrongType("a feature", feature, "cast it to a number, text or an array of either");
+            }
+        }
+        if (hasLabel() && regression && columns.get(label).kind() != Kind.NUMBER) {
+            throw wrongType("the label of a regression", label, "it must be a number");
+        }
+        if (hasLabel() && !LABEL_KINDS.contains(columns.get(label).kind())) {
+            throw wrongType("a label", label, "it must be text, a boolean, a number or a date");
+        }
+        if (hasId() && Set.of(Kind.VECTOR, Kind.BAG, Kind.UNSUPPORTED).contains(columns.get(id).kind())) {
+            throw wrongType("an id", id, "cast it to text or a number");
+        }
+    }
+
+    private EncodingException wrongType(String role, int position, String advice) {
+        Column column = columns.get(position);
+        return new EncodingException(
+                "Column '%s' of type %s cannot be %s: %s".formatted(column.name(), column.type(), role, advice));
+    }
+}
