@@ -35,6 +35,11 @@ public record Shuffle(long seed, int segmentBits, long groupSize) {
         return new Shuffle(seed, segmentBits, Math.max(1, Long.highestOneBit(rows / groups)));
     }
 
+    /** No source with more rows than this is shuffled like one with the given number. */
+    public static long rowsMaxAlike(long rows, int rowBytes) {
+        return Math.max(2 * rows, SINGLE_SEGMENT_BYTES_MAX / Math.max(rowBytes, ROW_BYTES_MIN));
+    }
+
     public int segments() {
         return 1 << segmentBits;
     }
@@ -49,17 +54,6 @@ public record Shuffle(long seed, int segmentBits, long groupSize) {
         }
         long hash = Hashes.combine(Hashes.combine(Hashes.combine(seed, pass), content), group);
         return (int) (hash >>> (Long.SIZE - segmentBits));
-    }
-
-    public interface CopiesConsumer {
-        void accept(int segment, long copies);
-    }
-
-    /** Deals the copies of one row to the segments of a pass. A segment may be named more than once. */
-    public void deal(long pass, long content, long copies, CopiesConsumer consumer) {
-        for (long group = 0, left = copies; left > 0; group++, left -= groupSize) {
-            consumer.accept(segmentOf(pass, content, group), Math.min(left, groupSize));
-        }
     }
 
     /** Takes a segment's rows from the order of their content to that in which they are fed: Fisher and Yates. */

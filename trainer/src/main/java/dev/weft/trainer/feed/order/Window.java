@@ -38,4 +38,21 @@ public record Window(long first, int size) {
     public long slotOf(Shuffle shuffle, long pass, int segment) {
         return pass * shuffle.segments() + segment - first;
     }
+
+    public interface CopiesConsumer {
+        /** @param slot -1 for copies that come before the window in its first pass */
+        void accept(int slot, long copies);
+    }
+
+    /** Deals the copies of a repeated row, group by group. Those that come after the window are left out. */
+    public void deal(Shuffle shuffle, long content, long copies, CopiesConsumer consumer) {
+        for (long pass = firstPass(shuffle); pass <= lastPass(shuffle); pass++) {
+            for (long group = 0, left = copies; left > 0; group++, left -= shuffle.groupSize()) {
+                long slot = slotOf(shuffle, pass, shuffle.segmentOf(pass, content, group));
+                if (slot < size) {
+                    consumer.accept((int) Math.max(-1, slot), Math.min(left, shuffle.groupSize()));
+                }
+            }
+        }
+    }
 }

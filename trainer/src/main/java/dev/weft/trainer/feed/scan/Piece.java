@@ -1,0 +1,23 @@
+package dev.weft.trainer.feed.scan;
+
+import dev.weft.store.FileRef;
+
+/**
+ * One node's part of a spool: its records, segment after segment. A record is a little-endian header and a payload. The
+ * header has the hash of the row's content, a number of copies, and the payload's length.
+ *
+ * <p>A record of zero copies stands for one row as it was scanned. Any other stands for all the copies of a repeated row
+ * in its segment, and every node that saw that row writes the same record.
+ *
+ * @param offsets where each segment starts, and then where the last ends
+ */
+public record Piece(FileRef file, long[] offsets) {
+    public static final int CONTENT_OFFSET = 0;
+    public static final int COPIES_OFFSET = 8;
+    public static final int LENGTH_OFFSET = 12;
+    public static final int HEADER_BYTES = 16;
+
+    public long bytes(int slot) {
+        return offsets[slot + 1] - offsets[slot];
+    }
+}

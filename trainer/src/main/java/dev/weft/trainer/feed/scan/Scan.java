@@ -1,0 +1,65 @@
+package dev.weft.trainer.feed.scan;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.weft.trainer.feed.encoding.Column;
+import dev.weft.trainer.feed.encoding.Encoding;
+import dev.weft.trainer.feed.encoding.Roles;
+import dev.weft.trainer.feed.order.Repeats;
+import dev.weft.trainer.feed.order.Shuffle;
+import dev.weft.trainer.feed.order.Window;
+import java.util.List;
+
+/**
+ * What every node of a scan is told.
+ *
+ * @param id unguessable, and new for every attempt
+ */
+public record Scan(String id, Task task) {
+    @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "kind")
+    @JsonSubTypes({@Type(Survey.class), @Type(Count.class), @Type(Draw.class)})
+    public sealed interface Task {
+        /** The names of the columns to read, in the order in which the rows must have them. */
+        List<String> columns();
+    }
+
+    /** Profiles the columns. */
+    public record Survey(Roles roles) implements Task {
+        @Override
+        public List<String> columns() {
+            return roles.columns().stream().map(Column::name).toList();
+        }
+    }
+
+    /** Counts the copies of some rows, given by their hashes in ascending order. */
+    public record Count(Encoding encoding, long[] suspects) implements Task {
+        @Override
+        public List<String> columns() {
+            return encoding.columns();
+        }
+    }
+
+    /**
+     * Spools the rows of some segments.
+     *
+     * @param censusRate the chance with which a row's hash is reported
+     * @param rowsMax a node that sees more rows than this only counts the rest: the scan rested on a wrong estimate
+     */
+    public record Draw(
+            Encoding encoding, Payload payload, Shuffle shuffle, Window window, Repeats repeats, double censusRate, long rowsMax)
+            implements Task {
+        @Override
+        public List<String> columns() {
+            return encoding.columns();
+        }
+    }
+
+    /** What is spooled of a row. */
+    public enum Payload {
+        /** Its features and then its label, as little-endian floats. */
+        EXAMPLE,
+        /** A byte that is 1 unless the id is NULL, and then the id's text. */
+        ID
+    }
+}
