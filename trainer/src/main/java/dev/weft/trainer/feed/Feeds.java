@@ -1,5 +1,6 @@
 package dev.weft.trainer.feed;
 
+import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.trainer.feed.encoding.Encoding;
 import dev.weft.trainer.feed.encoding.EncodingOptions;
 
@@ -8,8 +9,8 @@ import dev.weft.trainer.feed.encoding.EncodingOptions;
  * cluster, and the call may be repeated.
  */
 public interface Feeds {
-    /** On a gateway: fixes a query at the latest snapshot and the present time. Refuses what is not repeatable. */
-    Source freeze(SourceQuery query);
+    /** On a gateway: fixes a query at a pinned snapshot and the present time. Refuses what is not repeatable. */
+    Source freeze(SourceQuery query, Snapshot snapshot);
 
     /** On a gateway: reads the whole source once and decides how its columns become numbers. */
     Encoding fit(Source source, EncodingOptions options);

@@ -1,5 +1,6 @@
 package dev.weft.trainer.feed.scan;
 
+import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.trainer.feed.Source;
 import dev.weft.trainer.feed.SourceQuery;
 import dev.weft.trainer.feed.encoding.Column;
@@ -9,7 +10,7 @@ import java.util.Map;
 
 /** What the feed needs from a gateway's SQL engine. It has no way to write. */
 public interface Database {
-    Source freeze(SourceQuery query);
+    Source freeze(SourceQuery query, Snapshot snapshot);
 
     List<Column> columns(Source source);
 

@@ -1,5 +1,6 @@
 package dev.weft.trainer.feed.spool;
 
+import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.store.Store;
@@ -60,8 +61,8 @@ public final class ClusterFeeds implements Feeds {
     }
 
     @Override
-    public Source freeze(SourceQuery query) {
-        return database.freeze(query);
+    public Source freeze(SourceQuery query, Snapshot snapshot) {
+        return database.freeze(query, snapshot);
     }
 
     @Override
