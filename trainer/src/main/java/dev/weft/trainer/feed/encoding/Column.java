@@ -23,6 +23,10 @@ public record Column(String name, String type, Kind kind) {
             }
         }
         throw new EncodingException("The model needs a column '%s', but there are only: %s"
-                .formatted(name, String.join(", ", columns.stream().map(Column::name).limit(20).toList())));
+                .formatted(
+                        name,
+                        String.join(
+                                ", ",
+                                columns.stream().map(Column::name).limit(20).toList())));
     }
 }

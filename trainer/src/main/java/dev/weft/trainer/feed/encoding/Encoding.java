@@ -39,7 +39,8 @@ public record Encoding(List<Feature> features, Optional<Target> target, Optional
 
     /** The names of the columns that training reads: the features, the label and the id. */
     public List<String> columns() {
-        List<String> names = new ArrayList<>(features.stream().map(Feature::column).toList());
+        List<String> names =
+                new ArrayList<>(features.stream().map(Feature::column).toList());
         target.ifPresent(label -> names.add(label.column()));
         id.map(Id::column).filter(name -> !names.contains(name)).ifPresent(names::add);
         return names;

@@ -79,7 +79,8 @@ public final class ExactSum {
         }
         int zeros = Math.min(units.getLowestSetBit(), UNIT_EXPONENT);
         int scale = UNIT_EXPONENT - zeros;
-        return new BigDecimal(units.shiftRight(zeros).multiply(BigInteger.valueOf(5).pow(scale)), scale);
+        return new BigDecimal(
+                units.shiftRight(zeros).multiply(BigInteger.valueOf(5).pow(scale)), scale);
     }
 
     public double value() {
@@ -88,7 +89,8 @@ public final class ExactSum {
 
     public double dividedBy(long count) {
         return isFinite()
-                ? exact().divide(BigDecimal.valueOf(count), MathContext.DECIMAL128).doubleValue()
+                ? exact().divide(BigDecimal.valueOf(count), MathContext.DECIMAL128)
+                        .doubleValue()
                 : nonFinite;
     }
 

@@ -59,13 +59,13 @@ public final class FeatureEncoder {
 
     private static Writer writer(Feature feature) {
         return switch (feature) {
-            case Feature.Numeric(_, var scaling) ->
-                (cells, row, into, offset) -> into[offset] = scaling.apply(numberOrNaN(cells, row));
+            case Feature.Numeric numeric ->
+                (cells, row, into, offset) -> into[offset] = numeric.scaling().apply(numberOrNaN(cells, row));
             case Feature.Moment moment -> momentWriter(moment);
             case Feature.Vector vector -> vectorWriter(vector);
-            case Feature.Category(_, var values) -> {
-                Map<String, Integer> positions = positionsOf(values);
-                int other = values.size();
+            case Feature.Category category -> {
+                Map<String, Integer> positions = positionsOf(category.values());
+                int other = positions.size();
                 yield (cells, row, into, offset) ->
                         into[offset + (cells.isNull(row) ? other : positions.getOrDefault(cells.text(row), other))] = 1;
             }

@@ -44,13 +44,16 @@ public final class Fitting {
             throw new EncodingException(
                     profile.skippedRows() == 0
                             ? "The model's source is empty: its query returns no rows"
-                            : "The model's source is empty: all %d rows have a NULL label".formatted(profile.skippedRows()));
+                            : "The model's source is empty: all %d rows have a NULL label"
+                                    .formatted(profile.skippedRows()));
         }
         Roles roles = profile.roles();
-        List<Feature> features = Arrays.stream(roles.features()).mapToObj(this::feature).toList();
+        List<Feature> features =
+                Arrays.stream(roles.features()).mapToObj(this::feature).toList();
         Optional<Target> target = roles.hasLabel() ? Optional.of(target(roles.label())) : Optional.empty();
         Optional<Encoding.Id> id = roles.hasId()
-                ? Optional.of(new Encoding.Id(column(roles.id()).name(), column(roles.id()).type()))
+                ? Optional.of(new Encoding.Id(
+                        column(roles.id()).name(), column(roles.id()).type()))
                 : Optional.empty();
         return new Encoding(features, target, id, profile.rows(), profile.skippedRows());
     }
@@ -76,7 +79,11 @@ public final class Fitting {
                 if (moments.isEmpty()) {
                     throw new EncodingException("Column '%s' is always NULL, so its length is unknown".formatted(name));
                 }
-                yield new Feature.Vector(name, moments.stream().map(element -> scaling(name, element, standardize)).toList());
+                yield new Feature.Vector(
+                        name,
+                        moments.stream()
+                                .map(element -> scaling(name, element, standardize))
+                                .toList());
             }
             case UNSUPPORTED -> throw new IllegalStateException("Roles admits no such feature");
         };
@@ -99,7 +106,9 @@ public final class Fitting {
                 profile.summary(position).values().counts().orElseGet(() -> commonValues.of(column(position), limit));
         return counts.entrySet().stream()
                 .filter(entry -> entry.getValue() >= Math.ceilDiv(profile.rows(), RARITY))
-                .sorted(Map.Entry.<String, Long>comparingByValue().reversed().thenComparing(Map.Entry::getKey, TEXT_ORDER))
+                .sorted(Map.Entry.<String, Long>comparingByValue()
+                        .reversed()
+                        .thenComparing(Map.Entry::getKey, TEXT_ORDER))
                 .limit(limit)
                 .map(Map.Entry::getKey)
                 .sorted(TEXT_ORDER)
@@ -111,9 +120,12 @@ public final class Fitting {
         if (options.regression()) {
             return new Target.Quantity(label.name(), label.type());
         }
-        Map<String, Long> counts = profile.summary(position).values().counts()
-                .orElseThrow(() -> new EncodingException("Label '%s' has more than %d classes; for a quantity, set task = 'regression'"
-                        .formatted(label.name(), Profile.CLASSES_MAX)));
+        Map<String, Long> counts = profile.summary(position)
+                .values()
+                .counts()
+                .orElseThrow(() -> new EncodingException(
+                        "Label '%s' has more than %d classes; for a quantity, set task = 'regression'"
+                                .formatted(label.name(), Profile.CLASSES_MAX)));
         Comparator<String> order = label.kind() == Column.Kind.NUMBER ? Fitting::compareNumbers : TEXT_ORDER;
         List<String> classes = counts.keySet().stream().sorted(order).toList();
         List<Double> weights = new ArrayList<>(Collections.nCopies(classes.size(), 1.0));
@@ -130,7 +142,8 @@ public final class Fitting {
         }
         if (index < 0) {
             throw new EncodingException("class_weights names '%s', but the classes of '%s' are: %s"
-                    .formatted(name, label.name(), String.join(", ", classes.subList(0, Math.min(20, classes.size())))));
+                    .formatted(
+                            name, label.name(), String.join(", ", classes.subList(0, Math.min(20, classes.size())))));
         }
         return index;
     }

@@ -17,12 +17,11 @@ public final class LabelEncoder {
         regression = target instanceof Target.Quantity;
         classes = target instanceof Target.Classes all ? FeatureEncoder.positionsOf(all.values()) : Map.of();
         Column label = columns.get(column);
-        boolean fits =
-                switch (label.kind()) {
-                    case NUMBER -> true;
-                    case CATEGORY, DATE -> !regression;
-                    case TIMESTAMP, TIME, VECTOR, BAG, UNSUPPORTED -> false;
-                };
+        boolean fits = switch (label.kind()) {
+            case NUMBER -> true;
+            case CATEGORY, DATE -> !regression;
+            case TIMESTAMP, TIME, VECTOR, BAG, UNSUPPORTED -> false;
+        };
         if (!fits) {
             throw new EncodingException(
                     "The model needs label '%s' to be %s, not %s".formatted(label.name(), target.type(), label.type()));

@@ -65,6 +65,9 @@ public final class Moments {
         }
         BigDecimal n = BigDecimal.valueOf(count);
         BigDecimal scatter = squares.exact().multiply(n).subtract(sum.exact().pow(2));
-        return Math.max(0, scatter.divide(n.multiply(BigDecimal.valueOf(divisor)), MathContext.DECIMAL128).doubleValue());
+        return Math.max(
+                0,
+                scatter.divide(n.multiply(BigDecimal.valueOf(divisor)), MathContext.DECIMAL128)
+                        .doubleValue());
     }
 }

@@ -112,7 +112,8 @@ public final class Profile {
                 continue;
             }
             switch (kind) {
-                case NUMBER, DATE, TIMESTAMP, TIME -> addIfFinite(momentsOfLength(column, 1).getFirst(), cells.number(row));
+                case NUMBER, DATE, TIMESTAMP, TIME ->
+                    addIfFinite(momentsOfLength(column, 1).getFirst(), cells.number(row));
                 case CATEGORY -> {
                     if (!values.overflowed()) {
                         values.add(cells.text(row), 1);

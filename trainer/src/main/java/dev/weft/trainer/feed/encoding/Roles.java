@@ -19,7 +19,8 @@ public record Roles(List<Column> columns, int label, int id, boolean regression)
                 throw new EncodingException("The model's query has two columns named '%s'".formatted(column.name()));
             }
         }
-        int label = options.label().map(name -> Column.positionOf(name, columns)).orElse(NONE);
+        int label =
+                options.label().map(name -> Column.positionOf(name, columns)).orElse(NONE);
         int id = options.id().map(name -> Column.positionOf(name, columns)).orElse(NONE);
         Roles roles = new Roles(columns, label, id, options.regression());
         roles.check();
@@ -55,7 +56,9 @@ public record Roles(List<Column> columns, int label, int id, boolean regression)
         if (hasLabel() && !LABEL_KINDS.contains(columns.get(label).kind())) {
             throw wrongType("a label", label, "it must be text, a boolean, a number or a date");
         }
-        if (hasId() && Set.of(Kind.VECTOR, Kind.BAG, Kind.UNSUPPORTED).contains(columns.get(id).kind())) {
+        if (hasId()
+                && Set.of(Kind.VECTOR, Kind.BAG, Kind.UNSUPPORTED)
+                        .contains(columns.get(id).kind())) {
             throw wrongType("an id", id, "cast it to text or a number");
         }
     }

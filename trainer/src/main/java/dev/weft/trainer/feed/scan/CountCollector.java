@@ -34,6 +34,7 @@ final class CountCollector implements Collector {
 
     @Override
     public byte[] report() {
-        return Json.toBytes(IntStream.range(0, copies.length()).mapToLong(copies::get).toArray());
+        return Json.toBytes(
+                IntStream.range(0, copies.length()).mapToLong(copies::get).toArray());
     }
 }

@@ -50,7 +50,9 @@ public final class Findings implements AutoCloseable {
         Object oneAtATime = new Object();
         onEach(rowsByNode.keySet(), member -> {
             var request = new Scanner.ReportRequest(scan, rowsByNode.get(member.id()));
-            ByteBuffer data = node.rpc().exchange(member, Scanner.REPORT, Parcel.of(request), REPORT_TIMEOUT).data();
+            ByteBuffer data = node.rpc()
+                    .exchange(member, Scanner.REPORT, Parcel.of(request), REPORT_TIMEOUT)
+                    .data();
             byte[] json = new byte[data.remaining()];
             data.get(json);
             synchronized (oneAtATime) {
@@ -90,7 +92,12 @@ public final class Findings implements AutoCloseable {
 
     @Override
     public void close() {
-        drop(node, scan, node.membership().alive().stream().filter(member -> rowsByNode.containsKey(member.id())).toList());
+        drop(
+                node,
+                scan,
+                node.membership().alive().stream()
+                        .filter(member -> rowsByNode.containsKey(member.id()))
+                        .toList());
     }
 
     private static void drop(ClusterNode node, String scan, List<Member> members) {

@@ -47,7 +47,13 @@ public record Scan(String id, Task task) {
      * @param rowsMax a node that sees more rows than this only counts the rest: the scan rested on a wrong estimate
      */
     public record Draw(
-            Encoding encoding, Payload payload, Shuffle shuffle, Window window, Repeats repeats, double censusRate, long rowsMax)
+            Encoding encoding,
+            Payload payload,
+            Shuffle shuffle,
+            Window window,
+            Repeats repeats,
+            double censusRate,
+            long rowsMax)
             implements Task {
         @Override
         public List<String> columns() {

@@ -48,7 +48,8 @@ public final class Scanner {
             .concurrencyLevel(1)
             .expireAfterAccess(ABANDONED_AFTER)
             .maximumSize(SCANS_MAX)
-            .removalListener((RemovalNotification<String, Share> removal) -> removal.getValue().collector().close())
+            .removalListener((RemovalNotification<String, Share> removal) ->
+                    removal.getValue().collector().close())
             .build();
 
     public Scanner(Rpc rpc, Store store, Path scratch) {

@@ -17,10 +17,12 @@ import java.util.Objects;
  * @param classWeights one for each class, or none if the model does not classify
  */
 record BatchShape(int batchSize, int featureWidth, List<Double> classWeights) {
-    private static final ValueLayout.OfFloat SPOOLED = ValueLayout.JAVA_FLOAT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+    private static final ValueLayout.OfFloat SPOOLED =
+            ValueLayout.JAVA_FLOAT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
     static BatchShape of(FeedSpec spec) {
-        List<Double> weights = spec.encoding().target().orElse(null) instanceof Target.Classes classes ? classes.weights() : List.of();
+        List<Double> weights =
+                spec.encoding().target().orElse(null) instanceof Target.Classes classes ? classes.weights() : List.of();
         return new BatchShape(spec.batchSize(), spec.encoding().featureWidth(), weights);
     }
 
@@ -36,7 +38,8 @@ record BatchShape(int batchSize, int featureWidth, List<Double> classWeights) {
             case FEATURES -> {
                 Objects.checkFromToIndex(cols.from(), cols.to(), featureWidth);
                 long first = example + (long) cols.from() * Float.BYTES;
-                MemorySegment.copy(records, SPOOLED, first, into.data(), ValueLayout.JAVA_FLOAT_UNALIGNED, target, cols.length());
+                MemorySegment.copy(
+                        records, SPOOLED, first, into.data(), ValueLayout.JAVA_FLOAT_UNALIGNED, target, cols.length());
             }
             case LABELS -> {
                 if (classWeights.isEmpty()) {
@@ -48,7 +51,13 @@ record BatchShape(int batchSize, int featureWidth, List<Double> classWeights) {
                     into.set(row, (int) label - cols.from(), 1);
                 }
             }
-            case WEIGHTS -> into.set(row, 0, classWeights.isEmpty() ? 1 : classWeights.get((int) label).floatValue());
+            case WEIGHTS ->
+                into.set(
+                        row,
+                        0,
+                        classWeights.isEmpty()
+                                ? 1
+                                : classWeights.get((int) label).floatValue());
         }
     }
 }

@@ -1,8 +1,8 @@
 package dev.weft.trainer.feed.spool;
 
-import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.store.Store;
 import dev.weft.tensor.Span;
 import dev.weft.trainer.feed.BatchReader;
@@ -73,7 +73,8 @@ public final class ClusterFeeds implements Feeds {
             try (Findings findings = Findings.of(node, database, source, new Scan.Survey(roles))) {
                 findings.forEachReport(Profile.class, (_, part) -> profile.add(part));
             }
-            return new Fitting(profile, options, (column, limit) -> database.commonValues(source, roles, column, limit)).encoding();
+            return new Fitting(profile, options, (column, limit) -> database.commonValues(source, roles, column, limit))
+                    .encoding();
         });
     }
 
@@ -101,15 +102,20 @@ public final class ClusterFeeds implements Feeds {
                     SpoolReader reader = new SpoolReader(store, scratch)) {
                 reader.add(feed.spool(iteration, iteration));
                 List<Optional<String>> ids = new ArrayList<>();
-                reader.visit(iteration, Span.of(spec.batchSize()), (_, records, record) ->
-                        ids.add(id(records.payload(record).toArray(ValueLayout.JAVA_BYTE))));
+                reader.visit(
+                        iteration,
+                        Span.of(spec.batchSize()),
+                        (_, records, record) ->
+                                ids.add(id(records.payload(record).toArray(ValueLayout.JAVA_BYTE))));
                 return ids;
             }
         });
     }
 
     private static Optional<String> id(byte[] payload) {
-        return payload[0] == 0 ? Optional.empty() : Optional.of(new String(payload, 1, payload.length - 1, StandardCharsets.UTF_8));
+        return payload[0] == 0
+                ? Optional.empty()
+                : Optional.of(new String(payload, 1, payload.length - 1, StandardCharsets.UTF_8));
     }
 
     private static <T> T persistently(Supplier<T> work) {

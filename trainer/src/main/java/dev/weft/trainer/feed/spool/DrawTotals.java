@@ -23,7 +23,12 @@ final class DrawTotals {
         counts = new long[draw.window().size() + 1];
         Repeats repeats = draw.repeats();
         for (int repeat = 0; repeat < repeats.size(); repeat++) {
-            draw.window().deal(draw.shuffle(), repeats.contents()[repeat], repeats.copies()[repeat], (slot, copies) -> counts[slot + 1] += copies);
+            draw.window()
+                    .deal(
+                            draw.shuffle(),
+                            repeats.contents()[repeat],
+                            repeats.copies()[repeat],
+                            (slot, copies) -> counts[slot + 1] += copies);
         }
     }
 

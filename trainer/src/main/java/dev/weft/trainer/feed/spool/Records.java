@@ -42,7 +42,12 @@ record Records(MemorySegment memory) {
             if (to == from + 1) {
                 addCopies((int) keys[from], rows);
             } else {
-                addTied(Arrays.stream(keys, from, to).mapToObj(key -> (int) key).sorted(this::compare).toList(), rows);
+                addTied(
+                        Arrays.stream(keys, from, to)
+                                .mapToObj(key -> (int) key)
+                                .sorted(this::compare)
+                                .toList(),
+                        rows);
             }
         }
         return rows.build().toArray();
@@ -51,7 +56,8 @@ record Records(MemorySegment memory) {
     private void addTied(List<Integer> tied, IntStream.Builder rows) {
         for (int index = 0; index < tied.size(); index++) {
             int record = tied.get(index);
-            boolean fromAnotherNode = copies(record) > 0 && index > 0 && content(tied.get(index - 1)) == content(record);
+            boolean fromAnotherNode =
+                    copies(record) > 0 && index > 0 && content(tied.get(index - 1)) == content(record);
             if (!fromAnotherNode) {
                 addCopies(record, rows);
             }

@@ -101,7 +101,9 @@ final class Sampler {
                 return Optional.empty();
             }
             if (repeats.isEmpty() && learnRepeats(totals.census()).size() > 0) {
-                LOG.info("Sampling again: %d rows of the source are repeated many times", repeats.get().size());
+                LOG.info(
+                        "Sampling again: %d rows of the source are repeated many times",
+                        repeats.get().size());
                 return Optional.empty();
             }
             long[] starts = totals.starts();
@@ -112,7 +114,13 @@ final class Sampler {
                 return Optional.empty();
             }
             return Optional.of(new SpoolIndex(
-                    SpoolIndex.FORMAT, shape, draw.shuffle(), draw.window(), rows, starts, findings.seal(totals.holders(), lease)));
+                    SpoolIndex.FORMAT,
+                    shape,
+                    draw.shuffle(),
+                    draw.window(),
+                    rows,
+                    starts,
+                    findings.seal(totals.holders(), lease)));
         }
     }
 
@@ -121,8 +129,9 @@ final class Sampler {
             throw new FeedException("The model's source is empty: its query returns no row with a known label");
         }
         if (rowsCounted && counted != rows) {
-            throw new FeedException("The model's query returned %d rows and then %d from the same snapshot, so training on it cannot be repeated"
-                    .formatted(rows, counted));
+            throw new FeedException(
+                    "The model's query returned %d rows and then %d from the same snapshot, so training on it cannot be repeated"
+                            .formatted(rows, counted));
         }
         rows = counted;
         rowsCounted = true;
@@ -132,8 +141,11 @@ final class Sampler {
         long[] suspects = Census.suspects(shuffle(), census);
         long[] copies = new long[suspects.length];
         if (suspects.length > 0) {
-            try (Findings findings = Findings.of(node, database, spec.source(), new Scan.Count(spec.encoding(), suspects))) {
-                findings.forEachReport(long[].class, (_, counted) -> Arrays.setAll(copies, suspect -> copies[suspect] + counted[suspect]));
+            try (Findings findings =
+                    Findings.of(node, database, spec.source(), new Scan.Count(spec.encoding(), suspects))) {
+                findings.forEachReport(
+                        long[].class,
+                        (_, counted) -> Arrays.setAll(copies, suspect -> copies[suspect] + counted[suspect]));
             }
         }
         repeats = Optional.of(Repeats.among(suspects, copies, shuffle()));

@@ -50,15 +50,21 @@ final class Segment implements AutoCloseable {
     static Segment load(Store store, Path scratch, SpoolIndex index, int slot) {
         Arena arena = Arena.ofShared();
         try {
-            long bytes = index.pieces().stream().mapToLong(piece -> piece.bytes(slot)).sum();
+            long bytes = index.pieces().stream()
+                    .mapToLong(piece -> piece.bytes(slot))
+                    .sum();
             MemorySegment memory = allocate(arena, scratch, bytes);
             Together.run(
                     transfers(index.pieces(), slot, memory),
-                    transfer -> store.read(transfer.piece().file(), transfer.position(), transfer.into().asByteBuffer()));
+                    transfer -> store.read(
+                            transfer.piece().file(),
+                            transfer.position(),
+                            transfer.into().asByteBuffer()));
             Segment segment = new Segment(arena, new Records(memory), index.shuffle());
             long expected = index.starts()[slot + 1] - index.starts()[slot];
             if (segment.sorted.length != expected) {
-                throw new IllegalStateException("A spooled segment has %d rows instead of %d".formatted(segment.sorted.length, expected));
+                throw new IllegalStateException(
+                        "A spooled segment has %d rows instead of %d".formatted(segment.sorted.length, expected));
             }
             return segment;
         } catch (RuntimeException e) {

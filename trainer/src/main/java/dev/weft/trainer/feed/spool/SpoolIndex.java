@@ -17,7 +17,8 @@ import java.util.List;
  * @param rows how many rows a pass has
  * @param starts the position of each segment's first row, and then the position after the last segment
  */
-record SpoolIndex(int format, BatchShape shape, Shuffle shuffle, Window window, long rows, long[] starts, List<Piece> pieces) {
+record SpoolIndex(
+        int format, BatchShape shape, Shuffle shuffle, Window window, long rows, long[] starts, List<Piece> pieces) {
     static final int FORMAT = 1;
 
     /**
@@ -69,6 +70,7 @@ record SpoolIndex(int format, BatchShape shape, Shuffle shuffle, Window window, 
             }
         }
         long number = window.first() + low;
-        return new Stretch(low, number / shuffle.segments(), (int) (number % shuffle.segments()), starts[low], starts[low + 1]);
+        return new Stretch(
+                low, number / shuffle.segments(), (int) (number % shuffle.segments()), starts[low], starts[low + 1]);
     }
 }

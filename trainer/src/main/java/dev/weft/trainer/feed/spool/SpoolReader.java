@@ -69,8 +69,17 @@ final class SpoolReader implements BatchReader {
         }
         Known known = require(iteration);
         BatchShape shape = known.index().get().shape();
-        visit(known, iteration, rect.rows(), (row, records, record) ->
-                shape.copy(records.memory(), Records.payloadOffset(record), part, rect.cols(), into, row - rect.rows().from()));
+        visit(
+                known,
+                iteration,
+                rect.rows(),
+                (row, records, record) -> shape.copy(
+                        records.memory(),
+                        Records.payloadOffset(record),
+                        part,
+                        rect.cols(),
+                        into,
+                        row - rect.rows().from()));
         if (current.getAndSet(iteration) != iteration) {
             Thread.startVirtualThread(() -> advanceTo(known.index().get(), iteration));
         }
@@ -92,7 +101,10 @@ final class SpoolReader implements BatchReader {
             segments.use(key(known, stretch), loader(index, stretch), segment -> {
                 int[] order = segment.order(stretch);
                 for (long position = from; position < to; position++) {
-                    visitor.visit((int) (position - batchStart), segment.records(), order[(int) (position - stretch.start())]);
+                    visitor.visit(
+                            (int) (position - batchStart),
+                            segment.records(),
+                            order[(int) (position - stretch.start())]);
                 }
             });
             next = to;
@@ -113,7 +125,9 @@ final class SpoolReader implements BatchReader {
     /** A source that is a single segment is never left behind, so it goes when another spool takes its place. */
     private boolean isSuperseded(SegmentCache.Key key, long iteration) {
         return key.end() == Long.MAX_VALUE
-                && find(iteration).filter(known -> !known.spool().index().equals(key.spool())).isPresent();
+                && find(iteration)
+                        .filter(known -> !known.spool().index().equals(key.spool()))
+                        .isPresent();
     }
 
     private void fetch(long iteration) {
@@ -144,7 +158,9 @@ final class SpoolReader implements BatchReader {
     }
 
     private Optional<Known> find(long iteration) {
-        return newestFirst.stream().filter(known -> known.spool().covers(iteration)).findFirst();
+        return newestFirst.stream()
+                .filter(known -> known.spool().covers(iteration))
+                .findFirst();
     }
 
     private Known require(long iteration) {

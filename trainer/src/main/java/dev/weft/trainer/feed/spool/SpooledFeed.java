@@ -62,7 +62,12 @@ final class SpooledFeed implements Feed {
             Spool spool = new Spool(index.firstIteration(), index.lastIteration(), index.write(store, lease.lease()));
             keep(spool, lease);
             sampledBefore = true;
-            LOG.info("Spooled %d of %d rows on %d nodes in %d ms", index.starts()[index.window().size()] - index.starts()[0], index.rows(), index.pieces().size(), (System.nanoTime() - started) / 1_000_000);
+            LOG.info(
+                    "Spooled %d of %d rows on %d nodes in %d ms",
+                    index.starts()[index.window().size()] - index.starts()[0],
+                    index.rows(),
+                    index.pieces().size(),
+                    (System.nanoTime() - started) / 1_000_000);
             return spool;
         } catch (RuntimeException e) {
             lease.close();
@@ -71,7 +76,8 @@ final class SpooledFeed implements Feed {
     }
 
     private long iterations(long from, long until) {
-        long rowsMax = Math.max(sampler.rows() / SHARE_OF_SOURCE, BYTES_ALWAYS_ALLOWED / Examples.bytes(spec.encoding()));
+        long rowsMax =
+                Math.max(sampler.rows() / SHARE_OF_SOURCE, BYTES_ALWAYS_ALLOWED / Examples.bytes(spec.encoding()));
         if (until == Long.MAX_VALUE && !sampledBefore) {
             rowsMax /= FIRST_FRACTION;
         }
@@ -79,7 +85,9 @@ final class SpooledFeed implements Feed {
     }
 
     private synchronized Optional<Spool> find(long iteration) {
-        return leases.keySet().stream().filter(spool -> spool.covers(iteration)).max(Comparator.comparingLong(Spool::lastIteration));
+        return leases.keySet().stream()
+                .filter(spool -> spool.covers(iteration))
+                .max(Comparator.comparingLong(Spool::lastIteration));
     }
 
     private synchronized void keep(Spool spool, OpenLease lease) {
@@ -106,6 +114,9 @@ final class SpooledFeed implements Feed {
     }
 
     private synchronized void release(Predicate<Spool> unwanted) {
-        leases.keySet().stream().filter(unwanted).toList().forEach(spool -> leases.remove(spool).close());
+        leases.keySet().stream()
+                .filter(unwanted)
+                .toList()
+                .forEach(spool -> leases.remove(spool).close());
     }
 }

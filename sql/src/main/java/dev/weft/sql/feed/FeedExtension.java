@@ -1,0 +1,39 @@
+package dev.weft.sql.feed;
+
+import dev.weft.cluster.ClusterNode;
+import dev.weft.sql.extension.Extension;
+import dev.weft.sql.extension.Queries;
+import dev.weft.sql.extension.TableFunction;
+import dev.weft.store.Store;
+import dev.weft.trainer.feed.Feeds;
+import dev.weft.trainer.feed.spool.ClusterFeeds;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Makes a node's {@link Feeds}, and joins it to the SQL engine. */
+public final class FeedExtension implements Extension {
+    private final SourceDatabase database = new SourceDatabase();
+    private final ClusterFeeds feeds;
+    private final List<TableFunction> functions;
+
+    public FeedExtension(ClusterNode node, Store store, Path nodeDirectory) {
+        feeds = new ClusterFeeds(node, store, nodeDirectory.resolve("feed"), database);
+        functions = List.of(
+                new ScanFunction(node.self().id(), feeds.scanner(), database::runningScan),
+                new TrainingBatchFunction(store, feeds, name -> database.queries().type(name)));
+    }
+
+    public Feeds feeds() {
+        return feeds;
+    }
+
+    @Override
+    public List<TableFunction> tableFunctions() {
+        return functions;
+    }
+
+    @Override
+    public void gatewayStarted(Queries queries) {
+        database.connect(queries);
+    }
+}

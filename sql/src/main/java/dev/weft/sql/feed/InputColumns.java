@@ -1,0 +1,65 @@
+package dev.weft.sql.feed;
+
+import dev.weft.trainer.feed.encoding.Cells;
+import dev.weft.trainer.feed.encoding.Column;
+import dev.weft.trainer.feed.encoding.Column.Kind;
+import dev.weft.trainer.feed.encoding.Rows;
+import io.trino.spi.Page;
+import io.trino.spi.function.table.TableArgument;
+import io.trino.spi.type.ArrayType;
+import io.trino.spi.type.MapType;
+import io.trino.spi.type.RowType;
+import io.trino.spi.type.Type;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * The columns that a table function takes from its input. It travels in the function's handle.
+ *
+ * @param positions where each is among all of the input's columns
+ */
+public record InputColumns(List<String> names, List<Type> types, List<Integer> positions) {
+    /** Finds columns by name. One without a name goes by the name under which Trino shows it. */
+    public static InputColumns select(TableArgument input, List<String> wanted) {
+        List<RowType.Field> fields = input.getRowType().getFields();
+        List<Column> all = IntStream.range(0, fields.size())
+                .mapToObj(field -> describe(fields.get(field).getName().orElse("_col" + field), fields.get(field).getType()))
+                .toList();
+        List<Integer> positions = wanted.stream().map(name -> Column.positionOf(name, all)).toList();
+        return new InputColumns(wanted, positions.stream().map(position -> fields.get(position).getType()).toList(), positions);
+    }
+
+    static Column describe(String name, Type type) {
+        return new Column(name, type.getDisplayName(), kindOf(type));
+    }
+
+    public List<Column> columns() {
+        return IntStream.range(0, names.size()).mapToObj(column -> describe(names.get(column), types.get(column))).toList();
+    }
+
+    public Rows rows(Page page) {
+        List<Cells> cells = new ArrayList<>();
+        for (int column = 0; column < types.size(); column++) {
+            cells.add(new BlockCells(types.get(column), page.getBlock(column)));
+        }
+        return new Rows(page.getPositionCount(), cells);
+    }
+
+    private static Kind kindOf(Type type) {
+        return switch (type) {
+            case ArrayType array when isNumber(array.getElementType()) -> Kind.VECTOR;
+            case ArrayType array when ScalarForm.of(array.getElementType()) == ScalarForm.TEXT -> Kind.BAG;
+            case MapType map when isTerm(map.getKeyType()) && isNumber(map.getValueType()) -> Kind.BAG;
+            default -> ScalarForm.of(type).kind();
+        };
+    }
+
+    private static boolean isNumber(Type type) {
+        return ScalarForm.of(type).kind() == Kind.NUMBER;
+    }
+
+    private static boolean isTerm(Type type) {
+        return ScalarForm.of(type) == ScalarForm.TEXT || ScalarForm.of(type) == ScalarForm.INTEGRAL;
+    }
+}

@@ -1,0 +1,134 @@
+package dev.weft.sql.feed;
+
+import static io.trino.spi.StandardErrorCode.PERMISSION_DENIED;
+import static io.trino.spi.function.table.TableFunctionProcessorState.Finished.FINISHED;
+import static io.trino.spi.function.table.TableFunctionProcessorState.Processed.produced;
+import static io.trino.spi.function.table.TableFunctionProcessorState.Processed.usedInput;
+import static io.trino.spi.type.BigintType.BIGINT;
+import static io.trino.spi.type.VarcharType.VARCHAR;
+
+import dev.weft.cluster.base.Json;
+import dev.weft.sql.extension.Rows;
+import dev.weft.sql.extension.StreamingProcessors;
+import dev.weft.sql.extension.TableFunction;
+import dev.weft.trainer.feed.scan.Lane;
+import dev.weft.trainer.feed.scan.Scan;
+import dev.weft.trainer.feed.scan.Scanner;
+import io.airlift.slice.Slice;
+import io.trino.spi.Page;
+import io.trino.spi.TrinoException;
+import io.trino.spi.connector.ConnectorAccessControl;
+import io.trino.spi.connector.ConnectorSession;
+import io.trino.spi.connector.ConnectorTransactionHandle;
+import io.trino.spi.function.table.AbstractConnectorTableFunction;
+import io.trino.spi.function.table.Argument;
+import io.trino.spi.function.table.ConnectorTableFunctionHandle;
+import io.trino.spi.function.table.Descriptor;
+import io.trino.spi.function.table.ReturnTypeSpecification.DescribedTable;
+import io.trino.spi.function.table.ScalarArgument;
+import io.trino.spi.function.table.ScalarArgumentSpecification;
+import io.trino.spi.function.table.TableArgument;
+import io.trino.spi.function.table.TableArgumentSpecification;
+import io.trino.spi.function.table.TableFunctionAnalysis;
+import io.trino.spi.function.table.TableFunctionDataProcessor;
+import io.trino.spi.function.table.TableFunctionProcessorProvider;
+import io.trino.spi.function.table.TableFunctionProcessorState;
+import io.trino.spi.type.Type;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * Hands its input to the scanner of whichever node produced it, and returns only the node's id and a count. Its input
+ * has row semantics, so Trino runs it in the stage that makes the rows, with no exchange in between.
+ */
+public final class ScanFunction extends AbstractConnectorTableFunction implements TableFunction {
+    static final String NAME = "feed_scan";
+
+    private static final String SCAN = "SCAN";
+    private static final String INPUT = "INPUT";
+    private static final List<Type> RESULT_TYPES = List.of(VARCHAR, BIGINT);
+
+    /** @param scan as JSON */
+    public record Handle(String scan, InputColumns input) implements ConnectorTableFunctionHandle {}
+
+    private final String nodeId;
+    private final Scanner scanner;
+    private final Function<String, Optional<Scan>> runningScans;
+
+    ScanFunction(String nodeId, Scanner scanner, Function<String, Optional<Scan>> runningScans) {
+        super(
+                SCHEMA,
+                NAME,
+                List.of(
+                        ScalarArgumentSpecification.builder().name(SCAN).type(VARCHAR).build(),
+                        TableArgumentSpecification.builder().name(INPUT).rowSemantics().build()),
+                new DescribedTable(Descriptor.descriptor(List.of("node", "row_count"), RESULT_TYPES)));
+        this.nodeId = nodeId;
+        this.scanner = scanner;
+        this.runningScans = runningScans;
+    }
+
+    @Override
+    public TableFunctionAnalysis analyze(
+            ConnectorSession session, ConnectorTransactionHandle transaction, Map<String, Argument> arguments, ConnectorAccessControl accessControl) {
+        Scan scan = Optional.ofNullable((Slice) ((ScalarArgument) arguments.get(SCAN)).getValue())
+                .flatMap(id -> runningScans.apply(id.toStringUtf8()))
+                .orElseThrow(() -> new TrinoException(PERMISSION_DENIED, NAME + " is for the database's own use"));
+        InputColumns input = UserErrors.reported(() -> InputColumns.select((TableArgument) arguments.get(INPUT), scan.task().columns()));
+        return TableFunctionAnalysis.builder()
+                .requiredColumns(INPUT, input.positions())
+                .handle(new Handle(Json.write(scan), input))
+                .build();
+    }
+
+    @Override
+    public Class<Handle> handleType() {
+        return Handle.class;
+    }
+
+    @Override
+    public TableFunctionProcessorProvider processors(ConnectorTableFunctionHandle handle) {
+        InputColumns input = ((Handle) handle).input();
+        Scan scan = Json.read(((Handle) handle).scan(), Scan.class);
+        return new StreamingProcessors() {
+            @Override
+            public TableFunctionDataProcessor getDataProcessor(ConnectorSession session, ConnectorTableFunctionHandle handle) {
+                return new Processor(input, UserErrors.reported(() -> scanner.open(scan, input.columns())));
+            }
+        };
+    }
+
+    private final class Processor implements TableFunctionDataProcessor {
+        private final InputColumns columns;
+        private final Lane lane;
+        private long rows;
+        private boolean reported;
+
+        Processor(InputColumns columns, Lane lane) {
+            this.columns = columns;
+            this.lane = lane;
+        }
+
+        @Override
+        public TableFunctionProcessorState process(List<Optional<Page>> input) {
+            return UserErrors.reported(() -> input == null ? finish() : add(input.getFirst().orElseThrow()));
+        }
+
+        private TableFunctionProcessorState add(Page page) {
+            lane.add(columns.rows(page));
+            rows += page.getPositionCount();
+            return usedInput();
+        }
+
+        private TableFunctionProcessorState finish() {
+            if (reported) {
+                return FINISHED;
+            }
+            reported = true;
+            lane.finish();
+            return produced(Rows.toPage(RESULT_TYPES, List.of(List.of(nodeId, rows))));
+        }
+    }
+}

@@ -1,0 +1,147 @@
+package dev.weft.sql.feed;
+
+import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.base.Json;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.sql.extension.FrozenTables;
+import dev.weft.sql.extension.Queries;
+import dev.weft.sql.extension.Query;
+import dev.weft.sql.extension.TableFunction;
+import dev.weft.trainer.feed.FeedException;
+import dev.weft.trainer.feed.Source;
+import dev.weft.trainer.feed.SourceQuery;
+import dev.weft.trainer.feed.encoding.Column;
+import dev.weft.trainer.feed.encoding.Roles;
+import dev.weft.trainer.feed.scan.Database;
+import dev.weft.trainer.feed.scan.Scan;
+import io.trino.spi.ErrorType;
+import io.trino.spi.StandardErrorCode;
+import io.trino.spi.TrinoException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/** Runs a model's query for the feed, always at its frozen tables and its recorded time. */
+final class SourceDatabase implements Database {
+    /** The feed repeats a failed scan itself, because a scan leaves things behind on the nodes. */
+    private static final Map<String, String> PROPERTIES = Map.of("retry_policy", "NONE");
+
+    /** Their tables are generated, and the same every time. */
+    private static final List<String> GENERATED_CATALOGS = List.of("tpch", "tpcds");
+
+    private final Map<String, Scan> running = new ConcurrentHashMap<>();
+    private volatile Queries queries;
+
+    void connect(Queries queries) {
+        this.queries = queries;
+    }
+
+    Optional<Scan> runningScan(String id) {
+        return Optional.ofNullable(running.get(id));
+    }
+
+    @Override
+    public Source freeze(SourceQuery query, Snapshot snapshot) {
+        Instant now = Instant.now();
+        Queries.Description description = queries().describe(statement(query, query.sql(), now).at(snapshot));
+        FrozenTables frozen = description.frozen();
+        for (Queries.FunctionUse function : description.functions()) {
+            if (!function.deterministic()) {
+                throw new FeedException("A model's query cannot call %s(): training must be able to read the same rows again".formatted(function.name()));
+            }
+        }
+        for (String table : description.tables()) {
+            String catalog = table.substring(0, table.indexOf('.'));
+            if (!GENERATED_CATALOGS.contains(catalog) && !isFrozen(table, frozen)) {
+                throw new FeedException("A model's query cannot read %s, which has no snapshots; copy it into a table first".formatted(table));
+            }
+        }
+        List<String> tables = frozen.versions().entrySet().stream().map(table -> table.getKey() + "@" + table.getValue()).toList();
+        return new Source(query, Json.write(frozen), frozen.roots(), tables, now.toEpochMilli());
+    }
+
+    private static boolean isFrozen(String table, FrozenTables frozen) {
+        String name = table.substring(table.indexOf('.') + 1);
+        return table.startsWith("weft.") && (frozen.versions().containsKey(name) || frozen.records().containsKey("table/" + name.replaceFirst("\\.", "/")));
+    }
+
+    @Override
+    public List<Column> columns(Source source) {
+        return translated(() -> queries().describe(statement(source, source.query().sql()))).columns().stream()
+                .map(column -> InputColumns.describe(column.getName(), column.getType()))
+                .toList();
+    }
+
+    @Override
+    public Map<String, Long> scan(Source source, Scan scan) {
+        String sql = "SELECT * FROM TABLE(weft.%s.%s('%s', TABLE(\n%s\n)))".formatted(TableFunction.SCHEMA, ScanFunction.NAME, scan.id(), source.query().sql());
+        running.put(scan.id(), scan);
+        try {
+            return counts(source, sql);
+        } finally {
+            running.remove(scan.id());
+        }
+    }
+
+    @Override
+    public Map<String, Long> commonValues(Source source, Roles roles, Column column, int limit) {
+        String names = roles.columns().stream().map(each -> quoted(each.name())).collect(Collectors.joining(", "));
+        String value = "source." + quoted(column.name());
+        String terms = column.kind() != Column.Kind.BAG
+                ? "ARRAY[" + value + "]"
+                : column.type().startsWith("map") ? "map_keys(" + value + ")" : value;
+        // The feed sees a CHAR without its padding.
+        String text = column.type().matches("(\\w+\\()?char\\(.*") ? "rtrim(CAST(bag.term AS varchar))" : "CAST(bag.term AS varchar)";
+        String labelled = roles.label() < 0 ? "true" : "source." + quoted(roles.columns().get(roles.label()).name()) + " IS NOT NULL";
+        return counts(source, """
+                SELECT %s, count(*) FROM (
+                %s
+                ) AS source(%s) CROSS JOIN UNNEST(%s) AS bag(term)
+                WHERE bag.term IS NOT NULL AND %s GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT %d
+                """.formatted(text, source.query().sql(), names, terms, labelled, limit));
+    }
+
+    private Map<String, Long> counts(Source source, String sql) {
+        return translated(() -> queries().rows(statement(source, sql))).stream()
+                .collect(Collectors.toMap(row -> (String) row.get(0), row -> (Long) row.get(1), Long::sum));
+    }
+
+    Queries queries() {
+        if (queries == null) {
+            throw new ClusterException("This node does not serve SQL yet");
+        }
+        return queries;
+    }
+
+    private static Query statement(Source source, String sql) {
+        return statement(source.query(), sql, Instant.ofEpochMilli(source.timeMillis())).reading(Json.read(source.snapshot(), FrozenTables.class));
+    }
+
+    private static Query statement(SourceQuery query, String sql, Instant time) {
+        return Query.of(sql, query.user()).in(query.catalog(), query.schema()).startingAt(time, "UTC").with(PROPERTIES);
+    }
+
+    /** Tells the failures that another attempt may cure from those that it cannot. */
+    private static <T> T translated(Supplier<T> work) {
+        try {
+            return work.get();
+        } catch (TrinoException e) {
+            if (e.getErrorCode().equals(StandardErrorCode.GENERIC_USER_ERROR.toErrorCode())) {
+                throw new FeedException(e.getRawMessage(), e);
+            }
+            boolean cancelled = e.getErrorCode().equals(StandardErrorCode.USER_CANCELED.toErrorCode());
+            if (e.getErrorCode().getType() == ErrorType.USER_ERROR && !cancelled) {
+                throw new FeedException("The model's query failed: " + e.getRawMessage(), e);
+            }
+            throw new ClusterException("Cannot read the model's source: " + e.getRawMessage(), e);
+        }
+    }
+
+    private static String quoted(String name) {
+        return '"' + name.replace("\"", "\"\"") + '"';
+    }
+}
