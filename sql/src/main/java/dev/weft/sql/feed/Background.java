@@ -11,7 +11,10 @@ public final class Background<T> implements AutoCloseable {
     private final Thread thread;
 
     public Background(Supplier<T> work) {
-        thread = Thread.ofPlatform().daemon().name("table-function").start(() -> result.completeAsync(() -> UserErrors.reported(work), Runnable::run));
+        thread = Thread.ofPlatform()
+                .daemon()
+                .name("table-function")
+                .start(() -> result.completeAsync(() -> UserErrors.reported(work), Runnable::run));
     }
 
     public boolean isDone() {

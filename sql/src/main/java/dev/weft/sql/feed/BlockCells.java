@@ -79,7 +79,8 @@ final class BlockCells implements Cells {
         }
         Block elements = arrays().getRawElementBlock();
         for (int element = 0; element < into.length; element++) {
-            into[element] = elements.isNull(start + element) ? Double.NaN : form.number(scalar, elements, start + element);
+            into[element] =
+                    elements.isNull(start + element) ? Double.NaN : form.number(scalar, elements, start + element);
         }
     }
 
@@ -90,7 +91,9 @@ final class BlockCells implements Cells {
             Type weightType = mapType.getValueType();
             Block weights = map.getRawValueBlock();
             for (int entry = map.getRawOffset(); entry < map.getRawOffset() + map.getSize(); entry++) {
-                double weight = weights.isNull(entry) ? Double.NaN : ScalarForm.of(weightType).number(weightType, weights, entry);
+                double weight = weights.isNull(entry)
+                        ? Double.NaN
+                        : ScalarForm.of(weightType).number(weightType, weights, entry);
                 if (Double.isFinite(weight)) {
                     consumer.accept(form.text(scalar, map.getRawKeyBlock(), entry), weight);
                 }
@@ -119,7 +122,10 @@ final class BlockCells implements Cells {
     /** A sum, because the order of a bag's terms means nothing. */
     private long bagHash(int row) {
         long[] sum = {0};
-        terms(row, (term, weight) -> sum[0] += Hashes.combine(XxHash64.hash(Slices.utf8Slice(term)), Double.doubleToLongBits(weight + 0.0)));
+        terms(
+                row,
+                (term, weight) -> sum[0] +=
+                        Hashes.combine(XxHash64.hash(Slices.utf8Slice(term)), Double.doubleToLongBits(weight + 0.0)));
         return sum[0];
     }
 

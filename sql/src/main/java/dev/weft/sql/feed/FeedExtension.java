@@ -20,7 +20,8 @@ public final class FeedExtension implements Extension {
         feeds = new ClusterFeeds(node, store, nodeDirectory.resolve("feed"), database);
         functions = List.of(
                 new ScanFunction(node.self().id(), feeds.scanner(), database::runningScan),
-                new TrainingBatchFunction(store, feeds, name -> database.queries().type(name)));
+                new TrainingBatchFunction(
+                        store, feeds, name -> database.queries().type(name)));
     }
 
     public Feeds feeds() {

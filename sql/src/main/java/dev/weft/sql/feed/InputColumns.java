@@ -24,10 +24,18 @@ public record InputColumns(List<String> names, List<Type> types, List<Integer> p
     public static InputColumns select(TableArgument input, List<String> wanted) {
         List<RowType.Field> fields = input.getRowType().getFields();
         List<Column> all = IntStream.range(0, fields.size())
-                .mapToObj(field -> describe(fields.get(field).getName().orElse("_col" + field), fields.get(field).getType()))
+                .mapToObj(field -> describe(
+                        fields.get(field).getName().orElse("_col" + field),
+                        fields.get(field).getType()))
                 .toList();
-        List<Integer> positions = wanted.stream().map(name -> Column.positionOf(name, all)).toList();
-        return new InputColumns(wanted, positions.stream().map(position -> fields.get(position).getType()).toList(), positions);
+        List<Integer> positions =
+                wanted.stream().map(name -> Column.positionOf(name, all)).toList();
+        return new InputColumns(
+                wanted,
+                positions.stream()
+                        .map(position -> fields.get(position).getType())
+                        .toList(),
+                positions);
     }
 
     static Column describe(String name, Type type) {
@@ -35,7 +43,9 @@ public record InputColumns(List<String> names, List<Type> types, List<Integer> p
     }
 
     public List<Column> columns() {
-        return IntStream.range(0, names.size()).mapToObj(column -> describe(names.get(column), types.get(column))).toList();
+        return IntStream.range(0, names.size())
+                .mapToObj(column -> describe(names.get(column), types.get(column)))
+                .toList();
     }
 
     public Rows rows(Page page) {

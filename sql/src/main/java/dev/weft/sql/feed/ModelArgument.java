@@ -24,12 +24,14 @@ public final class ModelArgument {
     private ModelArgument() {}
 
     /** Whoever may read a model's weights may use the model. */
-    public static Model resolve(Map<String, Argument> arguments, Snapshot snapshot, ConnectorAccessControl accessControl) {
+    public static Model resolve(
+            Map<String, Argument> arguments, Snapshot snapshot, ConnectorAccessControl accessControl) {
         if (!(((ScalarArgument) arguments.get(SPECIFICATION.getName())).getValue() instanceof Slice name)) {
             throw ModelException.invalid("The model's name cannot be NULL");
         }
         Model model = Models.get(snapshot, name.toStringUtf8());
-        accessControl.checkCanSelectFromColumns(null, new SchemaTableName(model.name(), "weights"), Optional.empty(), Set.of("block"));
+        accessControl.checkCanSelectFromColumns(
+                null, new SchemaTableName(model.name(), "weights"), Optional.empty(), Set.of("block"));
         return model;
     }
 }

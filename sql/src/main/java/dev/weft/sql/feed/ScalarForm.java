@@ -103,7 +103,8 @@ public enum ScalarForm {
             case DECIMAL -> decimal(type, block, position).stripTrailingZeros().toPlainString();
             case TRUTH -> Boolean.toString(BOOLEAN.getBoolean(block, position));
             case TEXT -> type.getSlice(block, position).toStringUtf8();
-            case UNIQUE -> UuidType.trinoUuidToJavaUuid(UUID.getSlice(block, position)).toString();
+            case UNIQUE ->
+                UuidType.trinoUuidToJavaUuid(UUID.getSlice(block, position)).toString();
             case DAY -> LocalDate.ofEpochDay(DATE.getLong(block, position)).toString();
             case TIME, TIMESTAMP, INSTANT, OTHER -> {
                 if (type.getJavaType() != long.class) {

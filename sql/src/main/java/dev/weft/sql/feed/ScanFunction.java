@@ -61,9 +61,16 @@ public final class ScanFunction extends AbstractConnectorTableFunction implement
         super(
                 SCHEMA,
                 NAME,
+                "Hands a source to the feed; for internal use",
                 List.of(
-                        ScalarArgumentSpecification.builder().name(SCAN).type(VARCHAR).build(),
-                        TableArgumentSpecification.builder().name(INPUT).rowSemantics().build()),
+                        ScalarArgumentSpecification.builder()
+                                .name(SCAN)
+                                .type(VARCHAR)
+                                .build(),
+                        TableArgumentSpecification.builder()
+                                .name(INPUT)
+                                .rowSemantics()
+                                .build()),
                 new DescribedTable(Descriptor.descriptor(List.of("node", "row_count"), RESULT_TYPES)));
         this.nodeId = nodeId;
         this.scanner = scanner;
@@ -72,11 +79,15 @@ public final class ScanFunction extends AbstractConnectorTableFunction implement
 
     @Override
     public TableFunctionAnalysis analyze(
-            ConnectorSession session, ConnectorTransactionHandle transaction, Map<String, Argument> arguments, ConnectorAccessControl accessControl) {
+            ConnectorSession session,
+            ConnectorTransactionHandle transaction,
+            Map<String, Argument> arguments,
+            ConnectorAccessControl accessControl) {
         Scan scan = Optional.ofNullable((Slice) ((ScalarArgument) arguments.get(SCAN)).getValue())
                 .flatMap(id -> runningScans.apply(id.toStringUtf8()))
                 .orElseThrow(() -> new TrinoException(PERMISSION_DENIED, NAME + " is for the database's own use"));
-        InputColumns input = UserErrors.reported(() -> InputColumns.select((TableArgument) arguments.get(INPUT), scan.task().columns()));
+        InputColumns input = UserErrors.reported(() -> InputColumns.select(
+                (TableArgument) arguments.get(INPUT), scan.task().columns()));
         return TableFunctionAnalysis.builder()
                 .requiredColumns(INPUT, input.positions())
                 .handle(new Handle(Json.write(scan), input))
@@ -94,7 +105,8 @@ public final class ScanFunction extends AbstractConnectorTableFunction implement
         Scan scan = Json.read(((Handle) handle).scan(), Scan.class);
         return new StreamingProcessors() {
             @Override
-            public TableFunctionDataProcessor getDataProcessor(ConnectorSession session, ConnectorTableFunctionHandle handle) {
+            public TableFunctionDataProcessor getDataProcessor(
+                    ConnectorSession session, ConnectorTableFunctionHandle handle) {
                 return new Processor(input, UserErrors.reported(() -> scanner.open(scan, input.columns())));
             }
         };
@@ -113,7 +125,8 @@ public final class ScanFunction extends AbstractConnectorTableFunction implement
 
         @Override
         public TableFunctionProcessorState process(List<Optional<Page>> input) {
-            return UserErrors.reported(() -> input == null ? finish() : add(input.getFirst().orElseThrow()));
+            return UserErrors.reported(
+                    () -> input == null ? finish() : add(input.getFirst().orElseThrow()));
         }
 
         private TableFunctionProcessorState add(Page page) {

@@ -47,38 +47,55 @@ final class SourceDatabase implements Database {
     @Override
     public Source freeze(SourceQuery query, Snapshot snapshot) {
         Instant now = Instant.now();
-        Queries.Description description = queries().describe(statement(query, query.sql(), now).at(snapshot));
+        Queries.Description description =
+                queries().describe(statement(query, query.sql(), now).at(snapshot));
         FrozenTables frozen = description.frozen();
         for (Queries.FunctionUse function : description.functions()) {
             if (!function.deterministic()) {
-                throw new FeedException("A model's query cannot call %s(): training must be able to read the same rows again".formatted(function.name()));
+                throw new FeedException(
+                        "A model's query cannot call %s(): training must be able to read the same rows again"
+                                .formatted(function.name()));
             }
         }
         for (String table : description.tables()) {
             String catalog = table.substring(0, table.indexOf('.'));
             if (!GENERATED_CATALOGS.contains(catalog) && !isFrozen(table, frozen)) {
-                throw new FeedException("A model's query cannot read %s, which has no snapshots; copy it into a table first".formatted(table));
+                throw new FeedException(
+                        "A model's query cannot read %s, which has no snapshots; copy it into a table first"
+                                .formatted(table));
             }
         }
-        List<String> tables = frozen.versions().entrySet().stream().map(table -> table.getKey() + "@" + table.getValue()).toList();
+        List<String> tables = frozen.versions().entrySet().stream()
+                .map(table -> table.getKey() + "@" + table.getValue())
+                .toList();
         return new Source(query, Json.write(frozen), frozen.roots(), tables, now.toEpochMilli());
     }
 
     private static boolean isFrozen(String table, FrozenTables frozen) {
         String name = table.substring(table.indexOf('.') + 1);
-        return table.startsWith("weft.") && (frozen.versions().containsKey(name) || frozen.records().containsKey("table/" + name.replaceFirst("\\.", "/")));
+        return table.startsWith("weft.")
+                && (frozen.versions().containsKey(name)
+                        || frozen.records().containsKey("table/" + name.replaceFirst("\\.", "/")));
     }
 
     @Override
     public List<Column> columns(Source source) {
-        return translated(() -> queries().describe(statement(source, source.query().sql()))).columns().stream()
+        return translated(() ->
+                        queries().describe(statement(source, source.query().sql())))
+                .columns()
+                .stream()
                 .map(column -> InputColumns.describe(column.getName(), column.getType()))
                 .toList();
     }
 
     @Override
     public Map<String, Long> scan(Source source, Scan scan) {
-        String sql = "SELECT * FROM TABLE(weft.%s.%s('%s', TABLE(\n%s\n)))".formatted(TableFunction.SCHEMA, ScanFunction.NAME, scan.id(), source.query().sql());
+        String sql = "SELECT * FROM TABLE(weft.%s.%s('%s', TABLE(\n%s\n)))"
+                .formatted(
+                        TableFunction.SCHEMA,
+                        ScanFunction.NAME,
+                        scan.id(),
+                        source.query().sql());
         running.put(scan.id(), scan);
         try {
             return counts(source, sql);
@@ -95,8 +112,12 @@ final class SourceDatabase implements Database {
                 ? "ARRAY[" + value + "]"
                 : column.type().startsWith("map") ? "map_keys(" + value + ")" : value;
         // The feed sees a CHAR without its padding.
-        String text = column.type().matches("(\\w+\\()?char\\(.*") ? "rtrim(CAST(bag.term AS varchar))" : "CAST(bag.term AS varchar)";
-        String labelled = roles.label() < 0 ? "true" : "source." + quoted(roles.columns().get(roles.label()).name()) + " IS NOT NULL";
+        String text = column.type().matches("(\\w+\\()?char\\(.*")
+                ? "rtrim(CAST(bag.term AS varchar))"
+                : "CAST(bag.term AS varchar)";
+        String labelled = roles.label() < 0
+                ? "true"
+                : "source." + quoted(roles.columns().get(roles.label()).name()) + " IS NOT NULL";
         return counts(source, """
                 SELECT %s, count(*) FROM (
                 %s
@@ -118,11 +139,15 @@ final class SourceDatabase implements Database {
     }
 
     private static Query statement(Source source, String sql) {
-        return statement(source.query(), sql, Instant.ofEpochMilli(source.timeMillis())).reading(Json.read(source.snapshot(), FrozenTables.class));
+        return statement(source.query(), sql, Instant.ofEpochMilli(source.timeMillis()))
+                .reading(Json.read(source.snapshot(), FrozenTables.class));
     }
 
     private static Query statement(SourceQuery query, String sql, Instant time) {
-        return Query.of(sql, query.user()).in(query.catalog(), query.schema()).startingAt(time, "UTC").with(PROPERTIES);
+        return Query.of(sql, query.user())
+                .in(query.catalog(), query.schema())
+                .startingAt(time, "UTC")
+                .with(PROPERTIES);
     }
 
     /** Tells the failures that another attempt may cure from those that it cannot. */

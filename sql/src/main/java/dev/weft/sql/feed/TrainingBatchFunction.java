@@ -54,7 +54,13 @@ public final class TrainingBatchFunction extends AbstractConnectorTableFunction 
         super(
                 SCHEMA,
                 "training_batch",
-                List.of(ModelArgument.SPECIFICATION, ScalarArgumentSpecification.builder().name(ITERATION).type(BIGINT).build()),
+                "Lists the examples that one iteration was trained on",
+                List.of(
+                        ModelArgument.SPECIFICATION,
+                        ScalarArgumentSpecification.builder()
+                                .name(ITERATION)
+                                .type(BIGINT)
+                                .build()),
                 GENERIC_TABLE);
         this.store = store;
         this.feeds = feeds;
@@ -63,18 +69,24 @@ public final class TrainingBatchFunction extends AbstractConnectorTableFunction 
 
     @Override
     public TableFunctionAnalysis analyze(
-            ConnectorSession session, ConnectorTransactionHandle transaction, Map<String, Argument> arguments, ConnectorAccessControl accessControl) {
+            ConnectorSession session,
+            ConnectorTransactionHandle transaction,
+            Map<String, Argument> arguments,
+            ConnectorAccessControl accessControl) {
         return UserErrors.reported(() -> {
             Snapshot snapshot = StatementScope.of(transaction).snapshot();
             Model model = ModelArgument.resolve(arguments, snapshot, accessControl);
-            Encoding.Id id = model.encoding(store).id().orElseThrow(() ->
-                    ModelException.invalid("Model '%s' has no id option, so its batches cannot be listed", model.name()));
+            Encoding.Id id = model.encoding(store)
+                    .id()
+                    .orElseThrow(() -> ModelException.invalid(
+                            "Model '%s' has no id option, so its batches cannot be listed", model.name()));
             Long iteration = (Long) ((ScalarArgument) arguments.get(ITERATION)).getValue();
             Recipe recipe = Optional.ofNullable(iteration)
                     .filter(number -> number >= 1)
                     .flatMap(number -> Versions.recipe(snapshot, model, number))
                     .orElseThrow(() -> ModelException.invalid(
-                            "Model '%s' has no batch %d: iterations count from 1, must be committed, and are forgotten with the last version of their run", model.name(), iteration));
+                            "Model '%s' has no batch %d: iterations count from 1, must be committed, and are forgotten with the last version of their run",
+                            model.name(), iteration));
             Type idType = types.apply(id.type());
             return TableFunctionAnalysis.builder()
                     .returnedType(Descriptor.descriptor(List.of("position", "id"), List.of(BIGINT, idType)))
@@ -93,7 +105,10 @@ public final class TrainingBatchFunction extends AbstractConnectorTableFunction 
         return new TableFunctionProcessorProvider() {
             @Override
             public TableFunctionSplitProcessor getSplitProcessor(
-                    ConnectorSession session, ConnectorTableFunctionHandle handle, Optional<ConnectorTableCredentials> credentials, ConnectorSplit split) {
+                    ConnectorSession session,
+                    ConnectorTableFunctionHandle handle,
+                    Optional<ConnectorTableCredentials> credentials,
+                    ConnectorSplit split) {
                 return new Processor((Handle) handle);
             }
         };
@@ -106,7 +121,8 @@ public final class TrainingBatchFunction extends AbstractConnectorTableFunction 
         BlockBuilder values = handle.idType().createBlockBuilder(null, ids.size());
         for (Optional<String> id : ids) {
             BIGINT.writeLong(positions, positions.getPositionCount());
-            id.ifPresentOrElse(text -> ScalarForm.of(handle.idType()).write(handle.idType(), text, values), values::appendNull);
+            id.ifPresentOrElse(
+                    text -> ScalarForm.of(handle.idType()).write(handle.idType(), text, values), values::appendNull);
         }
         return new Page(positions.build(), values.build());
     }

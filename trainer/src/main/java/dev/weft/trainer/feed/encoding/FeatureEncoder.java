@@ -42,15 +42,15 @@ public final class FeatureEncoder {
 
     private static void checkKind(Feature feature, Column column) {
         Kind kind = column.kind();
-        String needed =
-                switch (feature) {
-                    case Feature.Numeric _ -> kind == Kind.NUMBER ? "" : "a number";
-                    case Feature.Moment moment when moment.cycles().equals(List.of(Cycle.DAY)) -> kind == Kind.TIME ? "" : "a time";
-                    case Feature.Moment _ -> kind == Kind.DATE || kind == Kind.TIMESTAMP ? "" : "a date or a timestamp";
-                    case Feature.Vector _ -> kind == Kind.VECTOR ? "" : "an array of numbers";
-                    case Feature.Category _ -> kind == Kind.CATEGORY ? "" : "text or a boolean";
-                    case Feature.Bag _ -> kind == Kind.BAG ? "" : "an array of text or a map to numbers";
-                };
+        String needed = switch (feature) {
+            case Feature.Numeric _ -> kind == Kind.NUMBER ? "" : "a number";
+            case Feature.Moment moment
+            when moment.cycles().equals(List.of(Cycle.DAY)) -> kind == Kind.TIME ? "" : "a time";
+            case Feature.Moment _ -> kind == Kind.DATE || kind == Kind.TIMESTAMP ? "" : "a date or a timestamp";
+            case Feature.Vector _ -> kind == Kind.VECTOR ? "" : "an array of numbers";
+            case Feature.Category _ -> kind == Kind.CATEGORY ? "" : "text or a boolean";
+            case Feature.Bag _ -> kind == Kind.BAG ? "" : "an array of text or a map to numbers";
+        };
         if (!needed.isEmpty() && !column.type().equals("unknown")) {
             throw new EncodingException(
                     "The model needs column '%s' to be %s, not %s".formatted(column.name(), needed, column.type()));
