@@ -5,6 +5,7 @@ import dev.weft.cluster.Settings;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.server.cli.Size;
 import dev.weft.sql.extension.Extension;
+import dev.weft.sql.feed.FeedExtension;
 import dev.weft.sql.matrix.MatrixExtension;
 import dev.weft.store.Store;
 import dev.weft.store.node.StoreNode;
@@ -27,6 +28,8 @@ final class Node implements AutoCloseable {
         Store store = own(StoreNode.start(cluster, settings.directory()));
 
         List<Extension> extensions = new ArrayList<>();
+        var feed = new FeedExtension(cluster, store, settings.directory());
+        extensions.add(feed);
         extensions.add(new MatrixExtension());
         // ENGINE
     }

@@ -61,7 +61,6 @@ public final class ScanFunction extends AbstractConnectorTableFunction implement
         super(
                 SCHEMA,
                 NAME,
-                "Hands a source to the feed; for internal use",
                 List.of(
                         ScalarArgumentSpecification.builder()
                                 .name(SCAN)
@@ -71,7 +70,8 @@ public final class ScanFunction extends AbstractConnectorTableFunction implement
                                 .name(INPUT)
                                 .rowSemantics()
                                 .build()),
-                new DescribedTable(Descriptor.descriptor(List.of("node", "row_count"), RESULT_TYPES)));
+                new DescribedTable(Descriptor.descriptor(List.of("node", "row_count"), RESULT_TYPES)),
+                "Hands a source to the feed; for internal use");
         this.nodeId = nodeId;
         this.scanner = scanner;
         this.runningScans = runningScans;

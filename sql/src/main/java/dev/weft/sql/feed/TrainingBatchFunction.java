@@ -54,14 +54,14 @@ public final class TrainingBatchFunction extends AbstractConnectorTableFunction 
         super(
                 SCHEMA,
                 "training_batch",
-                "Lists the examples that one iteration was trained on",
                 List.of(
                         ModelArgument.SPECIFICATION,
                         ScalarArgumentSpecification.builder()
                                 .name(ITERATION)
                                 .type(BIGINT)
                                 .build()),
-                GENERIC_TABLE);
+                GENERIC_TABLE,
+                "Lists the examples that one iteration was trained on");
         this.store = store;
         this.feeds = feeds;
         this.types = types;
