@@ -33,6 +33,10 @@ public interface Extension {
         return List.of();
     }
 
+    default List<WebService> webServices() {
+        return List.of();
+    }
+
     /** Called once on each gateway, before it accepts clients. */
     default void gatewayStarted(Queries queries) {}
 }

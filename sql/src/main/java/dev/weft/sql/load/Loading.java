@@ -1,0 +1,41 @@
+package dev.weft.sql.load;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.weft.sql.extension.Extension;
+import dev.weft.sql.extension.TableFunction;
+import dev.weft.sql.extension.WebService;
+import dev.weft.store.Store;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+
+/** The cluster's half of {@code weft load}. */
+public final class Loading implements Extension, AutoCloseable {
+    private static final int SWEEP_SECONDS = 30;
+
+    private final Store store;
+    private final Uploads uploads;
+    private final ScheduledExecutorService sweeper = Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
+
+    public Loading(Store store) {
+        this.store = store;
+        uploads = new Uploads(store);
+        sweeper.scheduleWithFixedDelay(uploads::dropAbandoned, SWEEP_SECONDS, SWEEP_SECONDS, SECONDS);
+    }
+
+    @Override
+    public List<TableFunction> tableFunctions() {
+        return List.of(new ReadCsv(store, uploads), new ReadParquet(store, uploads));
+    }
+
+    @Override
+    public List<WebService> webServices() {
+        return List.of(uploads);
+    }
+
+    @Override
+    public void close() {
+        sweeper.shutdownNow();
+    }
+}

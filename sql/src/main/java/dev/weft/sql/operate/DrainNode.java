@@ -1,0 +1,40 @@
+package dev.weft.sql.operate;
+
+import static io.trino.spi.StandardErrorCode.GENERIC_USER_ERROR;
+import static io.trino.spi.type.VarcharType.VARCHAR;
+
+import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.membership.Membership;
+import dev.weft.sql.extension.Command;
+import io.trino.spi.TrinoException;
+import io.trino.spi.connector.ColumnMetadata;
+import java.util.List;
+
+/**
+ * Marks a node as leaving, or takes that back. The store then copies its files away and removes it.
+ *
+ * @param node an id, an address, or the name of a machine that has one node
+ */
+record DrainNode(Membership membership, String node, Member.State state) implements Command {
+    @Override
+    public List<ColumnMetadata> columns() {
+        return List.of(new ColumnMetadata("node_id", VARCHAR));
+    }
+
+    @Override
+    public List<List<Object>> run(Context context) {
+        List<Member> matches = Member.allIn(context.scope().snapshot()).stream()
+                .filter(member -> List.of(member.id(), member.address().toString(), member.machine()).contains(node))
+                .toList();
+        if (matches.size() != 1) {
+            throw new TrinoException(
+                    GENERIC_USER_ERROR, "'" + node + "' names " + matches.size() + " nodes; see system.nodes");
+        }
+        Member member = matches.getFirst();
+        if (member.gateway() && state == Member.State.DRAINING) {
+            throw new TrinoException(GENERIC_USER_ERROR, "'" + node + "' is a gateway, which cannot leave the cluster");
+        }
+        membership.setState(member.id(), state);
+        return List.of(List.of(member.id()));
+    }
+}

@@ -1,0 +1,93 @@
+package dev.weft.sql.operate;
+
+import static io.trino.spi.type.BigintType.BIGINT;
+import static io.trino.spi.type.BooleanType.BOOLEAN;
+import static io.trino.spi.type.VarcharType.VARCHAR;
+import static java.util.Comparator.comparing;
+import static java.util.stream.Collectors.toMap;
+
+import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.membership.Membership;
+import dev.weft.sql.extension.ProvidedTable;
+import dev.weft.sql.extension.StatementScope;
+import dev.weft.sql.extension.TableProvider;
+import dev.weft.store.Store;
+import dev.weft.store.StoreStatus;
+import io.trino.spi.connector.ColumnMetadata;
+import io.trino.spi.connector.SchemaTableName;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/** {@code system.nodes}: the members, with this gateway's view of their health. */
+record NodesTable(Membership membership, Store store) implements TableProvider {
+    private static final SchemaTableName NAME = new SchemaTableName("system", "nodes");
+    private static final List<ColumnMetadata> COLUMNS = List.of(
+            new ColumnMetadata("node_id", VARCHAR),
+            new ColumnMetadata("address", VARCHAR),
+            new ColumnMetadata("machine", VARCHAR),
+            new ColumnMetadata("rack", VARCHAR),
+            new ColumnMetadata("gateway", BOOLEAN),
+            new ColumnMetadata("leader", BOOLEAN),
+            new ColumnMetadata("computes", BOOLEAN),
+            new ColumnMetadata("alive", BOOLEAN),
+            new ColumnMetadata("state", VARCHAR),
+            new ColumnMetadata("cores", BIGINT),
+            new ColumnMetadata("memory_bytes", BIGINT),
+            new ColumnMetadata("files", BIGINT),
+            new ColumnMetadata("stored_bytes", BIGINT),
+            new ColumnMetadata("free_bytes", BIGINT),
+            new ColumnMetadata("missing_copies", BIGINT));
+
+    @Override
+    public String name() {
+        return "nodes";
+    }
+
+    @Override
+    public List<String> schemas(StatementScope scope) {
+        return List.of(NAME.getSchemaName());
+    }
+
+    @Override
+    public List<String> tables(StatementScope scope, String schema) {
+        return List.of(NAME.getTableName());
+    }
+
+    @Override
+    public Optional<ProvidedTable> table(StatementScope scope, SchemaTableName name, OptionalLong version) {
+        return name.equals(NAME) && version.isEmpty()
+                ? Optional.of(new ProvidedTable.Computed(COLUMNS, _ -> rows(scope)))
+                : Optional.empty();
+    }
+
+    private List<List<Object>> rows(StatementScope scope) {
+        Map<String, StoreStatus.Node> disks = store.status().nodes().stream().collect(toMap(StoreStatus.Node::id, disk -> disk));
+        return Member.allIn(scope.snapshot()).stream()
+                .sorted(comparing(member -> member.address().toString()))
+                .map(member -> row(member, Optional.ofNullable(disks.get(member.id()))))
+                .toList();
+    }
+
+    private List<Object> row(Member member, Optional<StoreStatus.Node> disk) {
+        return Arrays.asList(
+                member.id(),
+                member.address().toString(),
+                member.machine(),
+                member.rack(),
+                member.gateway(),
+                membership.leader().map(Member::id).equals(Optional.of(member.id())),
+                member.computes(),
+                membership.isAlive(member.id()),
+                member.state().name().toLowerCase(Locale.ROOT),
+                (long) member.cores(),
+                member.memoryBytes(),
+                disk.map(StoreStatus.Node::files).orElse(null),
+                disk.map(StoreStatus.Node::bytes).orElse(null),
+                disk.map(StoreStatus.Node::freeBytes).orElse(null),
+                disk.map(StoreStatus.Node::missingCopies).orElse(null));
+    }
+}
