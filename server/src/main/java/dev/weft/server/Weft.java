@@ -1,8 +1,12 @@
 package dev.weft.server;
 
+import dev.weft.server.admin.DrainCommand;
 import dev.weft.server.admin.SecretCommand;
+import dev.weft.server.admin.StatusCommand;
 import dev.weft.server.cli.CommandException;
 import dev.weft.server.cli.Size;
+import dev.weft.server.demo.DemoCommand;
+import dev.weft.server.load.LoadCommand;
 import dev.weft.server.local.LocalCommand;
 import dev.weft.server.node.NodeCommand;
 import dev.weft.server.shell.SqlCommand;
@@ -18,7 +22,16 @@ import picocli.CommandLine.ScopeType;
         version = "Weft 0.1.0",
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT,
-        subcommands = {LocalCommand.class, NodeCommand.class, SqlCommand.class, SecretCommand.class})
+        subcommands = {
+            DemoCommand.class,
+            LocalCommand.class,
+            NodeCommand.class,
+            SqlCommand.class,
+            LoadCommand.class,
+            StatusCommand.class,
+            DrainCommand.class,
+            SecretCommand.class
+        })
 public final class Weft {
     private Weft() {}
 

@@ -8,6 +8,7 @@ import java.net.URI;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.Optional;
 import java.util.Properties;
 
 /** A gateway, and who talks to it. */
@@ -30,25 +31,31 @@ public record Gateway(URI uri, String user, String schema) {
         }
     }
 
+    public Optional<String> password() {
+        return Optional.ofNullable(System.getenv("WEFT_PASSWORD"));
+    }
+
     public Connection connect() throws SQLException {
         checkReachable();
         var properties = new Properties();
         properties.setProperty("user", user);
         properties.setProperty("source", "weft");
         properties.setProperty("SSL", String.valueOf(uri.getScheme().equals("https")));
-        String password = System.getenv("WEFT_PASSWORD");
-        if (password != null) {
-            properties.setProperty("password", password);
-        }
+        password().ifPresent(password -> properties.setProperty("password", password));
         return DriverManager.getConnection("jdbc:trino://" + uri.getAuthority() + "/weft/" + schema, properties);
+    }
+
+    /** If so, the statement may or may not have taken effect. */
+    public static boolean isLostConnection(SQLException failure) {
+        return !String.valueOf(failure.getMessage()).startsWith("Query failed")
+                && Throwables.getRootCause(failure) instanceof IOException;
     }
 
     /** The server's own words, without the driver's wrapping. */
     public static String describe(SQLException failure) {
-        String message = String.valueOf(failure.getMessage());
-        if (Throwables.getRootCause(failure) instanceof IOException cause && !message.startsWith("Query failed")) {
-            return "lost the connection to the gateway (" + cause.getMessage() + ")";
-        }
-        return message.replaceFirst("^Query failed \\(#\\w+\\): ", "");
+        return isLostConnection(failure)
+                ? "lost the connection to the gateway ("
+                        + Throwables.getRootCause(failure).getMessage() + ")"
+                : String.valueOf(failure.getMessage()).replaceFirst("^Query failed \\(#\\w+\\): ", "");
     }
 }

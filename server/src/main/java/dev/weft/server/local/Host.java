@@ -3,10 +3,13 @@ package dev.weft.server.local;
 import static java.util.stream.Collectors.joining;
 
 import com.sun.management.OperatingSystemMXBean;
+import dev.weft.cluster.rpc.Address;
 import dev.weft.server.cli.CommandException;
 import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -47,6 +50,20 @@ final class Host {
     /** The words before a command that keep the terminal's signals from it. */
     static List<String> detach() {
         return List.of(has("setsid") ? "setsid" : "nohup");
+    }
+
+    static boolean nodePortsAreFree(int port) {
+        var node = new Address("127.0.0.1", port);
+        return IntStream.of(port, node.rpcPort(), node.raftPort(), node.blockPort(), node.sparePort())
+                .allMatch(Host::isFree);
+    }
+
+    private static boolean isFree(int port) {
+        try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     private static List<Integer> allowedCores() throws IOException {

@@ -40,6 +40,14 @@ public final class LocalNodes {
         this.settings = settings;
     }
 
+    /** The first port from this one on at which a cluster of so many nodes would find all its ports free. */
+    public static int freePort(int from, int nodes) {
+        return IntStream.range(from, from + 1000)
+                .filter(first -> IntStream.range(first, first + nodes).allMatch(Host::nodePortsAreFree))
+                .findFirst()
+                .orElseThrow(() -> new CommandException("no free ports found; choose some with --port"));
+    }
+
     public Gateway gateway(int index) {
         return Gateway.onThisMachine(settings.port() + index);
     }

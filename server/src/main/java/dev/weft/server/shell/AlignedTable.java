@@ -9,13 +9,13 @@ import java.util.StringJoiner;
 import org.jline.utils.WCWidth;
 
 /** Rows under a header, numbers to the right. A value may span several lines. */
-final class AlignedTable {
+public final class AlignedTable {
     private final List<String> names;
     private final List<List<Object>> rows;
     private final int[] widths;
     private final boolean[] numeric;
 
-    AlignedTable(List<String> names, List<List<Object>> rows) {
+    public AlignedTable(List<String> names, List<List<Object>> rows) {
         this.names = names;
         this.rows = rows;
         widths = names.stream().mapToInt(AlignedTable::width).toArray();
@@ -28,7 +28,7 @@ final class AlignedTable {
         }
     }
 
-    void print(PrintWriter out) {
+    public void print(PrintWriter out) {
         print(names, out);
         out.println(
                 Arrays.stream(widths).mapToObj(width -> "-".repeat(width + 2)).collect(joining("+")));

@@ -15,8 +15,11 @@ public record Customers(Freight freight) implements Dataset {
     @Override
     public List<Descriptor.Field> columns() {
         return List.of(
-                column("customer_id", BIGINT), column("name", VARCHAR), column("segment", VARCHAR),
-                column("city", VARCHAR), column("since", DATE));
+                column("customer_id", BIGINT),
+                column("name", VARCHAR),
+                column("segment", VARCHAR),
+                column("city", VARCHAR),
+                column("since", DATE));
     }
 
     @Override

@@ -11,8 +11,26 @@ public record Freight(double scale, long seed) {
     static final long DAY_MICROS = DAYS.toMicros(1);
 
     private static final List<String> CITIES = List.of(
-            "Antwerp", "Barcelona", "Bremen", "Dublin", "Gdansk", "Genoa", "Gothenburg", "Hamburg", "Leeds", "Lisbon",
-            "Lyon", "Marseille", "Milan", "Oslo", "Piraeus", "Prague", "Riga", "Rotterdam", "Valencia", "Vienna");
+            "Antwerp",
+            "Barcelona",
+            "Bremen",
+            "Dublin",
+            "Gdansk",
+            "Genoa",
+            "Gothenburg",
+            "Hamburg",
+            "Leeds",
+            "Lisbon",
+            "Lyon",
+            "Marseille",
+            "Milan",
+            "Oslo",
+            "Piraeus",
+            "Prague",
+            "Riga",
+            "Rotterdam",
+            "Valencia",
+            "Vienna");
     private static final List<String> MODES = List.of("road", "rail", "sea", "air");
     private static final List<String> CARRIERS =
             List.of("Albatross", "Brightline", "Corvid", "Dromedary", "Eastwind", "Fathom", "Goshawk", "Halyard");
@@ -71,7 +89,11 @@ public record Freight(double scale, long seed) {
         int service = (int) dice.zipf(SERVICES.size()) - 1;
         double heaviness = dice.bell();
         double farness = (lane(lane).distanceKm() - 1550) / 840;
-        double risk = -1.4 + CARRIER_RISK[carrier] + SERVICE_RISK[service] + 1.3 * farness + 0.8 * heaviness
+        double risk = -1.4
+                + CARRIER_RISK[carrier]
+                + SERVICE_RISK[service]
+                + 1.3 * farness
+                + 0.8 * heaviness
                 + 1.5 * farness * heaviness;
         boolean late = dice.chance(1 / (1 + StrictMath.exp(-1.5 * risk)));
         return new Shipment(

@@ -63,7 +63,10 @@ final class GeneratorFunction<D extends Dataset> extends AbstractConnectorTableF
             values.put(name, (Number) value);
         });
         D dataset = fromArguments.apply(values);
-        return TableFunctionAnalysis.builder().returnedType(new Descriptor(dataset.columns())).handle(dataset).build();
+        return TableFunctionAnalysis.builder()
+                .returnedType(new Descriptor(dataset.columns()))
+                .handle(dataset)
+                .build();
     }
 
     @Override
@@ -89,7 +92,8 @@ final class GeneratorFunction<D extends Dataset> extends AbstractConnectorTableF
                     ConnectorTableFunctionHandle handle,
                     Optional<ConnectorTableCredentials> credentials,
                     ConnectorSplit split) {
-                return new Range(type.cast(handle), Long.parseLong(Part.of(split).payload()));
+                return new Range(
+                        type.cast(handle), Long.parseLong(Part.of(split).payload()));
             }
         };
     }
@@ -106,7 +110,9 @@ final class GeneratorFunction<D extends Dataset> extends AbstractConnectorTableF
 
         Range(Dataset dataset, long first) {
             this.dataset = dataset;
-            out = new RowWriter(dataset.columns().stream().map(column -> column.getType().orElseThrow()).toList());
+            out = new RowWriter(dataset.columns().stream()
+                    .map(column -> column.getType().orElseThrow())
+                    .toList());
             row = first;
             end = Math.min(dataset.rowCount(), first + rowsPerPart(dataset));
         }

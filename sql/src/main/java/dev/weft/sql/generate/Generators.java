@@ -29,14 +29,18 @@ public final class Generators implements Extension {
         return new GeneratorFunction<>(
                 type,
                 List.of(optional("SCALE", DOUBLE, 1.0), SEED),
-                given -> table.apply(new Freight(given.get("SCALE").doubleValue(), given.get("SEED").longValue())));
+                given -> table.apply(new Freight(
+                        given.get("SCALE").doubleValue(), given.get("SEED").longValue())));
     }
 
     private static TableFunction examples() {
         return new GeneratorFunction<>(
                 Examples.class,
                 List.of(
-                        ScalarArgumentSpecification.builder().name("ROWS").type(BIGINT).build(),
+                        ScalarArgumentSpecification.builder()
+                                .name("ROWS")
+                                .type(BIGINT)
+                                .build(),
                         optional("INPUTS", BIGINT, 256L),
                         optional("CLASSES", BIGINT, 16L),
                         optional("KEYS", BIGINT, 1_000_000L),
@@ -52,6 +56,10 @@ public final class Generators implements Extension {
     }
 
     private static ArgumentSpecification optional(String name, Type type, Object otherwise) {
-        return ScalarArgumentSpecification.builder().name(name).type(type).defaultValue(otherwise).build();
+        return ScalarArgumentSpecification.builder()
+                .name(name)
+                .type(type)
+                .defaultValue(otherwise)
+                .build();
     }
 }

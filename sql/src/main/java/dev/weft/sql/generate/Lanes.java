@@ -13,8 +13,11 @@ public record Lanes(Freight freight) implements Dataset {
     @Override
     public List<Descriptor.Field> columns() {
         return List.of(
-                column("lane_id", BIGINT), column("origin", VARCHAR), column("destination", VARCHAR),
-                column("mode", VARCHAR), column("distance_km", DOUBLE));
+                column("lane_id", BIGINT),
+                column("origin", VARCHAR),
+                column("destination", VARCHAR),
+                column("mode", VARCHAR),
+                column("distance_km", DOUBLE));
     }
 
     @Override

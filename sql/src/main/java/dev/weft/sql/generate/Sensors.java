@@ -15,8 +15,12 @@ public record Sensors(Freight freight) implements Dataset {
     @Override
     public List<Descriptor.Field> columns() {
         return List.of(
-                column("reading_id", BIGINT), column("shipment_id", BIGINT), column("read_at", TIMESTAMP_MILLIS),
-                column("temperature_c", DOUBLE), column("humidity_pct", DOUBLE), column("shock_g", DOUBLE));
+                column("reading_id", BIGINT),
+                column("shipment_id", BIGINT),
+                column("read_at", TIMESTAMP_MILLIS),
+                column("temperature_c", DOUBLE),
+                column("humidity_pct", DOUBLE),
+                column("shock_g", DOUBLE));
     }
 
     @Override

@@ -17,10 +17,17 @@ public record Shipments(Freight freight) implements Dataset {
     @Override
     public List<Descriptor.Field> columns() {
         return List.of(
-                column("shipment_id", BIGINT), column("shipped", DATE), column("shipped_at", TIMESTAMP_MILLIS),
-                column("customer_id", BIGINT), column("lane_id", BIGINT), column("carrier", VARCHAR),
-                column("service", VARCHAR), column("weight_kg", DOUBLE), column("pieces", INTEGER),
-                column("was_late", BOOLEAN), column("days_late", INTEGER));
+                column("shipment_id", BIGINT),
+                column("shipped", DATE),
+                column("shipped_at", TIMESTAMP_MILLIS),
+                column("customer_id", BIGINT),
+                column("lane_id", BIGINT),
+                column("carrier", VARCHAR),
+                column("service", VARCHAR),
+                column("weight_kg", DOUBLE),
+                column("pieces", INTEGER),
+                column("was_late", BOOLEAN),
+                column("days_late", INTEGER));
     }
 
     @Override

@@ -16,7 +16,8 @@ public final class Loading implements Extension, AutoCloseable {
 
     private final Store store;
     private final Uploads uploads;
-    private final ScheduledExecutorService sweeper = Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
+    private final ScheduledExecutorService sweeper =
+            Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
 
     public Loading(Store store) {
         this.store = store;

@@ -43,7 +43,9 @@ final class ReadCsv extends UploadFunction {
                         textArgument("UPLOAD"),
                         textArgument("DELIMITER"),
                         textArgument("NULL_TEXT"),
-                        DescriptorArgumentSpecification.builder().name("COLUMNS").build()),
+                        DescriptorArgumentSpecification.builder()
+                                .name("COLUMNS")
+                                .build()),
                 store,
                 uploads);
     }
@@ -54,15 +56,23 @@ final class ReadCsv extends UploadFunction {
             ConnectorTransactionHandle transaction,
             Map<String, Argument> arguments,
             ConnectorAccessControl accessControl) {
-        Descriptor columns = ((DescriptorArgument) arguments.get("COLUMNS")).getDescriptor().orElseThrow();
+        Descriptor columns =
+                ((DescriptorArgument) arguments.get("COLUMNS")).getDescriptor().orElseThrow();
         var handle = new Handle(
                 text(arguments, "UPLOAD"),
                 session.getUser(),
                 new CsvDialect(text(arguments, "DELIMITER").charAt(0), text(arguments, "NULL_TEXT")),
-                columns.getFields().stream().map(field -> field.getName().orElseThrow()).toList(),
-                columns.getFields().stream().flatMap(field -> field.getType().stream()).toList());
+                columns.getFields().stream()
+                        .map(field -> field.getName().orElseThrow())
+                        .toList(),
+                columns.getFields().stream()
+                        .flatMap(field -> field.getType().stream())
+                        .toList());
         return TableFunctionAnalysis.builder()
-                .returnedType(handle.types().isEmpty() ? Descriptor.descriptor(List.of("position", "guesses"), GUESS_TYPES) : columns)
+                .returnedType(
+                        handle.types().isEmpty()
+                                ? Descriptor.descriptor(List.of("position", "guesses"), GUESS_TYPES)
+                                : columns)
                 .handle(handle)
                 .build();
     }

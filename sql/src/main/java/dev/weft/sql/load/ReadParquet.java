@@ -44,7 +44,8 @@ final class ReadParquet extends UploadFunction {
             Map<String, Argument> arguments,
             ConnectorAccessControl accessControl) {
         var handle = new Handle(text(arguments, "UPLOAD"), session.getUser());
-        List<ColumnMetadata> columns = columns(uploads.files(handle.upload(), handle.user()).getFirst());
+        List<ColumnMetadata> columns =
+                columns(uploads.files(handle.upload(), handle.user()).getFirst());
         return TableFunctionAnalysis.builder()
                 .returnedType(Descriptor.descriptor(
                         columns.stream().map(ColumnMetadata::getName).toList(),
@@ -67,7 +68,9 @@ final class ReadParquet extends UploadFunction {
             ForeignParquet parquet = blaming(file, () -> file.openParquet(store));
             if (!blaming(file, parquet::columns).equals(columns)) {
                 throw new TrinoException(
-                        GENERIC_USER_ERROR, file.name() + " does not have the columns of " + files.getFirst().name());
+                        GENERIC_USER_ERROR,
+                        file.name() + " does not have the columns of "
+                                + files.getFirst().name());
             }
             List<ForeignParquet.Extent> groups = blaming(file, parquet::rowGroups);
             for (int index = 0; index < groups.size(); index++) {
@@ -83,7 +86,8 @@ final class ReadParquet extends UploadFunction {
     @Override
     Supplier<Page> read(ConnectorTableFunctionHandle handle, String payload) {
         RowGroup group = Json.read(payload, RowGroup.class);
-        ParquetReader reader = blaming(group.file(), () -> group.file().openParquet(store).read(group.index()));
+        ParquetReader reader =
+                blaming(group.file(), () -> group.file().openParquet(store).read(group.index()));
         return () -> blaming(group.file(), () -> {
             SourcePage page = reader.nextPage();
             return page == null ? null : page.getPage();

@@ -41,12 +41,14 @@ public final class Uploads implements WebService {
     /** One worker's death should not cost the whole upload. */
     private static final Placement STAGING = Placement.upTo(2);
 
-    private record Upload(String user, OpenLease lease, Map<Long, String> names, Map<Long, Map<Long, StagedFile.Piece>> pieces) {}
+    private record Upload(
+            String user, OpenLease lease, Map<Long, String> names, Map<Long, Map<Long, StagedFile.Piece>> pieces) {}
 
     private final Store store;
     private final Cache<String, Upload> uploads = CacheBuilder.newBuilder()
             .expireAfterAccess(IDLE_MAX)
-            .<String, Upload>removalListener(removed -> removed.getValue().lease().close())
+            .<String, Upload>removalListener(
+                    removed -> removed.getValue().lease().close())
             .build();
 
     Uploads(Store store) {
@@ -62,7 +64,8 @@ public final class Uploads implements WebService {
     public Response answer(Request request) throws IOException {
         List<String> path = request.path();
         if (path.isEmpty() || !path.getFirst().equals("v1")) {
-            throw new IllegalArgumentException("This gateway speaks version 1 of the upload protocol; use its version of weft");
+            throw new IllegalArgumentException(
+                    "This gateway speaks version 1 of the upload protocol; use its version of weft");
         }
         if (path.size() == 1 && request.method().equals("POST")) {
             return text(begin(request.user()));
@@ -80,7 +83,9 @@ public final class Uploads implements WebService {
         Upload upload = find(id, user);
         List<StagedFile> files = new ArrayList<>();
         synchronized (upload) {
-            upload.pieces().forEach((file, pieces) -> files.add(new StagedFile(upload.names().get(file), List.copyOf(pieces.values()))));
+            upload.pieces()
+                    .forEach((file, pieces) ->
+                            files.add(new StagedFile(upload.names().get(file), List.copyOf(pieces.values()))));
         }
         return files;
     }

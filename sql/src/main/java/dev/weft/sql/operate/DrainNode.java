@@ -24,7 +24,8 @@ record DrainNode(Membership membership, String node, Member.State state) impleme
     @Override
     public List<List<Object>> run(Context context) {
         List<Member> matches = Member.allIn(context.scope().snapshot()).stream()
-                .filter(member -> List.of(member.id(), member.address().toString(), member.machine()).contains(node))
+                .filter(member -> List.of(member.id(), member.address().toString(), member.machine())
+                        .contains(node))
                 .toList();
         if (matches.size() != 1) {
             throw new TrinoException(

@@ -65,7 +65,8 @@ record NodesTable(Membership membership, Store store) implements TableProvider {
     }
 
     private List<List<Object>> rows(StatementScope scope) {
-        Map<String, StoreStatus.Node> disks = store.status().nodes().stream().collect(toMap(StoreStatus.Node::id, disk -> disk));
+        Map<String, StoreStatus.Node> disks =
+                store.status().nodes().stream().collect(toMap(StoreStatus.Node::id, disk -> disk));
         return Member.allIn(scope.snapshot()).stream()
                 .sorted(comparing(member -> member.address().toString()))
                 .map(member -> row(member, Optional.ofNullable(disks.get(member.id()))))

@@ -13,7 +13,8 @@ import java.util.regex.Pattern;
 
 /** The operator's table and statements. */
 public record Operations(Membership membership, Store store) implements Extension {
-    private static final Pattern DRAIN = Pattern.compile("\\s*(UN)?DRAIN\\s+NODE\\s+'([^']*)'\\s*", Pattern.CASE_INSENSITIVE);
+    private static final Pattern DRAIN =
+            Pattern.compile("\\s*(UN)?DRAIN\\s+NODE\\s+'([^']*)'\\s*", Pattern.CASE_INSENSITIVE);
 
     @Override
     public List<TableProvider> tableProviders() {

@@ -35,7 +35,10 @@ public final class CsvReader {
                     }
                 } catch (RuntimeException _) {
                     String shown = Ascii.truncate(text.toStringUtf8(), QUOTED_CHARACTERS_MAX, "...");
-                    throw fault(column, "'" + shown + "' is not a valid " + types.get(column).getDisplayName());
+                    throw fault(
+                            column,
+                            "'" + shown + "' is not a valid "
+                                    + types.get(column).getDisplayName());
                 }
             }
             page.declarePosition();

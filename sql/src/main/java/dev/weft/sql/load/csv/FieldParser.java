@@ -54,13 +54,15 @@ public interface FieldParser {
             case RealType real -> (text, out) -> real.writeFloat(out, Texts.floatValue(word(text)));
             case DoubleType _ -> (text, out) -> type.writeDouble(out, Texts.doubleValue(word(text)));
             case DecimalType decimal -> (text, out) -> writeDecimal(decimal, new BigDecimal(word(text)), out);
-            case DateType _ -> (text, out) -> type.writeLong(out, Texts.date(word(text)).toEpochDay());
+            case DateType _ ->
+                (text, out) -> type.writeLong(out, Texts.date(word(text)).toEpochDay());
             case TimestampType timestamp -> (text, out) -> writeTimestamp(timestamp, Texts.timestamp(word(text)), out);
             case TimestampWithTimeZoneType zoned ->
                 (text, out) -> writeZoned(zoned, Texts.zonedTimestamp(word(text)), out);
             case VarcharType varchar -> (text, out) -> writeText(varchar, text, out);
             case VarbinaryType _ ->
-                (text, out) -> type.writeSlice(out, Slices.wrappedBuffer(HexFormat.of().parseHex(word(text))));
+                (text, out) ->
+                        type.writeSlice(out, Slices.wrappedBuffer(HexFormat.of().parseHex(word(text))));
             case ArrayType array -> arrayOf(of(array.getElementType()));
             default -> throw new IllegalArgumentException("CSV cannot hold values of type " + type.getDisplayName());
         };
@@ -89,7 +91,8 @@ public interface FieldParser {
 
     private static void writeText(VarcharType type, Slice text, BlockBuilder out) {
         boolean tooLong = !type.isUnbounded() && SliceUtf8.countCodePoints(text) > type.getBoundedLength();
-        if (tooLong || !SliceUtf8.isAscii(text) && !SliceUtf8.fixInvalidUtf8(text).equals(text)) {
+        if (tooLong
+                || !SliceUtf8.isAscii(text) && !SliceUtf8.fixInvalidUtf8(text).equals(text)) {
             throw new IllegalArgumentException();
         }
         type.writeSlice(out, text);

@@ -40,7 +40,11 @@ public enum Guess {
     }
 
     public static String bestType(long guesses) {
-        return Arrays.stream(GUESSES).filter(guess -> guess.isIn(guesses)).findFirst().orElse(VARCHAR).type;
+        return Arrays.stream(GUESSES)
+                .filter(guess -> guess.isIn(guesses))
+                .findFirst()
+                .orElse(VARCHAR)
+                .type;
     }
 
     static long narrow(long guesses, Slice value) {
@@ -65,7 +69,8 @@ public enum Guess {
         Predicate<Slice> fits = word(test).or(Texts::isNullElement);
         return value -> {
             try {
-                return value.indexOfByte('[') == 0 && Texts.elements(value).stream().allMatch(fits);
+                return value.indexOfByte('[') == 0
+                        && Texts.elements(value).stream().allMatch(fits);
             } catch (IllegalArgumentException _) {
                 return false;
             }
@@ -79,7 +84,9 @@ public enum Guess {
     }
 
     private static boolean isLongInteger(String text) {
-        return text.length() >= 8 && text.indexOf('.') < 0 && LONG_INTEGER.matcher(text).matches();
+        return text.length() >= 8
+                && text.indexOf('.') < 0
+                && LONG_INTEGER.matcher(text).matches();
     }
 
     private static boolean succeeds(Consumer<String> parser, String text) {

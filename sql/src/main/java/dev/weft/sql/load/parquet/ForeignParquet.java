@@ -94,7 +94,8 @@ public final class ForeignParquet {
                 DateTimeZone.UTC,
                 newSimpleAggregatedMemoryContext(),
                 OPTIONS,
-                failure -> failure instanceof RuntimeException unchecked ? unchecked : new IllegalStateException(failure),
+                failure ->
+                        failure instanceof RuntimeException unchecked ? unchecked : new IllegalStateException(failure),
                 Optional.empty(),
                 Optional.empty(),
                 Optional.empty());
@@ -102,7 +103,13 @@ public final class ForeignParquet {
 
     private static Extent extent(BlockMetadata group) {
         return new Extent(
-                group.columns().stream().mapToLong(chunk -> chunk.getStartingPos()).min().orElse(0),
-                group.columns().stream().mapToLong(chunk -> chunk.getStartingPos() + chunk.getTotalSize()).max().orElse(0));
+                group.columns().stream()
+                        .mapToLong(chunk -> chunk.getStartingPos())
+                        .min()
+                        .orElse(0),
+                group.columns().stream()
+                        .mapToLong(chunk -> chunk.getStartingPos() + chunk.getTotalSize())
+                        .max()
+                        .orElse(0));
     }
 }

@@ -40,7 +40,8 @@ final class ParquetTypes {
         return switch (group.getType().getLogicalTypeAnnotation()) {
             case LogicalTypeAnnotation.ListLogicalTypeAnnotation _ ->
                 new ArrayType(of(ParquetTypeUtils.getArrayElementColumn(group.getChild(0))));
-            case LogicalTypeAnnotation.MapLogicalTypeAnnotation _, LogicalTypeAnnotation.MapKeyValueTypeAnnotation _ -> {
+            case LogicalTypeAnnotation.MapLogicalTypeAnnotation _,
+                    LogicalTypeAnnotation.MapKeyValueTypeAnnotation _ -> {
                 GroupColumnIO entry = ParquetTypeUtils.getMapKeyValueColumn(group);
                 yield new MapType(of(entry.getChild(0)), of(entry.getChild(1)), new TypeOperators());
             }
@@ -64,21 +65,23 @@ final class ParquetTypes {
             case LogicalTypeAnnotation.DecimalLogicalTypeAnnotation decimal ->
                 createDecimalType(decimal.getPrecision(), decimal.getScale());
             case LogicalTypeAnnotation.TimestampLogicalTypeAnnotation timestamp -> {
-                int digits =
-                        switch (timestamp.getUnit()) {
-                            case MILLIS -> 3;
-                            case MICROS -> 6;
-                            case NANOS -> 9;
-                        };
-                yield timestamp.isAdjustedToUTC() ? createTimestampWithTimeZoneType(digits) : createTimestampType(digits);
+                int digits = switch (timestamp.getUnit()) {
+                    case MILLIS -> 3;
+                    case MICROS -> 6;
+                    case NANOS -> 9;
+                };
+                yield timestamp.isAdjustedToUTC()
+                        ? createTimestampWithTimeZoneType(digits)
+                        : createTimestampType(digits);
             }
-            case LogicalTypeAnnotation.IntLogicalTypeAnnotation integer when integer.isSigned() ->
+            case LogicalTypeAnnotation.IntLogicalTypeAnnotation integer
+            when integer.isSigned() ->
                 integer.getBitWidth() == 8 ? TINYINT : integer.getBitWidth() == 16 ? SMALLINT : plain(column);
             // The reader would turn the upper half of wider unsigned numbers negative.
             case LogicalTypeAnnotation.IntLogicalTypeAnnotation integer when integer.getBitWidth() <= 16 -> INTEGER;
             default ->
-                throw new IllegalArgumentException(
-                        "column " + column.getName() + " has the type " + column.getLogicalTypeAnnotation() + ", which cannot be loaded");
+                throw new IllegalArgumentException("column " + column.getName() + " has the type "
+                        + column.getLogicalTypeAnnotation() + ", which cannot be loaded");
         };
     }
 

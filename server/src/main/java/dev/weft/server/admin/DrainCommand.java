@@ -1,0 +1,61 @@
+package dev.weft.server.admin;
+
+import static dev.weft.server.cli.Quoting.literal;
+
+import dev.weft.server.cli.CommandException;
+import dev.weft.server.cli.GatewayOptions;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "drain", description = "Copies a worker's files to other nodes, then removes it from the cluster.")
+public final class DrainCommand implements Callable<Integer> {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+    @Mixin
+    private GatewayOptions server;
+
+    @Parameters(paramLabel = "NODE", description = "Its address or machine, as weft status shows them, or its id.")
+    private String node;
+
+    @Option(names = "--no-wait", description = "Return at once; the drain goes on.")
+    private boolean noWait;
+
+    @Option(names = "--cancel", description = "Keep the node after all.")
+    private boolean cancel;
+
+    @Override
+    public Integer call() throws SQLException, InterruptedException {
+        try (Connection connection = server.gateway().connect();
+                Statement statement = connection.createStatement()) {
+            String id = firstValue(statement, (cancel ? "UNDRAIN" : "DRAIN") + " NODE " + literal(node));
+            System.out.println(node + (cancel ? " stays." : " is draining."));
+            if (!cancel && !noWait) {
+                awaitRemoval(statement, id);
+                System.out.println(node + " has left the cluster, and its machine can be switched off.");
+            }
+            return 0;
+        }
+    }
+
+    private void awaitRemoval(Statement statement, String id) throws SQLException, InterruptedException {
+        String query = "SELECT state FROM weft.system.nodes WHERE node_id = " + literal(id);
+        for (String state; (state = firstValue(statement, query)) != null; Thread.sleep(POLL_INTERVAL)) {
+            if (!state.equals("draining")) {
+                throw new CommandException("the drain of " + node + " was cancelled");
+            }
+        }
+    }
+
+    private static String firstValue(Statement statement, String query) throws SQLException {
+        ResultSet rows = statement.executeQuery(query);
+        return rows.next() ? rows.getString(1) : null;
+    }
+}

@@ -1,0 +1,73 @@
+package dev.weft.server.admin;
+
+import dev.weft.server.cli.GatewayOptions;
+import dev.weft.server.cli.Size;
+import dev.weft.server.shell.AlignedTable;
+import java.io.PrintWriter;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(name = "status", description = "Shows the nodes and the running jobs. Exits with 1 unless all is well.")
+public final class StatusCommand implements Callable<Integer> {
+    private static final List<String> NODE_COLUMNS =
+            List.of("address", "machine", "rack", "role", "state", "cores", "memory", "stored", "free");
+
+    @Mixin
+    private GatewayOptions server;
+
+    private final PrintWriter out = new PrintWriter(System.out, true);
+
+    @Override
+    public Integer call() throws SQLException {
+        try (Connection connection = server.gateway().connect();
+                Statement statement = connection.createStatement()) {
+            boolean healthy =
+                    printNodes(statement.executeQuery("SELECT * FROM weft.system.nodes ORDER BY NOT gateway, address"));
+            // JOBS
+            return healthy ? 0 : 1;
+        }
+    }
+
+    private boolean printNodes(ResultSet nodes) throws SQLException {
+        List<List<Object>> rows = new ArrayList<>();
+        int up = 0;
+        long missingCopies = 0;
+        while (nodes.next()) {
+            up += nodes.getBoolean("alive") ? 1 : 0;
+            missingCopies += nodes.getLong("missing_copies");
+            rows.add(describe(nodes));
+        }
+        new AlignedTable(NODE_COLUMNS, rows).print(out);
+        out.printf(
+                "%n%d of %d nodes are up. %s%n",
+                up,
+                rows.size(),
+                missingCopies == 0 ? "No copies are missing." : missingCopies + " copies of files are missing.");
+        return up == rows.size() && missingCopies == 0;
+    }
+
+    private static List<Object> describe(ResultSet node) throws SQLException {
+        String state = node.getBoolean("alive") ? "up" : "DOWN";
+        return List.of(
+                node.getString("address"),
+                node.getString("machine"),
+                node.getString("rack"),
+                node.getBoolean("leader") ? "gateway, leader" : node.getBoolean("gateway") ? "gateway" : "worker",
+                node.getString("state").equals("active") ? state : state + ", " + node.getString("state"),
+                node.getLong("cores"),
+                size(node, "memory_bytes"),
+                size(node, "stored_bytes"),
+                size(node, "free_bytes"));
+    }
+
+    private static String size(ResultSet node, String column) throws SQLException {
+        return node.getObject(column) == null ? "" : Size.readable(node.getLong(column));
+    }
+}

@@ -1,0 +1,26 @@
+package dev.weft.server.load;
+
+import dev.weft.server.cli.CommandException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/** A file's column names, as a table can have them. */
+final class ColumnNames {
+    private ColumnNames() {}
+
+    static List<String> of(Path file, List<String> written) {
+        List<String> names = new ArrayList<>();
+        for (String name : written) {
+            String plain = name.isBlank()
+                    ? "column" + (names.size() + 1)
+                    : name.strip().toLowerCase(Locale.ROOT);
+            if (names.contains(plain)) {
+                throw new CommandException(file + " has two columns named " + plain);
+            }
+            names.add(plain);
+        }
+        return names;
+    }
+}

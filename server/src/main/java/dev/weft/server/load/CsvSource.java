@@ -1,0 +1,111 @@
+package dev.weft.server.load;
+
+import static dev.weft.server.cli.Quoting.literal;
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.collect.Streams;
+import com.google.common.io.CountingInputStream;
+import dev.weft.server.cli.CommandException;
+import dev.weft.server.cli.Quoting;
+import dev.weft.sql.load.Uploads;
+import dev.weft.sql.load.csv.CsvCutter;
+import dev.weft.sql.load.csv.CsvDialect;
+import dev.weft.sql.load.csv.FieldParser;
+import dev.weft.sql.load.csv.Guess;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.zip.GZIPInputStream;
+
+/** CSV files with the same header, perhaps gzipped. Each is read once, so a pipe will do. */
+final class CsvSource implements Source {
+    private static final int GZIP_BUFFER_BYTES = 1 << 16;
+
+    private record OpenFile(CountingInputStream input, CsvCutter cutter, List<String> columns) {}
+
+    private final List<Path> files;
+    private final CsvDialect dialect;
+    private final OpenFile first;
+
+    CsvSource(List<Path> files, CsvDialect dialect) throws IOException {
+        this.files = files;
+        this.dialect = dialect;
+        first = open(files.getFirst());
+    }
+
+    @Override
+    public List<String> columns() {
+        return first.columns();
+    }
+
+    @Override
+    public void send(Upload upload, LongConsumer progress) throws IOException {
+        for (int index = 0; index < files.size(); index++) {
+            OpenFile file = index == 0 ? first : open(files.get(index));
+            try (CountingInputStream input = file.input()) {
+                if (!file.columns().equals(columns())) {
+                    throw new CommandException(
+                            files.get(index) + ", line 1: the header is not that of " + files.getFirst());
+                }
+                long reported = 0;
+                for (var cut = file.cutter().next();
+                        cut.isPresent();
+                        cut = file.cutter().next()) {
+                    upload.add(
+                            index,
+                            files.get(index).toString(),
+                            cut.get().firstLine(),
+                            cut.get().bytes());
+                    progress.accept(input.getCount() - reported);
+                    reported = input.getCount();
+                }
+            }
+        }
+    }
+
+    /** A type that the reader does not know, such as UUID, is read as text and cast. */
+    @Override
+    public String rowsFor(List<String> types, Upload upload) {
+        List<String> fields = new ArrayList<>();
+        List<String> values = new ArrayList<>();
+        Streams.forEachPair(columns().stream().map(Quoting::identifier), types.stream(), (name, type) -> {
+            boolean known = FieldParser.TYPE_NAMES.matcher(type).matches();
+            fields.add(name + " " + (known ? type : "varchar"));
+            values.add(known ? name : "CAST(" + name + " AS " + type + ") AS " + name);
+        });
+        return "SELECT " + String.join(", ", values) + " FROM " + table(upload, String.join(", ", fields));
+    }
+
+    @Override
+    public String rowsForNewTable(Upload upload, Statements statements) throws SQLException {
+        String untyped = columns().stream().map(Quoting::identifier).collect(joining(", "));
+        List<String> types = new ArrayList<>(Collections.nCopies(columns().size(), "varchar"));
+        statements.query(
+                "finding the columns' types",
+                "SELECT position, bitwise_and_agg(guesses) FROM " + table(upload, untyped) + " GROUP BY position",
+                row -> types.set(row.getInt(1), Guess.bestType(row.getLong(2))));
+        return rowsFor(types, upload);
+    }
+
+    private String table(Upload upload, String fields) {
+        return "TABLE(weft.system.read_csv_upload(%s, %s, %s, DESCRIPTOR(%s)))"
+                .formatted(
+                        literal(upload.id()),
+                        literal(String.valueOf(dialect.delimiter())),
+                        literal(dialect.nullText()),
+                        fields);
+    }
+
+    private OpenFile open(Path file) throws IOException {
+        var input = new CountingInputStream(new FileInputStream(file.toFile()));
+        InputStream text = file.toString().endsWith(".gz") ? new GZIPInputStream(input, GZIP_BUFFER_BYTES) : input;
+        var cutter = new CsvCutter(file.toString(), text, dialect, Uploads.PIECE_BYTES_MAX);
+        return new OpenFile(input, cutter, ColumnNames.of(file, cutter.header()));
+    }
+}

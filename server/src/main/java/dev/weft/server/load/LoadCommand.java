@@ -1,0 +1,116 @@
+package dev.weft.server.load;
+
+import dev.weft.server.cli.CommandException;
+import dev.weft.server.cli.Gateway;
+import dev.weft.server.cli.GatewayOptions;
+import dev.weft.server.cli.ProgressBar;
+import dev.weft.server.cli.Size;
+import dev.weft.sql.load.csv.CsvDialect;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "load", description = "Loads CSV or Parquet files, all or nothing. Creates the table if it is new.")
+public final class LoadCommand implements Callable<Integer> {
+    @Mixin
+    private GatewayOptions server;
+
+    @Parameters(index = "0", paramLabel = "TABLE")
+    private String table;
+
+    @Parameters(
+            index = "1..*",
+            arity = "1..*",
+            paramLabel = "FILE",
+            description = "Parquet, or CSV with a header (also .gz).")
+    private List<Path> files;
+
+    @Option(names = "--delimiter", paramLabel = "C", description = "Default: a comma, or a tab for .tsv files.")
+    private Character delimiter;
+
+    @Option(
+            names = "--null",
+            paramLabel = "TEXT",
+            defaultValue = "",
+            description = "Also means NULL in CSV, such as NA.")
+    private String nullText;
+
+    private final long startNanos = System.nanoTime();
+    private long bytesRead;
+
+    @Override
+    public Integer call() throws IOException, SQLException {
+        long totalBytes = 0;
+        for (Path file : files) {
+            totalBytes += Files.size(file);
+        }
+        String outcome = load(source(), totalBytes);
+        System.out.printf(
+                Locale.ROOT,
+                "%s (%s in %.1f s, %s/s).%n",
+                outcome,
+                Size.readable(bytesRead),
+                seconds(),
+                Size.readable(bytesRead / seconds()));
+        return 0;
+    }
+
+    private String load(Source source, long totalBytes) throws IOException, SQLException {
+        Gateway gateway = server.gateway();
+        try (Connection connection = gateway.connect();
+                var bar = new ProgressBar();
+                var upload = new Upload(gateway)) {
+            var statements = new Statements(connection, bar);
+            Runtime.getRuntime().addShutdownHook(new Thread(statements::cancel));
+            Target target = Target.find(table, gateway.schema(), statements);
+            target.checkHas(source.columns());
+            source.send(upload, bytes -> {
+                bytesRead += bytes;
+                bar.show((double) bytesRead / totalBytes, "sending, " + Size.readable(bytesRead / seconds()) + "/s");
+            });
+            upload.finish();
+            long rows = commit(target.statement(source, upload, statements), statements);
+            return String.format(
+                    Locale.ROOT, "Loaded %,d rows into %s%s", rows, target.isNew() ? "the new table " : "", table);
+        }
+    }
+
+    private static long commit(String sql, Statements statements) throws SQLException {
+        try {
+            return statements.update("writing the table", sql);
+        } catch (SQLException e) {
+            if (Gateway.isLostConnection(e)) {
+                throw new CommandException(
+                        Gateway.describe(e) + ". All rows or none were loaded: look at the table before trying again",
+                        e);
+            }
+            throw e;
+        }
+    }
+
+    private Source source() throws IOException {
+        boolean parquet = ParquetSource.isParquet(files.getFirst());
+        for (Path file : files) {
+            if (ParquetSource.isParquet(file) != parquet) {
+                throw new CommandException("one load cannot mix CSV and Parquet: " + files.getFirst() + ", " + file);
+            }
+        }
+        char usual = files.getFirst().toString().matches(".*\\.tsv(\\.gz)?") ? '\t' : ',';
+        return parquet
+                ? new ParquetSource(files)
+                : new CsvSource(files, new CsvDialect(delimiter != null ? delimiter : usual, nullText));
+    }
+
+    private double seconds() {
+        return (System.nanoTime() - startNanos) / 1e9;
+    }
+}

@@ -1,0 +1,57 @@
+package dev.weft.server.load;
+
+import dev.weft.server.cli.ProgressBar;
+import io.trino.jdbc.TrinoStatement;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+
+/** Runs a load's statements and shows their progress. */
+final class Statements {
+    @FunctionalInterface
+    interface RowReader {
+        void read(ResultSet row) throws SQLException;
+    }
+
+    private final Connection connection;
+    private final ProgressBar bar;
+    private volatile TrinoStatement running;
+
+    Statements(Connection connection, ProgressBar bar) {
+        this.connection = connection;
+        this.bar = bar;
+    }
+
+    void query(String activity, String sql, RowReader reader) throws SQLException {
+        try (TrinoStatement statement = create(activity)) {
+            for (ResultSet rows = statement.executeQuery(sql); rows.next(); ) {
+                reader.read(rows);
+            }
+        }
+    }
+
+    long update(String activity, String sql) throws SQLException {
+        try (TrinoStatement statement = create(activity)) {
+            return statement.executeLargeUpdate(sql);
+        }
+    }
+
+    /** May be called from any thread. */
+    void cancel() {
+        try {
+            if (running != null) {
+                running.cancel();
+            }
+        } catch (SQLException _) {
+            // It has ended by itself.
+        }
+    }
+
+    private TrinoStatement create(String activity) throws SQLException {
+        running = connection.createStatement().unwrap(TrinoStatement.class);
+        running.setProgressMonitor(stats -> bar.show(
+                (double) stats.getCompletedSplits() / stats.getTotalSplits(),
+                activity + ", " + ProgressBar.clock(stats.getElapsedTimeMillis() / 1000)));
+        return running;
+    }
+}
