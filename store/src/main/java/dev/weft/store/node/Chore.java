@@ -6,7 +6,7 @@ import io.airlift.log.Logger;
 import java.time.Duration;
 
 /** Background work: a step to take again and again, with a pause after each. */
-record Chore(String name, Duration pause, Runnable step) {
+public record Chore(String name, Duration pause, Runnable step) {
     private static final Logger log = Logger.get(Chore.class);
 
     /** Runs until the thread is interrupted. */

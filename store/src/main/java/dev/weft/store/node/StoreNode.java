@@ -63,7 +63,7 @@ public final class StoreNode implements Store {
     private final List<Thread> threads = new ArrayList<>();
 
     /** Starts no thread of its own, so that a simulation can run the {@link #chores}. */
-    StoreNode(ClusterNode cluster, Disk disk, Executor executor, RandomGenerator random) {
+    public StoreNode(ClusterNode cluster, Disk disk, Executor executor, RandomGenerator random) {
         this.random = random;
         var view = new GroupView(cluster.catalog());
         var fanout = new Fanout(executor);
@@ -166,7 +166,7 @@ public final class StoreNode implements Store {
         inbox.close();
     }
 
-    List<Chore> chores() {
+    public List<Chore> chores() {
         return chores;
     }
 

@@ -1,0 +1,177 @@
+package dev.weft.store.simulation;
+
+import dev.weft.store.disk.Disk;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** A disk in memory that forgets whatever was not synced, and that drops the dirty pages when a sync fails, as Linux does. */
+public final class FakeDisk {
+    private static final class Inode {
+        byte[] cached = new byte[0];
+        byte[] durable = new byte[0];
+        boolean pagesDropped;
+        boolean rotten;
+    }
+
+    private SortedMap<String, Inode> names = new TreeMap<>();
+    private SortedMap<String, Inode> durableNames = new TreeMap<>();
+    public boolean full;
+    public boolean failNextSync;
+
+    public void losePower() {
+        names = new TreeMap<>(durableNames);
+        names.values().forEach(inode -> inode.cached = inode.durable);
+    }
+
+    public List<String> names() {
+        return List.copyOf(names.keySet());
+    }
+
+    /** Whether the file is there now, whole, and would be after a power loss. */
+    public boolean keepsSafely(String name) {
+        Inode inode = names.get(name);
+        return inode != null && inode == durableNames.get(name) && !inode.rotten && inode.cached == inode.durable;
+    }
+
+    public byte[] contents(String name) {
+        return names.get(name).cached;
+    }
+
+    public void overwrite(String name, byte[] contents) {
+        Inode inode = names.get(name);
+        inode.cached = contents;
+        inode.durable = contents;
+        inode.rotten = true;
+    }
+
+    public void flipBit(String name, int position) {
+        byte[] contents = contents(name).clone();
+        contents[position] ^= 4;
+        overwrite(name, contents);
+    }
+
+    /** The disk as a backup taken now would have it. */
+    FakeDisk backUp() {
+        var backup = new FakeDisk();
+        durableNames.forEach((name, inode) -> {
+            var copy = new Inode();
+            copy.durable = inode.durable;
+            copy.rotten = inode.rotten;
+            backup.durableNames.put(name, copy);
+        });
+        backup.losePower();
+        return backup;
+    }
+
+    public Disk mount() {
+        return mount(() -> {}, () -> {});
+    }
+
+    /** @param beforeChange throws if the process has been killed, so that its {@code finally} blocks have no effect */
+    Disk mount(Runnable beforeChange, Runnable duringSync) {
+        return new Mount(beforeChange, duringSync);
+    }
+
+    private final class Mount implements Disk {
+        private final Runnable beforeChange;
+        private final Runnable duringSync;
+
+        Mount(Runnable beforeChange, Runnable duringSync) {
+            this.beforeChange = beforeChange;
+            this.duringSync = duringSync;
+        }
+
+        @Override
+        public Output create(String name) {
+            beforeChange.run();
+            names.put(name, new Inode());
+            return new Handle(names.get(name), duringSync);
+        }
+
+        @Override
+        public Input open(String name) throws IOException {
+            if (!names.containsKey(name)) {
+                throw new NoSuchFileException(name);
+            }
+            return new Handle(names.get(name), duringSync);
+        }
+
+        @Override
+        public void rename(String from, String to) {
+            beforeChange.run();
+            names.put(to, names.remove(from));
+        }
+
+        @Override
+        public void delete(String name) {
+            beforeChange.run();
+            names.remove(name);
+        }
+
+        @Override
+        public List<String> list() {
+            return names();
+        }
+
+        @Override
+        public void syncNames() {
+            beforeChange.run();
+            durableNames = new TreeMap<>(names);
+        }
+
+        @Override
+        public long freeBytes() {
+            return full ? 0 : Long.MAX_VALUE;
+        }
+    }
+
+    private final class Handle implements Disk.Input, Disk.Output {
+        private final Inode inode;
+        private final Runnable duringSync;
+
+        Handle(Inode inode, Runnable duringSync) {
+            this.inode = inode;
+            this.duringSync = duringSync;
+        }
+
+        @Override
+        public void write(ByteBuffer bytes) {
+            int end = inode.cached.length;
+            inode.cached = Arrays.copyOf(inode.cached, end + bytes.remaining());
+            bytes.get(inode.cached, end, bytes.remaining());
+        }
+
+        @Override
+        public void sync() throws IOException {
+            duringSync.run();
+            if (failNextSync) {
+                failNextSync = false;
+                inode.pagesDropped = true;
+                throw new IOException("Input/output error");
+            }
+            inode.durable = inode.pagesDropped ? inode.durable : inode.cached;
+        }
+
+        @Override
+        public long size() {
+            return inode.cached.length;
+        }
+
+        @Override
+        public void read(long position, ByteBuffer into) throws IOException {
+            if (position + into.remaining() > size()) {
+                throw new EOFException();
+            }
+            into.put(inode.cached, (int) position, into.remaining());
+        }
+
+        @Override
+        public void close() {}
+    }
+}
