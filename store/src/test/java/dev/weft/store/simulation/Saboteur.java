@@ -3,6 +3,7 @@ package dev.weft.store.simulation;
 import dev.weft.cluster.membership.Member;
 import dev.weft.store.FileRef;
 import dev.weft.store.simulation.World.Node;
+import io.airlift.log.Logger;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,8 @@ final class Saboteur {
         DRAIN
     }
 
+    private static final Logger log = Logger.get(Saboteur.class);
+
     private final World world;
     private final Ledger ledger;
     private final Map<Node, FakeDisk> backups = new HashMap<>();
@@ -42,6 +45,7 @@ final class Saboteur {
         backups.computeIfAbsent(node, _ -> node.disk.backUp());
         if (cause(fault, node, world.any(List.of(3, 20, 150)))) {
             ledger.count(fault.name());
+            log.info("At %d ms: %s of %s", world.scheduler.now() / 1_000_000, fault, node.member.id());
         }
     }
 

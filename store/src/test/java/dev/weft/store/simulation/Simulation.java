@@ -74,8 +74,8 @@ final class Simulation {
             world.sleepUpTo(4);
             for (FileRef file : ledger.owed()) {
                 if (ledger.safeCopies(file).isEmpty()) {
-                    throw new AssertionError("File %s of %s was lost at %s"
-                            .formatted(file, ledger.holders(file), Duration.ofNanos(world.scheduler.now())));
+                    throw new AssertionError("At %d ms: file %s (group %d, %s) is on none of %s"
+                            .formatted(world.scheduler.now() / 1_000_000, file, file.group(), ledger.leases.containsKey(file) ? "leased" : "committed", ledger.holders(file)));
                 }
             }
         }
