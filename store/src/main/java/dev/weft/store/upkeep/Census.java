@@ -25,7 +25,7 @@ final class Census {
 
     /**
      * @param roots of the snapshot and of the pins that were reported
-     * @param openLeases the numbers of all leases in the snapshot, also of those that have just been ended
+     * @param openLeases the numbers of all writers' leases in the snapshot, also of those that have just been ended
      * @param complete whether everyone who may have pins has reported them
      */
     record Result(Set<FileRef> roots, Set<Long> openLeases, boolean complete) {}
@@ -71,9 +71,11 @@ final class Census {
         List<String> unwanted = new ArrayList<>();
         boolean complete = true;
         for (Entry lease : leases) {
-            numbers.add(lease.revision());
+            LeaseRecord record = lease.as(LeaseRecord.class);
+            if (!record.pins()) {
+                numbers.add(lease.revision());
+            }
             if (!claimed.contains(lease.key())) {
-                LeaseRecord record = lease.as(LeaseRecord.class);
                 String owner = record.owner();
                 // Even pins that died with their process may have let it commit something since our snapshot.
                 complete &= !record.pins();

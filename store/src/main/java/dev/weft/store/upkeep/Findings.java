@@ -21,9 +21,15 @@ import java.util.stream.Stream;
  * @param reports by node id, from those that answered
  */
 record Findings(Map<String, Member> members, Reachability live, Map<String, Report> reports) {
-    /** Whether the group's leavers may go: all who stay have every file that is alive or may yet be committed. */
-    boolean canSettle(CopyGroup group) {
-        if (!hasWitness(group)) {
+    /**
+     * Whether the group's leavers may go: all who stay have every file that is alive or may yet be committed.
+     *
+     * @param allListed whether every such file of the group is on our list. If not, a holder that is silent may have the
+     *     only copy of one, since the others may have lost theirs without knowing
+     */
+    boolean canSettle(CopyGroup group, boolean allListed) {
+        if (!allListed
+                && group.nodes().stream().anyMatch(node -> members.containsKey(node) && !reports.containsKey(node))) {
             return false;
         }
         if (group.staying().findAny().isEmpty()) {
@@ -64,18 +70,6 @@ record Findings(Map<String, Member> members, Reachability live, Map<String, Repo
                 reports.entrySet().stream()
                         .map(report -> summarize(report.getKey(), report.getValue()))
                         .toList());
-    }
-
-    /**
-     * A write is acknowledged only once every holder has it, so any one holder from before the move knows of all the
-     * files that are not committed yet. If all of those are gone, so are the files.
-     */
-    private boolean hasWitness(CopyGroup group) {
-        List<String> witnesses = group.holders().stream()
-                .filter(holder -> !holder.joining() && members.containsKey(holder.node()))
-                .map(Holder::node)
-                .toList();
-        return witnesses.isEmpty() || witnesses.stream().anyMatch(reports::containsKey);
     }
 
     private Stream<Holding> holdings(CopyGroup group) {

@@ -28,7 +28,7 @@ final class GroupMover {
         this.emptiness = new Stopwatches<>(cluster.clock(), grace.multipliedBy(GRACE_PERIODS_BEFORE_RETIRING));
     }
 
-    void act(Snapshot snapshot, List<CopyGroup> groups, Findings findings) {
+    void act(Snapshot snapshot, List<CopyGroup> groups, Horizon horizon, Findings findings) {
         List<Member> members = Member.allIn(snapshot);
         Set<String> answered = findings.reports().keySet();
         Set<String> givenUp = silence.overdue(members.stream()
@@ -40,9 +40,12 @@ final class GroupMover {
         var regrouping = new Regrouping(members, answered, givenUp, groups);
         for (CopyGroup group : groups) {
             CopyGroup next = idle.contains(group.id()) ? retiring(group) : regrouping.plan(group);
+            // A moving group has taken no file since its entry was written.
+            long changedAt =
+                    snapshot.get(CopyGroup.key(group.id())).orElseThrow().revision();
             if (!next.equals(group)) {
                 change(snapshot, group, next);
-            } else if (group.moving() && findings.canSettle(group)) {
+            } else if (group.moving() && findings.canSettle(group, horizon.coversAllUpTo(changedAt))) {
                 change(snapshot, group, group.settled());
             }
         }

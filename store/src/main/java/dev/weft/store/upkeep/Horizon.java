@@ -8,10 +8,15 @@ import java.util.Set;
  * lease is over, so no commit can bring it in, and no entry or pin has it to pass on.
  *
  * @param revision of the steward's snapshot
- * @param openLeases the numbers of the leases in that snapshot
+ * @param openLeases the numbers of the writers' leases in that snapshot
  * @param uncertainUpTo files of leases up to this number may be alive though unlisted
  */
 record Horizon(long revision, Set<Long> openLeases, long uncertainUpTo) {
+    /** Whether it covers the files of all leases that had begun by an earlier revision. */
+    boolean coversAllUpTo(long earlier) {
+        return uncertainUpTo == 0 && openLeases.stream().allMatch(lease -> lease > earlier);
+    }
+
     boolean covers(FileRef file) {
         long lease = file.id().lease();
         return uncertainUpTo < lease && lease <= revision && !openLeases.contains(lease);

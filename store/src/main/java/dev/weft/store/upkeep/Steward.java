@@ -67,7 +67,7 @@ public final class Steward {
         Map<String, Member> members = Member.allIn(snapshot).stream().collect(toMap(Member::id, member -> member));
         lastFindings = new Findings(members, live, sweep(snapshot, groups, horizon));
         StoreStatus status = lastFindings.status(groups);
-        mover.act(snapshot, groups, lastFindings);
+        mover.act(snapshot, groups, horizon, lastFindings);
         return status;
     }
 

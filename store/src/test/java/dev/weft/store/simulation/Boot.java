@@ -57,7 +57,8 @@ final class Boot implements ClusterNode {
     }
 
     StoreNode startStore() {
-        var store = new StoreNode(this, node.disk.mount(scheduler::checkAlive, world::travel), Runnable::run, world.random);
+        var store =
+                new StoreNode(this, node.disk.mount(scheduler::checkAlive, world::travel), Runnable::run, world.random);
         for (Chore chore : store.chores()) {
             repeat(() -> {
                 scheduler.sleep(chore.pause());
@@ -194,11 +195,13 @@ final class Boot implements ClusterNode {
                     .filter(_ -> world.delivers(node, target))
                     .map(received -> answer(handler, received))
                     .filter(_ -> world.delivers(target, node));
-            var answer = await(target.boot.life, timeout, delivery).orElseThrow(() -> new Unreachable(peer, "timed out", null));
+            var answer = await(target.boot.life, timeout, delivery)
+                    .orElseThrow(() -> new Unreachable(peer, "timed out", null));
             return decode(answer.get(), endpoint.responseType());
         }
 
-        private static Supplier<Parcel<String>> answer(Handler<Parcel<String>, Parcel<String>> handler, Parcel<String> request) {
+        private static Supplier<Parcel<String>> answer(
+                Handler<Parcel<String>, Parcel<String>> handler, Parcel<String> request) {
             try {
                 Parcel<String> response = handler.handle(request);
                 return () -> response;
@@ -212,7 +215,8 @@ final class Boot implements ClusterNode {
         }
 
         private static Parcel<String> encode(Parcel<?> parcel) {
-            ByteBuffer copy = ByteBuffer.allocate(parcel.data().remaining()).put(parcel.data().slice());
+            ByteBuffer copy = ByteBuffer.allocate(parcel.data().remaining())
+                    .put(parcel.data().slice());
             return new Parcel<>(Json.write(parcel.value()), copy.flip());
         }
 

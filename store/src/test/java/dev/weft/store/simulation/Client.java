@@ -49,11 +49,15 @@ record Client(World world, Ledger ledger, Boot boot, Store store) {
             String table = anyTable();
             Snapshot snapshot = boot.catalog().snapshot();
             if (world.random.nextBoolean()) {
-                snapshot.get(table).ifPresent(entry -> listed.add(FileRef.parse(entry.roots().getFirst())));
+                snapshot.get(table)
+                        .ifPresent(
+                                entry -> listed.add(FileRef.parse(entry.roots().getFirst())));
             }
-            FileRef root = acknowledged(lease, store.writeManifest(lease, anyPlacement(), new Manifest(listed, new byte[0])));
+            FileRef root =
+                    acknowledged(lease, store.writeManifest(lease, anyPlacement(), new Manifest(listed, new byte[0])));
             ledger.children.put(root, listed);
-            Transaction.Builder transaction = Transaction.on(snapshot).requireUnchanged(table).put(table, "", List.of(root.toString()));
+            Transaction.Builder transaction =
+                    Transaction.on(snapshot).requireUnchanged(table).put(table, "", List.of(root.toString()));
             commit("write", world.random.nextBoolean() ? lease.guard(transaction) : lease.guardAndEnd(transaction));
         }
     }
@@ -84,10 +88,14 @@ record Client(World world, Ledger ledger, Boot boot, Store store) {
     /** Brings back a table as it was when pinned, as a job does that records its source. */
     private void restore() {
         try (PinnedSnapshot pin = store.pin()) {
-            watching(pin, pinned -> pinned.snapshot().get(anyTable()).ifPresent(entry -> {
-                dawdle();
-                commit("restore", pin.guard(Transaction.on(pin.snapshot())).put(anyTable(), "", entry.roots()));
-            }));
+            watching(
+                    pin,
+                    pinned -> pinned.snapshot().get(anyTable()).ifPresent(entry -> {
+                        dawdle();
+                        commit(
+                                "restore",
+                                pin.guard(Transaction.on(pin.snapshot())).put(anyTable(), "", entry.roots()));
+                    }));
         }
     }
 
@@ -99,7 +107,8 @@ record Client(World world, Ledger ledger, Boot boot, Store store) {
 
     private void watching(PinnedSnapshot pin, Consumer<Ledger.Pinned> work) {
         List<String> leaseKeys = pin.snapshot().scan(LeaseRecord.PREFIX).stream()
-                .filter(entry -> entry.as(LeaseRecord.class).pins() && entry.key().contains(boot.bootId() + "/"))
+                .filter(entry ->
+                        entry.as(LeaseRecord.class).pins() && entry.key().contains(boot.bootId() + "/"))
                 .map(Entry::key)
                 .toList();
         ledger.pins.put(pin, new Ledger.Pinned(pin.snapshot(), boot, leaseKeys));

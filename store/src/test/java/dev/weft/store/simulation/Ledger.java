@@ -38,7 +38,9 @@ final class Ledger {
     }
 
     boolean holds(Pinned pin) {
-        return !pin.holder().life.ended && pin.leaseKeys().stream().allMatch(key -> world.truth().get(key).isPresent());
+        return !pin.holder().life.ended
+                && pin.leaseKeys().stream()
+                        .allMatch(key -> world.truth().get(key).isPresent());
     }
 
     /** Every file that must not be lost now. */

@@ -59,7 +59,9 @@ final class Saboteur {
             case ONE_WAY_PARTITION -> node.deafUntil = world.upTo(secondsMax);
             case NEW_LEADER -> {
                 world.deposed = world.leader;
-                world.leader = world.any(world.nodes.stream().filter(each -> each.member.gateway()).toList());
+                world.leader = world.any(world.nodes.stream()
+                        .filter(each -> each.member.gateway())
+                        .toList());
                 after(secondsMax, () -> world.deposed = null);
             }
             case FULL_DISK -> {
@@ -77,7 +79,8 @@ final class Saboteur {
             case LOST_DISK -> {
                 return replaceDisk(node);
             }
-            case NEW_NODE -> world.add(world.random.nextInt(3) == 0 ? node.member.machine() : world.newName("m"), false, true);
+            case NEW_NODE ->
+                world.add(world.random.nextInt(3) == 0 ? node.member.machine() : world.newName("m"), false, true);
             case DRAIN -> {
                 return drain(node);
             }
@@ -98,7 +101,9 @@ final class Saboteur {
     }
 
     private boolean flipBit(Node node) {
-        List<FileRef> held = ledger.owed().stream().filter(file -> file.size() > 0 && node.disk.keepsSafely(file.toString())).toList();
+        List<FileRef> held = ledger.owed().stream()
+                .filter(file -> file.size() > 0 && node.disk.keepsSafely(file.toString()))
+                .toList();
         if (held.isEmpty()) {
             return false;
         }
@@ -146,7 +151,11 @@ final class Saboteur {
     private boolean canSpare(Predicate<FileRef> hit) {
         return ledger.owed().stream()
                 .filter(hit)
-                .allMatch(file -> ledger.safeCopies(file).stream().map(copy -> copy.member.machine()).distinct().count() >= 2);
+                .allMatch(file -> ledger.safeCopies(file).stream()
+                                .map(copy -> copy.member.machine())
+                                .distinct()
+                                .count()
+                        >= 2);
     }
 
     private void after(int secondsMax, Runnable action) {

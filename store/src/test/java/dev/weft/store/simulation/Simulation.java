@@ -75,7 +75,12 @@ final class Simulation {
             for (FileRef file : ledger.owed()) {
                 if (ledger.safeCopies(file).isEmpty()) {
                     throw new AssertionError("At %d ms: file %s (group %d, %s) is on none of %s"
-                            .formatted(world.scheduler.now() / 1_000_000, file, file.group(), ledger.leases.containsKey(file) ? "leased" : "committed", ledger.holders(file)));
+                            .formatted(
+                                    world.scheduler.now() / 1_000_000,
+                                    file,
+                                    file.group(),
+                                    ledger.leases.containsKey(file) ? "leased" : "committed",
+                                    ledger.holders(file)));
                 }
             }
         }
@@ -83,7 +88,11 @@ final class Simulation {
 
     private void checkHealed() {
         List<Member> members = Member.allIn(world.truth());
-        long machines = members.stream().filter(Member::takesWork).map(Member::machine).distinct().count();
+        long machines = members.stream()
+                .filter(Member::takesWork)
+                .map(Member::machine)
+                .distinct()
+                .count();
         assertThat(members).allMatch(member -> member.state() == Member.State.ACTIVE || member.gateway(), "drained");
         assertThat(world.truth().scan(LeaseRecord.PREFIX, LeaseRecord.class)).allMatch(LeaseRecord::pins, "for pins");
 
@@ -96,7 +105,8 @@ final class Simulation {
                     .hasSize((int) Math.min(group.copies(), machines));
         }
         for (Node node : world.nodes) {
-            boolean stores = Member.in(world.truth(), node.member.id()).orElseThrow().takesWork();
+            boolean stores =
+                    Member.in(world.truth(), node.member.id()).orElseThrow().takesWork();
             assertThat(node.disk.names())
                     .as("files on %s", node.member.id())
                     .containsExactlyInAnyOrderElementsOf(FileRef.names(committed.stream()

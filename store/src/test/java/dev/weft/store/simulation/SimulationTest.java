@@ -47,7 +47,10 @@ final class SimulationTest {
         }
         if (SCHEDULES >= 60) {
             assertThat(totals).containsKeys("write", "read", "restore", "drop");
-            assertThat(totals.keySet()).containsAll(Arrays.stream(Saboteur.Fault.values()).map(Enum::name).toList());
+            assertThat(totals.keySet())
+                    .containsAll(Arrays.stream(Saboteur.Fault.values())
+                            .map(Enum::name)
+                            .toList());
         }
     }
 
