@@ -2,6 +2,8 @@ package dev.weft.server.shell;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.weft.sql.matrix.MatrixValues;
+import io.airlift.slice.Slices;
 import io.trino.jdbc.Row;
 import io.trino.jdbc.RowField;
 import java.math.BigDecimal;
@@ -32,10 +34,7 @@ final class Values {
                                 Types.TIME_WITH_TIMEZONE,
                                 Types.TIMESTAMP,
                                 Types.TIMESTAMP_WITH_TIMEZONE -> results.getString(column);
-                        default ->
-                            plain(
-                                    results.getObject(column),
-                                    columns.getColumnTypeName(column).contains("matrix"));
+                        default -> plain(results.getObject(column), holdsMatrices(columns.getColumnTypeName(column)));
                     });
         }
         return row;
@@ -54,10 +53,15 @@ final class Values {
         };
     }
 
+    private static boolean holdsMatrices(String type) {
+        return type.contains("matrix") && !type.contains("varbinary");
+    }
+
     private static Object plain(Object value, boolean bytesAreMatrices) throws SQLException {
         return switch (value) {
             case null -> null;
             case Boolean _, Number _ -> value;
+            case byte[] bytes when bytesAreMatrices -> MatrixValues.summary(Slices.wrappedBuffer(bytes));
             case byte[] bytes -> HexFormat.of().formatHex(bytes);
             case Array array -> plain(array.getArray(), bytesAreMatrices);
             case Object[] elements -> plain(Arrays.asList(elements), bytesAreMatrices);

@@ -1,6 +1,7 @@
 package dev.weft.sql.matrix;
 
 import static io.trino.spi.StandardErrorCode.INVALID_FUNCTION_ARGUMENT;
+import static java.util.stream.Collectors.joining;
 
 import dev.weft.tensor.Matrix;
 import io.airlift.slice.Slice;
@@ -8,6 +9,8 @@ import io.airlift.slice.Slices;
 import io.trino.spi.TrinoException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.Locale;
+import java.util.stream.IntStream;
 
 /**
  * The bytes of a MATRIX value: three little-endian 32-bit integers (version 1, rows, columns), then the elements row by
@@ -19,6 +22,7 @@ public final class MatrixValues {
 
     private static final int VERSION = 1;
     private static final int HEADER_BYTES = 12;
+    private static final int SUMMARY_ELEMENTS = 4;
 
     private MatrixValues() {}
 
@@ -33,6 +37,15 @@ public final class MatrixValues {
         Matrix matrix = Matrix.allocate(arena, rows(value), cols(value));
         view(value).copyTo(matrix);
         return matrix;
+    }
+
+    /** For people: the shape and the first few elements, as in {@code 128 x 64 [0.01230, -1.500, 2.000, ...]}. */
+    public static String summary(Slice value) {
+        int elements = rows(validate(value)) * cols(value);
+        return IntStream.range(0, Math.min(elements, SUMMARY_ELEMENTS))
+                .mapToObj(
+                        index -> String.format(Locale.ROOT, "%.4g", value.getFloat(HEADER_BYTES + index * Float.BYTES)))
+                .collect(joining(", ", shape(value) + " [", elements > SUMMARY_ELEMENTS ? ", ...]" : "]"));
     }
 
     static Slice allocate(int rows, int cols) {

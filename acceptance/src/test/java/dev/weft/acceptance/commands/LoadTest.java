@@ -1,0 +1,145 @@
+package dev.weft.acceptance.commands;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.harness.Command;
+import dev.weft.harness.LocalCluster;
+import dev.weft.harness.Sql;
+import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class LoadTest {
+    /** Enough for several pieces. Each record takes two lines. */
+    private static final long MANY = 300_000;
+
+    private static final Path PYARROW_SAMPLE =
+            Path.of("src/test/resources/pyarrow-sample.parquet").toAbsolutePath();
+
+    private static Sql sql;
+
+    @TempDir
+    private Path dir;
+
+    @BeforeAll
+    static void connect() {
+        sql = LocalCluster.shared().connectToNewSchema("loading");
+    }
+
+    @AfterAll
+    static void disconnect() {
+        sql.close();
+    }
+
+    @Test
+    void infersTypesFromEveryRowAndLoadsEachOnce() throws IOException {
+        Path file = manyRows("0,0.5,last,2026-01-01,");
+        assertThat(load("many", file).orThrow().out()).startsWith("Loaded 300,001 rows into the new table");
+        assertThat(types("many")).containsExactly("bigint", "double", "varchar", "date", "array(real)");
+        assertThat(sql.rows("""
+                        SELECT count(DISTINCT id), sum(id), sum(amount), count(vector),
+                               count_if(note = 'a "note",' || chr(10) || 'of two lines' AND vector[2] = id % 7)
+                        FROM many""").getFirst()).containsExactly(MANY + 1, MANY * (MANY + 1) / 2, MANY + 0.5, MANY, MANY);
+    }
+
+    @Test
+    void aBadRowIsNamedAndNothingIsLoaded() throws IOException {
+        sql.execute("CREATE TABLE strict (id bigint, amount integer, note varchar, day date, vector array(real))");
+        Path file = manyRows("0,lots,last,2026-01-01,");
+        Command load = load("strict", file);
+        assertThat(load.exitCode()).isOne();
+        assertThat(load.err().lines().filter(line -> !line.startsWith("[")))
+                .containsExactly("weft: " + file + ", line 600002, column 2 (amount): 'lots' is not a valid integer");
+        assertThat(sql.longValue("SELECT count(*) FROM strict")).isZero();
+
+        assertThat(load("unborn", write("short.csv", "a,b\n1,2\n3\n")).err())
+                .contains("short.csv, line 3, column 2 (b)");
+        assertThat(sql.column("SHOW TABLES")).doesNotContain("unborn");
+    }
+
+    @Test
+    void appendsSeveralFilesByColumnName() throws IOException {
+        sql.execute("CREATE TABLE parcels (id integer, tag uuid, price decimal(6, 2), note varchar)");
+        Path zipped = dir.resolve("more.tsv.gz");
+        try (var out = new GZIPOutputStream(Files.newOutputStream(zipped))) {
+            out.write("price\ttag\tid\n\t\t2\n".getBytes(UTF_8));
+        }
+        String tag = "12151fd2-7586-11e9-8f9e-2a86e4085a59";
+        load("parcels", write("first.tsv", "Price\tTag\tID\n1.5\t" + tag + "\t1\n"), zipped)
+                .orThrow();
+        assertThat(sql.rows("SELECT id, CAST(tag AS varchar), CAST(price AS varchar), note FROM parcels ORDER BY id"))
+                .containsExactly(Arrays.asList(1, tag, "1.50", null), Arrays.asList(2, null, null, null));
+        assertThat(load("parcels", write("odd.csv", "id,colour\n1,red\n")).err())
+                .isEqualTo("weft: the table parcels has no column named colour\n");
+    }
+
+    @Test
+    void loadsParquetFromAnotherWriter() {
+        load("arrow", PYARROW_SAMPLE).orThrow();
+        load("arrow", PYARROW_SAMPLE).orThrow();
+        assertThat(sql.longValue("SELECT count(*) FROM arrow")).isEqualTo(6);
+        assertThat(LocalCluster.shared()
+                        .weft("sql", "--format=csv", "-e", "SELECT DISTINCT * FROM loading.arrow ORDER BY id")
+                        .out())
+                .isEqualTo("""
+                        id,small,name,price,day,moment,instant,vector,terms,place
+                        1,255,é,1.50,2026-03-01,2026-03-01 10:00:00.123456,2026-03-01 10:00:00.123456 UTC,"[0.5,null]",{a=1.0},"{x=1, y=north}"
+                        2,0,"",-2.25,1960-01-01,,,[],{},"{x=NULL, y=NULL}"
+                        3,,,,,,,,,
+                        """);
+    }
+
+    @Test
+    void refusesADamagedParquetFile() throws IOException {
+        Path cut = Files.write(dir.resolve("cut.parquet"), Arrays.copyOf(Files.readAllBytes(PYARROW_SAMPLE), 500));
+        assertThat(load("cut", cut).err()).startsWith("weft: " + cut).hasLineCount(1);
+    }
+
+    @Test
+    void sqlCannotNameAFile() {
+        assertThatThrownBy(() ->
+                        sql.run("SELECT * FROM TABLE(read_csv_upload('/etc/passwd', ':', '', DESCRIPTOR(a varchar)))"))
+                .hasMessageContaining("no such upload");
+    }
+
+    private Path manyRows(String lastRecord) throws IOException {
+        Path file = dir.resolve("many.csv");
+        try (Writer out = Files.newBufferedWriter(file)) {
+            out.write("id,amount,note,day,vector\n");
+            for (long id = 1; id <= MANY; id++) {
+                out.write(id + ",1,\"a \"\"note\"\",\nof two lines\",2026-03-01,\"[0.25, " + id % 7 + "]\"\n");
+            }
+            out.write(lastRecord);
+        }
+        return file;
+    }
+
+    private Path write(String name, String text) throws IOException {
+        return Files.writeString(dir.resolve(name), text);
+    }
+
+    private static Command load(String table, Path... files) {
+        return LocalCluster.shared()
+                .weft(
+                        "load",
+                        Stream.concat(
+                                        Stream.of("loading." + table),
+                                        Stream.of(files).map(Path::toString))
+                                .toArray(String[]::new));
+    }
+
+    private static List<Object> types(String table) {
+        return sql.rows("DESCRIBE " + table).stream().map(row -> row.get(1)).toList();
+    }
+}

@@ -1,0 +1,85 @@
+package dev.weft.acceptance.commands;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.harness.Await;
+import dev.weft.harness.Command;
+import dev.weft.harness.Distribution;
+import dev.weft.harness.LocalCluster;
+import dev.weft.harness.PortRange;
+import dev.weft.harness.Sql;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class OperatorTest {
+    private static final String GENERATED = "TABLE(generate_examples(rows => 50000))";
+    private static final String CHECKSUM = "SELECT to_hex(checksum((id, account, signal, x1, label))) FROM ";
+
+    @TempDir
+    private Path dir;
+
+    @Test
+    void aClusterStopsStartsGrowsAndShrinks() {
+        try (var cluster = LocalCluster.of(2).gateways(1).start()) {
+            String folder = cluster.dir().toString();
+            Object checksum;
+            try (Sql sql = cluster.connect()) {
+                sql.execute("CREATE TABLE examples AS SELECT * FROM " + GENERATED);
+                checksum = sql.value(CHECKSUM + "examples");
+            }
+
+            assertThat(Distribution.weft("local", "stop", "--dir", folder).out())
+                    .isEqualTo("Stopped 2 of 2 nodes.\n");
+            assertThat(cluster.nodes()).noneMatch(node -> node.log().isEmpty() || node.isRunning());
+            cluster.addNodes(1);
+            assertThat(cluster.weft("status").out()).contains("3 of 3 nodes are up", "gateway, leader");
+
+            long gateway = cluster.node(0).pid();
+            cluster.node(2).kill();
+            Await.until(
+                    "status shows the death", () -> cluster.weft("status").out().contains("DOWN"));
+            assertThat(cluster.weft("status").exitCode()).isOne();
+            assertThat(Distribution.weft("local", "start", "--dir", folder).out())
+                    .startsWith("Started 1 of 3 nodes");
+            assertThat(cluster.node(0).pid()).isEqualTo(gateway);
+
+            assertThat(cluster.weft("drain", "node-1").orThrow().out()).contains("has left the cluster");
+            cluster.node(1).wipe();
+            try (Sql sql = cluster.connect()) {
+                assertThat(sql.column("SELECT machine FROM system.nodes"))
+                        .containsExactlyInAnyOrder("node-0", "node-2");
+                assertThat(sql.value(CHECKSUM + "examples")).isEqualTo(checksum);
+            }
+            try (Sql otherCluster = LocalCluster.shared().connect()) {
+                assertThat(otherCluster.value(CHECKSUM + GENERATED)).isEqualTo(checksum);
+            }
+        }
+    }
+
+    @Test
+    void aTakenPortIsOneLine() throws IOException {
+        try (var ports = PortRange.claim(1);
+                var _ = new ServerSocket(ports.first(), 1, InetAddress.getLoopbackAddress())) {
+            Command start = Distribution.weft("local", "start", "--nodes=1", "--dir=" + dir, "--port=" + ports.first());
+            assertThat(start.exitCode()).isOne();
+            assertThat(start.err())
+                    .hasLineCount(1)
+                    .contains("node-0 did not start", String.valueOf(ports.first()), "in use");
+        }
+    }
+
+    @Test
+    void aSecretIsPrivateAndNeverReplaced() throws IOException {
+        Path secret = dir.resolve("secret");
+        Distribution.weft("secret", secret.toString()).orThrow();
+        assertThat(Files.getPosixFilePermissions(secret)).isEqualTo(PosixFilePermissions.fromString("rw-------"));
+        assertThat(Distribution.weft("secret", secret.toString()).err())
+                .isEqualTo("weft: " + secret + " already exists\n");
+    }
+}

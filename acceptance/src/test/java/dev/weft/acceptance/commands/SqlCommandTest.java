@@ -1,0 +1,103 @@
+package dev.weft.acceptance.commands;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.harness.Await;
+import dev.weft.harness.Command;
+import dev.weft.harness.Distribution;
+import dev.weft.harness.LocalCluster;
+import dev.weft.harness.Sql;
+import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class SqlCommandTest {
+    private static final String ROWS =
+            "SELECT * FROM (VALUES (1, 'a,\"b\"', ARRAY[0.5e0]), (200, NULL, NULL)) t (id, note, xs) ORDER BY id";
+
+    private final LocalCluster cluster = LocalCluster.shared();
+
+    @TempDir
+    private Path dir;
+
+    @Test
+    void printsThreeFormats() {
+        assertThat(cluster.weft("sql", "-e", ROWS).out()).isEqualTo("""
+                  id | note  | xs
+                -----+-------+-------
+                   1 | a,"b" | [0.5]
+                 200 | NULL  | NULL
+                """);
+        assertThat(cluster.weft("sql", "--format=csv", "-e", ROWS).out()).isEqualTo("""
+                id,note,xs
+                1,"a,""b\""",[0.5]
+                200,,
+                """);
+        assertThat(cluster.weft("sql", "--format=json", "-e", ROWS).out()).isEqualTo("""
+                {"id":1,"note":"a,\\"b\\"","xs":[0.5]}
+                {"id":200,"note":null,"xs":null}
+                """);
+    }
+
+    @Test
+    void printsAMatrixAsItsShapeAndAFewValues() {
+        assertThat(cluster.weft("sql", "-e", "SELECT to_matrix(ARRAY[ARRAY[REAL '1', 2, 3], ARRAY[4, 5, 6]])")
+                        .out())
+                .contains("2 x 3 [1.000, 2.000, 3.000, 4.000, ...]");
+    }
+
+    @Test
+    void aScriptStopsAtItsFirstErrorAndPointsAtIt() throws IOException {
+        Path script = Files.writeString(
+                dir.resolve("a.sql"), "SELECT ';' AS first;\n\nSELECT 1,\n  nope;\nSELECT 3 AS third;");
+        Command run = cluster.weft("sql", "--format=csv", "-f", script.toString());
+        assertThat(run.exitCode()).isOne();
+        assertThat(run.out()).isEqualTo("first\n;\n");
+        assertThat(run.err())
+                .isEqualTo("Error: " + script + ", line 4:3: Column 'nope' cannot be resolved\n      nope\n      ^\n");
+    }
+
+    @Test
+    void anUnreachableGatewayIsOneLine() {
+        Command run = Distribution.weft("sql", "--server", "127.0.0.1:1", "-e", "SELECT 1");
+        assertThat(run.exitCode()).isOne();
+        assertThat(run.err()).isEqualTo("weft: cannot reach a gateway at http://127.0.0.1:1 (Connection refused)\n");
+    }
+
+    /** The program {@code script} lends the shell a terminal. */
+    @Test
+    void theShellCompletesCancelsAndRemembers() throws Exception {
+        Path screen = dir.resolve("screen");
+        String command = "exec " + Distribution.launcher() + " sql --user typist --server " + cluster.server(0);
+        var builder = new ProcessBuilder("script", "-qfec", command, "/dev/null").redirectOutput(screen.toFile());
+        builder.environment().put("TERM", "xterm");
+        builder.environment().put("WEFT_HISTORY", dir.resolve("history").toString());
+        Process shell = builder.start();
+        try (Writer keys = shell.outputWriter();
+                Sql sql = cluster.connect(0)) {
+            type(keys, screen, 1, "sele\t6 *\r7 AS answer;\r");
+            type(keys, screen, 2, "SELECT sum(quantity) FROM tpch.sf1000.lineitem;\r");
+            String state =
+                    "SELECT state FROM system.runtime.queries WHERE \"user\" = 'typist' AND query LIKE '%sf1000%'";
+            Await.until("the long query runs", () -> sql.value(state).equals("RUNNING"));
+            type(keys, screen, 2, "\003");
+            Await.until("it is cancelled", () -> sql.value(state).equals("FAILED"));
+            type(keys, screen, 3, "quit\r");
+            assertThat(shell.waitFor(Await.PATIENCE)).isTrue();
+        } finally {
+            shell.destroyForcibly();
+        }
+        assertThat(Files.readString(screen)).contains(" 42\r\n", "Cancelled.");
+        assertThat(dir.resolve("history")).content().contains("select 6 *\\n7 AS answer;");
+    }
+
+    private static void type(Writer keys, Path screen, int prompt, String text) throws IOException {
+        Await.until(
+                "prompt " + prompt + " shows", () -> Files.readString(screen).split("weft:main> ", -1).length > prompt);
+        keys.write(text);
+        keys.flush();
+    }
+}
