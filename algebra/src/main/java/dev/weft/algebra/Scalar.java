@@ -3,4 +3,9 @@ package dev.weft.algebra;
 /** A number that depends on the iteration alone. Implementations are records, and use {@link StrictMath}. */
 public interface Scalar {
     double at(long iteration);
+
+    /** False only if every iteration gives the same number. */
+    default boolean varies() {
+        return true;
+    }
 }

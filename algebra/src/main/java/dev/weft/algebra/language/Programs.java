@@ -3,6 +3,9 @@ package dev.weft.algebra.language;
 import dev.weft.algebra.Program;
 import dev.weft.algebra.ProgramException;
 import dev.weft.algebra.Signature;
+import dev.weft.algebra.bind.Binder;
+import dev.weft.algebra.syntax.ProgramParser;
+import dev.weft.algebra.unroll.UnrolledProgram;
 
 public final class Programs {
     private Programs() {}
@@ -14,6 +17,6 @@ public final class Programs {
      * @throws ProgramException if the text is wrong
      */
     public static Program bind(String recursiveText, Signature signature) {
-        throw new ProgramException(1, 1, "recursive programs cannot be bound yet");
+        return new UnrolledProgram(Binder.bind(ProgramParser.parse(recursiveText), signature), signature);
     }
 }

@@ -1,0 +1,371 @@
+package dev.weft.algebra.bind;
+
+import dev.weft.algebra.ProgramException;
+import dev.weft.algebra.bind.Blocks.Contraction;
+import dev.weft.algebra.bind.Meaning.Block;
+import dev.weft.algebra.bind.Meaning.Key;
+import dev.weft.algebra.bind.Meaning.Numeric;
+import dev.weft.algebra.bind.Meaning.Type;
+import dev.weft.algebra.syntax.Position;
+import dev.weft.algebra.template.Arithmetic;
+import dev.weft.algebra.template.Term;
+import dev.weft.tensor.Fold;
+import dev.weft.tensor.Formula.UnaryFunction;
+import io.trino.sql.tree.ArithmeticBinaryExpression;
+import io.trino.sql.tree.ArithmeticUnaryExpression;
+import io.trino.sql.tree.Array;
+import io.trino.sql.tree.Cast;
+import io.trino.sql.tree.ComparisonPredicate;
+import io.trino.sql.tree.DecimalLiteral;
+import io.trino.sql.tree.DereferenceExpression;
+import io.trino.sql.tree.DoubleLiteral;
+import io.trino.sql.tree.Expression;
+import io.trino.sql.tree.FunctionCall;
+import io.trino.sql.tree.Identifier;
+import io.trino.sql.tree.IfExpression;
+import io.trino.sql.tree.LogicalExpression;
+import io.trino.sql.tree.LongLiteral;
+import io.trino.sql.tree.Node;
+import io.trino.sql.tree.NotExpression;
+import io.trino.sql.tree.Predicated;
+import io.trino.sql.tree.SearchedCaseExpression;
+import io.trino.sql.tree.SubscriptExpression;
+import io.trino.sql.tree.WhenClause;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+
+/** Finds what expressions mean, in one scope. */
+final class ExpressionBinder {
+    /** Terms, numbers and formulas are all walked by recursion, so their depth is bounded here. */
+    private static final int DEPTH_MAX = 128;
+
+    private final Function<Node, Position> positions;
+    private final Names names;
+    private final Scope scope;
+    private final Keys keys;
+    private final Blocks blocks;
+    /** Present while an aggregate may appear: in a select list, outside other aggregates. */
+    private Optional<Grouping> grouping;
+
+    private int depth;
+
+    ExpressionBinder(Function<Node, Position> positions, Names names, Scope scope, Keys keys, Optional<Grouping> grouping) {
+        this.positions = positions;
+        this.names = names;
+        this.scope = scope;
+        this.keys = keys;
+        this.blocks = new Blocks(keys);
+        this.grouping = grouping;
+    }
+
+    /** For expressions that see no table. */
+    static ExpressionBinder ofNumbers(Function<Node, Position> positions, Names names) {
+        return new ExpressionBinder(positions, names, Scope.EMPTY, new Keys(), Optional.empty());
+    }
+
+    Meaning bind(Expression expression) {
+        int outer = depth;
+        deepen(expression, 1);
+        Meaning meaning =
+                switch (expression) {
+                    case LongLiteral literal -> Names.constant(literal.getParsedValue(), Type.INTEGER);
+                    case DoubleLiteral literal -> Names.constant(literal.getValue(), Type.REAL);
+                    case DecimalLiteral literal -> decimal(literal);
+                    case Identifier identifier -> name(identifier);
+                    case DereferenceExpression qualified -> qualified(qualified);
+                    case ArithmeticUnaryExpression signed -> signed(signed);
+                    case ArithmeticBinaryExpression binary ->
+                        call(binary, binary.getOperator().getValue(), List.of(binary.getLeft(), binary.getRight()));
+                    case FunctionCall call -> call(call, nameOf(call), call.argumentValues());
+                    case SubscriptExpression subscript -> element(subscript);
+                    case IfExpression choice ->
+                        choice(choice.getCondition(), choice.getTrueValue(), orElse(choice, choice.getFalseValue()));
+                    case SearchedCaseExpression cases -> cases(cases);
+                    case Predicated comparison -> comparison(comparison);
+                    case LogicalExpression logical -> logical(logical);
+                    case NotExpression not -> new Numeric(Numbers.not(condition(not.getValue())), Type.BOOLEAN);
+                    case Cast cast
+                    when cast.getType().toString().equalsIgnoreCase("double") ->
+                        new Numeric(number(cast.getExpression()).value(), Type.REAL);
+                    default -> throw unsupported(positions.apply(expression), expression);
+                };
+        depth = outer;
+        return meaning;
+    }
+
+    Block block(Expression expression) {
+        return asBlock(expression, bind(expression));
+    }
+
+    Block asBlock(Node node, Meaning meaning) {
+        return switch (meaning) {
+            case Block block -> block;
+            case Numeric(var value, var type) when type != Type.BOOLEAN -> new Block(new Term.Numeric(value), Set.of(), Set.of());
+            case Numeric _ -> throw error(node, "expected a block or a number, but this is a condition");
+            case Key _ ->
+                throw error(node, "a block's position depends on block shape, so it can only be joined, grouped or selected");
+        };
+    }
+
+    Numeric number(Expression expression) {
+        if (bind(expression) instanceof Numeric number && number.type() != Type.BOOLEAN) {
+            return number;
+        }
+        throw error(expression, "expected a number made of constants and indices");
+    }
+
+    Arithmetic integer(Expression expression) {
+        Numeric number = number(expression);
+        if (number.type() != Type.INTEGER) {
+            throw error(expression, "expected an integer");
+        }
+        return number.value();
+    }
+
+    /** @param what it is for, as the subject of a sentence */
+    Arithmetic steadyInteger(Expression expression, String what) {
+        Arithmetic value = integer(expression);
+        if (value.varies()) {
+            throw error(expression, what + " must not depend on the iteration");
+        }
+        return value;
+    }
+
+    Arithmetic condition(Expression expression) {
+        if (bind(expression) instanceof Numeric(var value, var type) && type == Type.BOOLEAN) {
+            return value;
+        }
+        throw error(expression, "expected a condition on indices");
+    }
+
+    /** The meaning of a column, as its use here. */
+    Meaning use(Node node, Scope.Column column) {
+        if (!(column.meaning() instanceof Key)) {
+            grouping.ifPresent(open -> open.usedOutside(positions.apply(node)));
+        }
+        return column.meaning() instanceof Block(var term, var rows, var cols)
+                ? blocks.block(positions.apply(node), term, rows, cols)
+                : column.meaning();
+    }
+
+    /** Names the construct by its class: an {@code InPredicate} is an "in predicate". */
+    static ProgramException unsupported(Position position, Node node) {
+        Node culprit = node instanceof Predicated predicated ? predicated.getPredicate() : node;
+        String words = culprit.getClass().getSimpleName().replaceAll("(?<=.)(?=[A-Z])", " ");
+        return position.error("a recursive program does not support this " + words.toLowerCase(Locale.ROOT));
+    }
+
+    private Meaning decimal(DecimalLiteral literal) {
+        try {
+            return Names.constant(Double.parseDouble(literal.getValue()), Type.REAL);
+        } catch (NumberFormatException e) {
+            throw error(literal, "this is not a number");
+        }
+    }
+
+    private Meaning name(Identifier identifier) {
+        String name = Names.of(identifier);
+        return scope.find(positions.apply(identifier), Optional.empty(), name)
+                .map(column -> use(identifier, column))
+                .or(() -> Optional.ofNullable(names.numbers().get(name)))
+                .orElseThrow(() -> error(identifier, "unknown name " + name + Names.hint(name, names.numbers().keySet())));
+    }
+
+    private Meaning qualified(DereferenceExpression expression) {
+        if (!(expression.getBase() instanceof Identifier table) || expression.getField().isEmpty()) {
+            throw error(expression, "expected a column, such as w.m");
+        }
+        String name = Names.of(expression.getField().get());
+        return scope.find(positions.apply(table), Optional.of(Names.of(table)), name)
+                .map(column -> use(table, column))
+                .orElseThrow(() -> error(table, "unknown column " + Names.of(table) + "." + name));
+    }
+
+    private Meaning signed(ArithmeticUnaryExpression signed) {
+        Meaning operand = bind(signed.getValue());
+        if (signed.getSign() == ArithmeticUnaryExpression.Sign.PLUS) {
+            return operand;
+        }
+        return Numbers.call("-", List.of(Names.constant(0, Type.INTEGER), operand))
+                .map(Meaning.class::cast)
+                .orElseGet(() -> Blocks.unary(UnaryFunction.NEGATE, asBlock(signed, operand)));
+    }
+
+    private String nameOf(FunctionCall call) {
+        if (call.isDistinct()
+                || call.hasNamedArguments()
+                || call.getWindow().isPresent()
+                || call.getFilter().isPresent()
+                || call.getOrderBy().isPresent()
+                || call.getNullTreatment().isPresent()
+                || call.getProcessingMode().isPresent()) {
+            throw error(call, "a function here takes plain arguments: no names, DISTINCT, FILTER, ORDER BY or OVER");
+        }
+        return call.getName().toString().toLowerCase(Locale.ROOT);
+    }
+
+    private Meaning call(Node node, String name, List<Expression> arguments) {
+        if (name.equals("sum") || name.equals("max")) {
+            requireArguments(node, name, arguments, 1);
+            return aggregate(node, name.equals("sum") ? Fold.SUM : Fold.MAX, arguments.getFirst());
+        }
+        List<Meaning> operands = arguments.stream().map(this::bind).toList();
+        Optional<Numeric> number = Numbers.call(name, operands);
+        return number.isPresent() ? number.get() : blockCall(node, name, operands);
+    }
+
+    private Block blockCall(Node node, String name, List<Meaning> operands) {
+        Position position = positions.apply(node);
+        if (!Blocks.NAMES.contains(name)) {
+            throw position.error(
+                    Numbers.knows(name)
+                            ? name + " takes only plain numbers, and one or two of them"
+                            : "unknown function " + name + Names.hint(name, Blocks.NAMES));
+        }
+        requireArguments(node, name, operands, arity(name));
+        List<Block> all = operands.stream().map(operand -> asBlock(node, operand)).toList();
+        Block first = all.getFirst();
+        return switch (name) {
+            case "transpose" -> Blocks.transposed(first);
+            case "pow", "power" -> Blocks.power(position, first, plain(node, name, operands.get(1)));
+            case "dropout" ->
+                Blocks.like(
+                        first,
+                        new Term.Dropout(first.term(), plain(node, name, operands.get(1)), plain(node, name, operands.get(2))));
+            case "norm" ->
+                Blocks.unary(
+                        UnaryFunction.SQRT,
+                        alone(position, squares(position, first), "norm sees one block; write sqrt(sum(pow(norm(m), 2)))"));
+            case String _ when Blocks.UNARY.containsKey(name) -> Blocks.unary(Blocks.UNARY.get(name), first);
+            case String _ when Blocks.BINARY.containsKey(name) -> blocks.binary(position, Blocks.BINARY.get(name), first, all.getLast());
+            default -> {
+                String aggregate = Blocks.CONTRACTIONS.get(name).name().toLowerCase(Locale.ROOT);
+                String otherwise = name + " sees one block; it must stand directly inside " + aggregate + "(...)";
+                yield alone(position, blocks.contract(position, name, all), otherwise);
+            }
+        };
+    }
+
+    private static int arity(String name) {
+        return switch (name) {
+            case "dropout" -> 3;
+            case "matmul", "pow", "power" -> 2;
+            default -> Blocks.BINARY.containsKey(name) ? 2 : 1;
+        };
+    }
+
+    /** A contraction that no aggregate carries on across blocks. */
+    private Block alone(Position position, Contraction contraction, String otherwise) {
+        keys.requireSingle(position, contraction.along(), otherwise);
+        return contraction.result();
+    }
+
+    private Contraction squares(Position position, Block block) {
+        return blocks.contract(position, "total", List.of(Blocks.like(block, new Term.Power(block.term(), 2))));
+    }
+
+    private Block aggregate(Node node, Fold fold, Expression argument) {
+        Grouping open = grouping.orElseThrow(() -> error(node, "an aggregate is not allowed here"));
+        grouping = Optional.empty();
+        Contraction contraction = contraction(fold, argument);
+        grouping = Optional.of(open);
+        return open.aggregate(positions.apply(node), fold, contraction);
+    }
+
+    private Contraction contraction(Fold fold, Expression argument) {
+        if (argument instanceof FunctionCall call) {
+            Position position = positions.apply(call);
+            String name = nameOf(call);
+            List<Expression> operands = call.argumentValues();
+            if (Blocks.CONTRACTIONS.get(name) == fold) {
+                requireArguments(call, name, operands, arity(name));
+                return blocks.contract(position, name, operands.stream().map(this::block).toList());
+            }
+            if (fold == Fold.SUM
+                    && (name.equals("pow") || name.equals("power"))
+                    && operands.size() == 2
+                    && operands.getFirst() instanceof FunctionCall base
+                    && nameOf(base).equals("norm")
+                    && base.argumentValues().size() == 1
+                    && number(operands.getLast()).value().equals(new Arithmetic.Constant(2))) {
+                return squares(position, block(base.argumentValues().getFirst()));
+            }
+        }
+        return new Contraction(block(argument), Set.of());
+    }
+
+    private Numeric element(SubscriptExpression subscript) {
+        if (!(subscript.getBase() instanceof Array array)) {
+            throw error(subscript, "only ARRAY[...] can be subscripted");
+        }
+        List<Numeric> elements = array.getValues().stream().map(this::number).toList();
+        Arithmetic index = steadyInteger(subscript.getIndex(), "a subscript");
+        return new Numeric(
+                new Arithmetic.Element(elements.stream().map(Numeric::value).toList(), index), Numbers.common(elements));
+    }
+
+    private Numeric cases(SearchedCaseExpression cases) {
+        deepen(cases, cases.getWhenClauses().size());
+        Numeric result = orElse(cases, cases.getDefaultValue());
+        for (WhenClause clause : cases.getWhenClauses().reversed()) {
+            result = choice(clause.getOperand(), clause.getResult(), result);
+        }
+        return result;
+    }
+
+    private Numeric orElse(Node node, Optional<Expression> otherwise) {
+        return number(otherwise.orElseThrow(() -> error(node, "there is no NULL here, so this needs a value for the other case")));
+    }
+
+    private Numeric choice(Expression condition, Expression then, Numeric otherwise) {
+        Numeric chosen = number(then);
+        return new Numeric(
+                new Arithmetic.If(condition(condition), chosen.value(), otherwise.value()),
+                Numbers.common(List.of(chosen, otherwise)));
+    }
+
+    private Numeric comparison(Predicated predicated) {
+        if (!(predicated.getPredicate() instanceof ComparisonPredicate comparison)) {
+            throw unsupported(positions.apply(predicated), predicated);
+        }
+        Arithmetic left = number(predicated.getValue()).value();
+        Arithmetic right = number(comparison.getRight()).value();
+        return new Numeric(Numbers.compare(comparison.getOperator(), left, right), Type.BOOLEAN);
+    }
+
+    private Numeric logical(LogicalExpression logical) {
+        deepen(logical, logical.getTerms().size());
+        Arithmetic.Function function = logical.getOperator() == LogicalExpression.Operator.AND
+                ? Arithmetic.Function.LEAST
+                : Arithmetic.Function.GREATEST;
+        return new Numeric(
+                logical.getTerms().stream().map(this::condition).reduce(function::of).orElseThrow(), Type.BOOLEAN);
+    }
+
+    private Arithmetic plain(Node node, String function, Meaning operand) {
+        if (operand instanceof Numeric number) {
+            return number.value();
+        }
+        throw error(node, "only the first argument of " + function + " may come from a table");
+    }
+
+    private void requireArguments(Node node, String function, List<?> arguments, int count) {
+        if (arguments.size() != count) {
+            throw error(node, function + " takes " + count + (count == 1 ? " argument" : " arguments"));
+        }
+    }
+
+    private void deepen(Node node, int levels) {
+        depth += levels;
+        if (depth > DEPTH_MAX) {
+            throw error(node, "this expression is more than " + DEPTH_MAX + " levels deep; split it into definitions");
+        }
+    }
+
+    private ProgramException error(Node node, String problem) {
+        return positions.apply(node).error(problem);
+    }
+}

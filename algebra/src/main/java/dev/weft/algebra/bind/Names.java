@@ -1,0 +1,82 @@
+package dev.weft.algebra.bind;
+
+import dev.weft.algebra.Signature;
+import dev.weft.algebra.bind.Meaning.Numeric;
+import dev.weft.algebra.bind.Meaning.Type;
+import dev.weft.algebra.syntax.Position;
+import dev.weft.algebra.template.Arithmetic;
+import io.trino.sql.tree.Identifier;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** The constants and index variables that an expression can see. */
+record Names(Map<String, Numeric> numbers) {
+    private static final Set<String> COLUMNS = Set.of("r", "c", "m");
+    private static final int TYPO_LENGTH_MAX = 64;
+
+    static Names of(Signature signature) {
+        Map<String, Numeric> numbers = new HashMap<>();
+        signature.constants().forEach((name, value) -> numbers.put(name, constant(value, Type.REAL)));
+        numbers.put("batch_size", constant(signature.batchSize(), Type.INTEGER));
+        numbers.put("feature_width", constant(signature.featureWidth(), Type.INTEGER));
+        numbers.put("label_width", constant(signature.labelWidth(), Type.INTEGER));
+        return new Names(numbers);
+    }
+
+    static Numeric constant(double value, Type type) {
+        return new Numeric(new Arithmetic.Constant(value), type);
+    }
+
+    static String of(Identifier identifier) {
+        return identifier.getValue().toLowerCase(Locale.ROOT);
+    }
+
+    Names withIndex(Position position, Optional<String> variable, Arithmetic value) {
+        if (variable.isEmpty()) {
+            return this;
+        }
+        String name = variable.get();
+        if (COLUMNS.contains(name) || numbers.containsKey(name)) {
+            throw position.error("the name " + name + " is taken; choose another for this index");
+        }
+        Map<String, Numeric> more = new HashMap<>(numbers);
+        more.put(name, new Numeric(value, Type.INTEGER));
+        return new Names(more);
+    }
+
+    /** The end of a message about an unknown name: a guess at what was meant, or nothing. */
+    static String hint(String unknown, Set<String> known) {
+        if (unknown.length() > TYPO_LENGTH_MAX) {
+            return "";
+        }
+        return known.stream()
+                .sorted()
+                .filter(name -> distance(unknown, name) <= Math.min(2, unknown.length() / 2))
+                .min(Comparator.comparingInt(name -> distance(unknown, name)))
+                .map(name -> "; did you mean " + name + "?")
+                .orElse("");
+    }
+
+    /** Levenshtein's distance. */
+    private static int distance(String from, String to) {
+        int[] costs = new int[to.length() + 1];
+        for (int row = 0; row <= from.length(); row++) {
+            int diagonal = costs[0];
+            costs[0] = row;
+            for (int col = 1; col <= to.length(); col++) {
+                int above = costs[col];
+                costs[col] = row == 0
+                        ? col
+                        : Math.min(
+                                Math.min(above, costs[col - 1]) + 1,
+                                diagonal + (from.charAt(row - 1) == to.charAt(col - 1) ? 0 : 1));
+                diagonal = above;
+            }
+        }
+        return costs[to.length()];
+    }
+}

@@ -1,0 +1,13 @@
+package dev.weft.algebra.syntax;
+
+import io.trino.sql.tree.Query;
+import java.util.Map;
+
+/**
+ * {@code head AS (query)}.
+ *
+ * @param text the query with spaces in place of comments and of the brackets of references, which is plain SQL
+ * @param start where that text starts
+ * @param references by the position of their names
+ */
+public record Definition(Indexed head, Query query, String text, Position start, Map<Position, Indexed> references) {}

@@ -1,0 +1,54 @@
+package dev.weft.algebra.template;
+
+import dev.weft.algebra.syntax.Position;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The definition of some members of a family.
+ *
+ * @param first the first iteration that it covers
+ * @param last the last, or {@link #ENDLESS}
+ * @param patterns the indices after the iteration's; index n is variable n
+ * @param variables how many variables it has: its patterns', then its unions'
+ * @param onDemand whether members exist only when something reads them, because they cannot or need not be listed
+ * @param query has one value
+ */
+public record Template(
+        Position position,
+        String family,
+        long first,
+        long last,
+        List<Pattern> patterns,
+        int variables,
+        boolean onDemand,
+        BlockQuery query) {
+    public static final long ENDLESS = Long.MAX_VALUE;
+
+    /** The families that stand for the two clauses. Those of the text are in lower case, so they cannot clash. */
+    public static final String LOSS = "LOSS";
+
+    public static final String PREDICT = "PREDICT";
+
+    /** Both ends are included, and may depend on earlier patterns' variables. */
+    public record Pattern(Arithmetic from, Optional<Arithmetic> to) {}
+
+    public boolean covers(long iteration) {
+        return first <= iteration && iteration <= last;
+    }
+
+    /** The variables of the member with these indices, if this defines it. */
+    public Optional<int[]> match(List<Integer> indices) {
+        int[] values = new int[variables];
+        for (int index = 0; index < patterns.size(); index++) {
+            Pattern pattern = patterns.get(index);
+            int value = indices.get(index);
+            if (value < pattern.from().integer(values)
+                    || pattern.to().filter(to -> value > to.integer(values)).isPresent()) {
+                return Optional.empty();
+            }
+            values[index] = value;
+        }
+        return Optional.of(values);
+    }
+}

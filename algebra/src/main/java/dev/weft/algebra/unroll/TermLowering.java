@@ -1,0 +1,124 @@
+package dev.weft.algebra.unroll;
+
+import dev.weft.algebra.Operator;
+import dev.weft.algebra.Scalar;
+import dev.weft.algebra.Shape;
+import dev.weft.algebra.template.Arithmetic;
+import dev.weft.algebra.template.Source;
+import dev.weft.algebra.template.Term;
+import dev.weft.tensor.Formula;
+import dev.weft.tensor.Formula.BinaryFunction;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Turns the terms of one pass of a query into operators. Each stretch of element-wise work becomes one formula.
+ *
+ * @param training whether dropout is on
+ */
+record TermLowering(
+        Matrices matrices, long seed, boolean training, int[] variables, List<Value> columns, List<Value> aggregates) {
+    Value lower(Term term) {
+        return switch (term) {
+            case Term.Column(int index) -> columns.get(index);
+            case Term.Aggregated(int index) -> aggregates.get(index);
+            case Term.Transposed(var operand) -> lower(operand).flipped();
+            case Term.Product(var left, var right) -> matrices.product(lower(left), lower(right));
+            case Term.Reduced(var fold, var over, var operand) -> matrices.reduce(fold, over, lower(operand));
+            case Term.Total(var operand) -> matrices.total(lower(operand));
+            case Term.Dropout(var operand, _, _) when !training -> lower(operand);
+            case Term.Dropout dropout -> dropout(dropout);
+            case Term.Numeric _, Term.Unary _, Term.Binary _, Term.Power _ -> {
+                Elementwise work = new Elementwise();
+                Formula formula = formula(term, work);
+                yield matrices.apply(formula, work.inputs, work.parameters, false);
+            }
+        };
+    }
+
+    Value generate(Source.Generated source) {
+        int rows = source.rows().integer(variables);
+        int cols = source.cols().integer(variables);
+        if (rows < 1 || cols < 1) {
+            throw source.position().error("a matrix needs at least one row and one column, not " + rows + " x " + cols);
+        }
+        Elementwise work = new Elementwise();
+        Formula formula = work.number(source.scale().given(variables));
+        if (source.draw().orElse(null) instanceof Source.Draw(var distribution, var stream)) {
+            int key = work.parameter(new RandomKey(seed, stream.given(variables), false));
+            formula = new Formula.Binary(BinaryFunction.MULTIPLY, new Formula.Random(distribution, key), formula);
+        }
+        return matrices.add(new Operator.Apply(new Shape(rows, cols, false), formula, List.of(), List.copyOf(work.parameters)));
+    }
+
+    private Formula formula(Term term, Elementwise work) {
+        return switch (term) {
+            case Term.Numeric(var value) -> work.number(value.given(variables));
+            case Term.Unary(var function, var operand) -> new Formula.Unary(function, formula(operand, work));
+            case Term.Binary(var function, var left, var right) ->
+                new Formula.Binary(function, formula(left, work), formula(right, work));
+            case Term.Power(var base, int exponent) -> {
+                Formula factor = work.input(lower(base));
+                Formula power = factor;
+                for (int factors = 1; factors < exponent; factors++) {
+                    power = new Formula.Binary(BinaryFunction.MULTIPLY, power, factor);
+                }
+                yield power;
+            }
+            default -> work.input(lower(term));
+        };
+    }
+
+    /** Keeps an element if a uniform number exceeds the rate, and scales it so that its expectation stays the same. */
+    private Value dropout(Term.Dropout dropout) {
+        Arithmetic rate = dropout.rate().given(variables);
+        if (rate instanceof Arithmetic.Constant(double value)) {
+            if (!(value >= 0 && value < 1)) {
+                throw new ArithmeticException("a dropout rate must be at least 0 and less than 1, not " + value);
+            }
+            if (value == 0) {
+                return lower(dropout.operand());
+            }
+        }
+        Elementwise work = new Elementwise();
+        Formula scaled = new Formula.Binary(
+                BinaryFunction.DIVIDE,
+                work.input(lower(dropout.operand())),
+                work.number(Arithmetic.Function.SUBTRACT.of(Arithmetic.ONE, rate)));
+        int key = work.parameter(new RandomKey(seed, dropout.stream().given(variables), true));
+        Formula margin = new Formula.Binary(
+                BinaryFunction.SUBTRACT, new Formula.Random(Formula.Distribution.UNIFORM, key), work.number(rate));
+        return matrices.apply(new Formula.Binary(BinaryFunction.GATE, scaled, margin), work.inputs, work.parameters, true);
+    }
+
+    /** The inputs and parameters of a formula in the making. */
+    private static final class Elementwise {
+        final List<Value> inputs = new ArrayList<>();
+        final List<Scalar> parameters = new ArrayList<>();
+
+        Formula input(Value value) {
+            return new Formula.Input(place(inputs, value));
+        }
+
+        int parameter(Scalar scalar) {
+            return place(parameters, scalar);
+        }
+
+        Formula number(Arithmetic number) {
+            if (!(number instanceof Arithmetic.Constant(double value))) {
+                return new Formula.Parameter(parameter(number));
+            }
+            if (!Float.isFinite((float) value)) {
+                throw new ArithmeticException("a constant is " + value + ", which is not a finite REAL");
+            }
+            return new Formula.Constant((float) value);
+        }
+
+        private static <T> int place(List<T> list, T element) {
+            if (!list.contains(element)) {
+                list.add(element);
+            }
+            return list.indexOf(element);
+        }
+    }
+}

@@ -1,0 +1,175 @@
+package dev.weft.algebra.unroll;
+
+import dev.weft.algebra.Slot;
+import dev.weft.algebra.syntax.Position;
+import dev.weft.algebra.template.BlockQuery;
+import dev.weft.algebra.template.Source;
+import dev.weft.algebra.template.Template;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** All iterations from 0 on, as a few eras, and what must be carried from each iteration to the next. */
+final class Timeline {
+    private static final int ERAS_MAX = 256;
+
+    /**
+     * A member of some iteration, kept in a version.
+     *
+     * @param before its slot in the version before, if it is older than this one
+     */
+    record Kept(Slot member, long iteration, Slot before) {}
+
+    private record Demand(Era era, Slot member, long iteration, Position position) {}
+
+    private final Families families;
+    private final NavigableMap<Long, Era> eras = new TreeMap<>();
+    private final int lagMax;
+
+    Timeline(Families families, Budget budget) {
+        this.families = families;
+        NavigableSet<Long> starts = starts(families.templates());
+        for (long start : starts) {
+            Long next = starts.higher(start);
+            eras.put(start, new Era(start, next == null ? Template.ENDLESS : next - 1, families, budget));
+        }
+        unroll(budget);
+        lagMax = eras.values().stream()
+                .flatMap(era -> era.past().keySet().stream())
+                .mapToInt(target -> target instanceof Target.Lagged(_, int lag) ? lag : 1)
+                .max()
+                .orElse(1);
+    }
+
+    private static NavigableSet<Long> starts(List<Template> templates) {
+        NavigableSet<Long> starts = new TreeSet<>(List.of(0L, 1L));
+        for (Template template : templates) {
+            starts.add(template.first());
+            if (template.last() != Template.ENDLESS) {
+                starts.add(template.last() + 1);
+            }
+            isolateFixedIterations(template.query(), starts);
+            if (starts.size() > ERAS_MAX) {
+                throw template.position().error("the definitions may change at most " + ERAS_MAX + " times over the iterations");
+            }
+        }
+        return starts;
+    }
+
+    private static void isolateFixedIterations(BlockQuery query, NavigableSet<Long> starts) {
+        for (Source source : query.sources()) {
+            switch (source) {
+                case Source.Reference(_, _, Source.Fixed(long iteration), _) -> starts.addAll(List.of(iteration, iteration + 1));
+                case Source.Subquery(var inner) -> isolateFixedIterations(inner, starts);
+                case Source.Branches(_, var queries) -> queries.forEach(inner -> isolateFixedIterations(inner, starts));
+                case Source.Reference _, Source.Batch _, Source.Generated _ -> {}
+            }
+        }
+    }
+
+    /** A read from the past asks earlier eras for a member, which may read from the past in turn. */
+    private void unroll(Budget budget) {
+        Deque<Demand> demands = new ArrayDeque<>();
+        for (Era era : eras.values()) {
+            for (Template template : families.templates()) {
+                if (!template.onDemand() && template.covers(era.first())) {
+                    Families.members(template, budget)
+                            .forEach(member -> demands.add(new Demand(era, member, era.first(), template.position())));
+                }
+            }
+        }
+        while (!demands.isEmpty()) {
+            Demand demand = demands.remove();
+            Era reader = demand.era();
+            reader.demand(demand.member(), demand.iteration(), demand.position(), (target, position) -> {
+                long earliest = earliest(reader, target);
+                if (earliest < 0) {
+                    throw position.error(reader.undefined(target.member(), earliest));
+                }
+                for (Era writer : writers(reader, target)) {
+                    budget.spend(position, 1);
+                    demands.add(new Demand(writer, target.member(), Math.max(earliest, writer.first()), position));
+                }
+            });
+        }
+    }
+
+    Collection<Era> eras() {
+        return eras.values();
+    }
+
+    Era eraOf(long iteration) {
+        return eras.floorEntry(iteration).getValue();
+    }
+
+    long steadyFrom() {
+        return eras.lastKey();
+    }
+
+    /** The earliest iteration that is sure to have the same step: only near its era's end does the future differ. */
+    long representative(long iteration) {
+        Era era = eraOf(iteration);
+        return era.last() == Template.ENDLESS || iteration <= era.last() - lagMax ? era.first() : iteration;
+    }
+
+    /** The first iteration whose member an era reads. */
+    static long earliest(Era reader, Target target) {
+        return switch (target) {
+            case Target.Current _ -> reader.first();
+            case Target.Lagged(_, int lag) -> reader.first() - lag;
+            case Target.Pinned(_, long iteration) -> iteration;
+        };
+    }
+
+    /** The eras that make what another reads. */
+    Collection<Era> writers(Era reader, Target target) {
+        long earliest = earliest(reader, target);
+        long latest = target instanceof Target.Lagged(_, int lag) ? reader.last() - lag : earliest;
+        return eras.subMap(eraOf(earliest).first(), true, latest, true).values();
+    }
+
+    /** The slot of the previous version in which an iteration finds its target. */
+    Slot slotOf(Target target) {
+        return switch (target) {
+            case Target.Current _ -> throw new IllegalArgumentException("not from the past: " + target);
+            case Target.Lagged(var member, int lag) -> aged(member, lag - 1);
+            case Target.Pinned(var member, long iteration) ->
+                families.definedOnlyAt(member.family(), iteration) ? member : suffixed(member, "$at" + iteration);
+        };
+    }
+
+    /** The state of a version: whatever a later iteration reads of it or of what came before. */
+    Map<Slot, Kept> state(long version) {
+        Map<Slot, Kept> state = new HashMap<>();
+        for (Era reader : eras.tailMap(eraOf(version + 1).first()).values()) {
+            for (Target target : reader.past().keySet()) {
+                if (target instanceof Target.Pinned(var member, long iteration) && iteration <= version) {
+                    state.put(slotOf(target), new Kept(member, iteration, slotOf(target)));
+                } else if (target instanceof Target.Lagged(var member, int lag)) {
+                    for (int age = 0; age < lag; age++) {
+                        long readAt = version - age + lag;
+                        if (reader.first() <= readAt && readAt <= reader.last()) {
+                            state.put(aged(member, age), new Kept(member, version - age, aged(member, age - 1)));
+                        }
+                    }
+                }
+            }
+        }
+        return state;
+    }
+
+    private static Slot aged(Slot member, int age) {
+        return age <= 0 ? member : suffixed(member, "$lag" + age);
+    }
+
+    private static Slot suffixed(Slot member, String suffix) {
+        return new Slot(member.family() + suffix, member.indices());
+    }
+}
