@@ -311,7 +311,10 @@ final class ExpressionBinder {
         deepen(cases, cases.getWhenClauses().size());
         Numeric result = orElse(cases, cases.getDefaultValue());
         for (WhenClause clause : cases.getWhenClauses().reversed()) {
-            result = choice(clause.getOperand(), clause.getResult(), result);
+            if (!(clause.getMatch() instanceof WhenClause.Operand(Expression condition))) {
+throw error(clause, "expected a condition on indices");
+}
+result = choice(condition, clause.getResult(), result);
         }
         return result;
     }

@@ -1,0 +1,2 @@
+/** Where to cut a graph of operators into frames: our way, and the rivals that it is measured against. */
+package dev.weft.planner.frame.cut;
