@@ -60,7 +60,8 @@ public final class Graph {
             case Operator.Product(var shape, int left, boolean transposeLeft, int right, boolean transposeRight) ->
                 new Operator.Product(shape, ids.applyAsInt(left), transposeLeft, ids.applyAsInt(right), transposeRight);
             case Operator.Apply(var shape, var formula, var inputs, var parameters) ->
-                new Operator.Apply(shape, formula, inputs.stream().map(ids::applyAsInt).toList(), parameters);
+                new Operator.Apply(
+                        shape, formula, inputs.stream().map(ids::applyAsInt).toList(), parameters);
             case Operator.Reduce(var shape, var fold, var over, int input) ->
                 new Operator.Reduce(shape, fold, over, ids.applyAsInt(input));
             case Operator.Transpose(var shape, int input) -> new Operator.Transpose(shape, ids.applyAsInt(input));

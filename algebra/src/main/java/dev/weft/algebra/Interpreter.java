@@ -22,7 +22,8 @@ public record Interpreter(Function<Slot, Matrix> slots, Function<BatchPart, Matr
     /** Its matrices may be the very ones that were given, since nothing is ever changed in place. */
     public record Outcome(SequencedMap<Slot, Matrix> state, Optional<Matrix> result) {}
 
-    public static Outcome run(Step step, long iteration, Function<Slot, Matrix> slots, Function<BatchPart, Matrix> batch) {
+    public static Outcome run(
+            Step step, long iteration, Function<Slot, Matrix> slots, Function<BatchPart, Matrix> batch) {
         Interpreter interpreter = new Interpreter(slots, batch);
         List<Operator> operators = step.operators();
         int[] lastUses = lastUses(step);
@@ -35,7 +36,8 @@ public record Interpreter(Function<Slot, Matrix> slots, Function<BatchPart, Matr
         }
         SequencedMap<Slot, Matrix> state = new LinkedHashMap<>();
         step.state().forEach((slot, id) -> state.put(slot, values[id]));
-        return new Outcome(state, step.result().stream().mapToObj(id -> values[id]).findFirst());
+        return new Outcome(
+                state, step.result().stream().mapToObj(id -> values[id]).findFirst());
     }
 
     public Matrix evaluate(Operator operator, long iteration, IntFunction<Matrix> values) {
@@ -50,7 +52,9 @@ public record Interpreter(Function<Slot, Matrix> slots, Function<BatchPart, Matr
             case Operator.Apply(var shape, var formula, var inputs, var parameters) -> {
                 Matrix out = allocate(shape);
                 Matrix[] operands = inputs.stream().map(values::apply).toArray(Matrix[]::new);
-                double[] numbers = parameters.stream().mapToDouble(parameter -> parameter.at(iteration)).toArray();
+                double[] numbers = parameters.stream()
+                        .mapToDouble(parameter -> parameter.at(iteration))
+                        .toArray();
                 Elementwise.compile(formula).apply(operands, numbers, out, 0, 0);
                 yield out;
             }

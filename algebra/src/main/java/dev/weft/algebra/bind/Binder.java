@@ -63,7 +63,9 @@ public final class Binder {
         }
         int earlier = arities.computeIfAbsent(head.family(), _ -> arity);
         if (earlier != arity) {
-            throw head.position().error(head.family() + " has " + References.count(earlier) + " in an earlier definition, not " + arity);
+            throw head.position()
+                    .error(head.family() + " has " + References.count(earlier) + " in an earlier definition, not "
+                            + arity);
         }
     }
 
@@ -72,7 +74,8 @@ public final class Binder {
         Names names = constants;
         List<Pattern> patterns = new ArrayList<>();
         for (Bracket bracket : head.brackets()) {
-            Arithmetic index = patterns.isEmpty() ? new Arithmetic.Iteration() : new Arithmetic.Variable(patterns.size() - 1);
+            Arithmetic index =
+                    patterns.isEmpty() ? new Arithmetic.Iteration() : new Arithmetic.Variable(patterns.size() - 1);
             patterns.add(pattern(bracket, names));
             if (bracket instanceof Bracket.Range range) {
                 names = names.withIndex(range.position(), range.variable(), index);
@@ -99,12 +102,13 @@ public final class Binder {
     private static Pattern pattern(Bracket bracket, Names names) {
         ExpressionBinder binder = ExpressionBinder.ofNumbers(_ -> bracket.position(), names);
         return switch (bracket) {
-            case Bracket.Single(_, var value) -> {
+            case Bracket.Single(var _, var value) -> {
                 Arithmetic only = binder.steadyInteger(value, "a pattern");
                 yield new Pattern(only, Optional.of(only));
             }
-            case Bracket.Range(_, _, var from, var to) ->
-                new Pattern(binder.steadyInteger(from, "a pattern"), to.map(end -> binder.steadyInteger(end, "a pattern")));
+            case Bracket.Range(var _, var _, var from, var to) ->
+                new Pattern(
+                        binder.steadyInteger(from, "a pattern"), to.map(end -> binder.steadyInteger(end, "a pattern")));
         };
     }
 
@@ -112,7 +116,8 @@ public final class Binder {
         if (end instanceof Arithmetic.Constant(double value) && value >= 0 && value <= Integer.MAX_VALUE) {
             return (long) value;
         }
-        throw head.position().error("the first index is the iteration: its ends must be constants from 0 to " + Integer.MAX_VALUE);
+        throw head.position()
+                .error("the first index is the iteration: its ends must be constants from 0 to " + Integer.MAX_VALUE);
     }
 
     private static void requireTableOfBlocks(Position position, List<Output> outputs) {
@@ -122,7 +127,9 @@ public final class Binder {
             boolean keyName = output.name().equals("r") || output.name().equals("c");
             if (output instanceof Output.Value value && !keyName) {
                 values.add(value);
-            } else if (!(output instanceof Output.Key(String name, int index)) || !keyName || keys.put(name, index) != null) {
+            } else if (!(output instanceof Output.Key(String name, int index))
+                    || !keyName
+                    || keys.put(name, index) != null) {
                 throw position.error("the positions of a definition's blocks must be named r and c, once each");
             }
         }
@@ -131,7 +138,8 @@ public final class Binder {
         }
         Output.Value value = values.getFirst();
         if (keys.size() == 2 && keys.get("r").equals(keys.get("c"))) {
-            throw position.error("r and c are equal here, so the blocks would lie on a diagonal that block shape decides");
+            throw position.error(
+                    "r and c are equal here, so the blocks would lie on a diagonal that block shape decides");
         }
         if (!numbers(keys.get("r"), value.rowKey()) || !numbers(keys.get("c"), value.colKey())) {
             throw position.error("r must number the rows of the blocks, and c their columns; is a transpose missing?");
@@ -152,12 +160,14 @@ public final class Binder {
             }
         }
         Map<String, Meaning.Numeric> numbers = new HashMap<>(constants.numbers());
-        iterationNames.forEach(name -> numbers.put(name, new Meaning.Numeric(new Arithmetic.Iteration(), Meaning.Type.INTEGER)));
+        iterationNames.forEach(
+                name -> numbers.put(name, new Meaning.Numeric(new Arithmetic.Iteration(), Meaning.Type.INTEGER)));
         Position position = reference.position();
         Source source = References.bind(reference, new Names(numbers), arities, () -> {
                     throw position.error(family + " names one table, not a union");
                 })
                 .source();
-        return new Template(position, family, 1, Template.ENDLESS, List.of(), 0, false, BlockQuery.of(position, source));
+        return new Template(
+                position, family, 1, Template.ENDLESS, List.of(), 0, false, BlockQuery.of(position, source));
     }
 }

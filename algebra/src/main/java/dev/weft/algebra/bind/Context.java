@@ -57,7 +57,8 @@ final class Context {
         unread.keySet().stream()
                 .min(Comparator.comparingInt(Position::line).thenComparingInt(Position::column))
                 .ifPresent(position -> {
-                    throw position.error(unread.get(position).family() + "[...] is allowed only as a table, after FROM or JOIN");
+                    throw position.error(
+                            unread.get(position).family() + "[...] is allowed only as a table, after FROM or JOIN");
                 });
     }
 }

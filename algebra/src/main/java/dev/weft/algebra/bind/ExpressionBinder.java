@@ -52,7 +52,8 @@ final class ExpressionBinder {
 
     private int depth;
 
-    ExpressionBinder(Function<Node, Position> positions, Names names, Scope scope, Keys keys, Optional<Grouping> grouping) {
+    ExpressionBinder(
+            Function<Node, Position> positions, Names names, Scope scope, Keys keys, Optional<Grouping> grouping) {
         this.positions = positions;
         this.names = names;
         this.scope = scope;
@@ -69,29 +70,28 @@ final class ExpressionBinder {
     Meaning bind(Expression expression) {
         int outer = depth;
         deepen(expression, 1);
-        Meaning meaning =
-                switch (expression) {
-                    case LongLiteral literal -> Names.constant(literal.getParsedValue(), Type.INTEGER);
-                    case DoubleLiteral literal -> Names.constant(literal.getValue(), Type.REAL);
-                    case DecimalLiteral literal -> decimal(literal);
-                    case Identifier identifier -> name(identifier);
-                    case DereferenceExpression qualified -> qualified(qualified);
-                    case ArithmeticUnaryExpression signed -> signed(signed);
-                    case ArithmeticBinaryExpression binary ->
-                        call(binary, binary.getOperator().getValue(), List.of(binary.getLeft(), binary.getRight()));
-                    case FunctionCall call -> call(call, nameOf(call), call.argumentValues());
-                    case SubscriptExpression subscript -> element(subscript);
-                    case IfExpression choice ->
-                        choice(choice.getCondition(), choice.getTrueValue(), orElse(choice, choice.getFalseValue()));
-                    case SearchedCaseExpression cases -> cases(cases);
-                    case Predicated comparison -> comparison(comparison);
-                    case LogicalExpression logical -> logical(logical);
-                    case NotExpression not -> new Numeric(Numbers.not(condition(not.getValue())), Type.BOOLEAN);
-                    case Cast cast
-                    when cast.getType().toString().equalsIgnoreCase("double") ->
-                        new Numeric(number(cast.getExpression()).value(), Type.REAL);
-                    default -> throw unsupported(positions.apply(expression), expression);
-                };
+        Meaning meaning = switch (expression) {
+            case LongLiteral literal -> Names.constant(literal.getParsedValue(), Type.INTEGER);
+            case DoubleLiteral literal -> Names.constant(literal.getValue(), Type.REAL);
+            case DecimalLiteral literal -> decimal(literal);
+            case Identifier identifier -> name(identifier);
+            case DereferenceExpression qualified -> qualified(qualified);
+            case ArithmeticUnaryExpression signed -> signed(signed);
+            case ArithmeticBinaryExpression binary ->
+                call(binary, binary.getOperator().getValue(), List.of(binary.getLeft(), binary.getRight()));
+            case FunctionCall call -> call(call, nameOf(call), call.argumentValues());
+            case SubscriptExpression subscript -> element(subscript);
+            case IfExpression choice ->
+                choice(choice.getCondition(), choice.getTrueValue(), orElse(choice, choice.getFalseValue()));
+            case SearchedCaseExpression cases -> cases(cases);
+            case Predicated comparison -> comparison(comparison);
+            case LogicalExpression logical -> logical(logical);
+            case NotExpression not -> new Numeric(Numbers.not(condition(not.getValue())), Type.BOOLEAN);
+            case Cast cast
+            when cast.getType().toString().equalsIgnoreCase("double") ->
+                new Numeric(number(cast.getExpression()).value(), Type.REAL);
+            default -> throw unsupported(positions.apply(expression), expression);
+        };
         depth = outer;
         return meaning;
     }
@@ -103,10 +103,13 @@ final class ExpressionBinder {
     Block asBlock(Node node, Meaning meaning) {
         return switch (meaning) {
             case Block block -> block;
-            case Numeric(var value, var type) when type != Type.BOOLEAN -> new Block(new Term.Numeric(value), Set.of(), Set.of());
+            case Numeric(var value, var type)
+            when type != Type.BOOLEAN -> new Block(new Term.Numeric(value), Set.of(), Set.of());
             case Numeric _ -> throw error(node, "expected a block or a number, but this is a condition");
             case Key _ ->
-                throw error(node, "a block's position depends on block shape, so it can only be joined, grouped or selected");
+                throw error(
+                        node,
+                        "a block's position depends on block shape, so it can only be joined, grouped or selected");
         };
     }
 
@@ -171,11 +174,15 @@ final class ExpressionBinder {
         return scope.find(positions.apply(identifier), Optional.empty(), name)
                 .map(column -> use(identifier, column))
                 .or(() -> Optional.ofNullable(names.numbers().get(name)))
-                .orElseThrow(() -> error(identifier, "unknown name " + name + Names.hint(name, names.numbers().keySet())));
+                .orElseThrow(() -> error(
+                        identifier,
+                        "unknown name " + name
+                                + Names.hint(name, names.numbers().keySet())));
     }
 
     private Meaning qualified(DereferenceExpression expression) {
-        if (!(expression.getBase() instanceof Identifier table) || expression.getField().isEmpty()) {
+        if (!(expression.getBase() instanceof Identifier table)
+                || expression.getField().isEmpty()) {
             throw error(expression, "expected a column, such as w.m");
         }
         String name = Names.of(expression.getField().get());
@@ -226,7 +233,8 @@ final class ExpressionBinder {
                             : "unknown function " + name + Names.hint(name, Blocks.NAMES));
         }
         requireArguments(node, name, operands, arity(name));
-        List<Block> all = operands.stream().map(operand -> asBlock(node, operand)).toList();
+        List<Block> all =
+                operands.stream().map(operand -> asBlock(node, operand)).toList();
         Block first = all.getFirst();
         return switch (name) {
             case "transpose" -> Blocks.transposed(first);
@@ -234,13 +242,19 @@ final class ExpressionBinder {
             case "dropout" ->
                 Blocks.like(
                         first,
-                        new Term.Dropout(first.term(), plain(node, name, operands.get(1)), plain(node, name, operands.get(2))));
+                        new Term.Dropout(
+                                first.term(), plain(node, name, operands.get(1)), plain(node, name, operands.get(2))));
             case "norm" ->
                 Blocks.unary(
                         UnaryFunction.SQRT,
-                        alone(position, squares(position, first), "norm sees one block; write sqrt(sum(pow(norm(m), 2)))"));
+                        alone(
+                                position,
+                                squares(position, first),
+                                "norm sees one block; write sqrt(sum(pow(norm(m), 2)))"));
             case String _ when Blocks.UNARY.containsKey(name) -> Blocks.unary(Blocks.UNARY.get(name), first);
-            case String _ when Blocks.BINARY.containsKey(name) -> blocks.binary(position, Blocks.BINARY.get(name), first, all.getLast());
+            case String _
+            when Blocks.BINARY.containsKey(name) ->
+                blocks.binary(position, Blocks.BINARY.get(name), first, all.getLast());
             default -> {
                 String aggregate = Blocks.CONTRACTIONS.get(name).name().toLowerCase(Locale.ROOT);
                 String otherwise = name + " sees one block; it must stand directly inside " + aggregate + "(...)";
@@ -282,7 +296,8 @@ final class ExpressionBinder {
             List<Expression> operands = call.argumentValues();
             if (Blocks.CONTRACTIONS.get(name) == fold) {
                 requireArguments(call, name, operands, arity(name));
-                return blocks.contract(position, name, operands.stream().map(this::block).toList());
+                return blocks.contract(
+                        position, name, operands.stream().map(this::block).toList());
             }
             if (fold == Fold.SUM
                     && (name.equals("pow") || name.equals("power"))
@@ -304,7 +319,8 @@ final class ExpressionBinder {
         List<Numeric> elements = array.getValues().stream().map(this::number).toList();
         Arithmetic index = steadyInteger(subscript.getIndex(), "a subscript");
         return new Numeric(
-                new Arithmetic.Element(elements.stream().map(Numeric::value).toList(), index), Numbers.common(elements));
+                new Arithmetic.Element(elements.stream().map(Numeric::value).toList(), index),
+                Numbers.common(elements));
     }
 
     private Numeric cases(SearchedCaseExpression cases) {
@@ -312,15 +328,16 @@ final class ExpressionBinder {
         Numeric result = orElse(cases, cases.getDefaultValue());
         for (WhenClause clause : cases.getWhenClauses().reversed()) {
             if (!(clause.getMatch() instanceof WhenClause.Operand(Expression condition))) {
-throw error(clause, "expected a condition on indices");
-}
-result = choice(condition, clause.getResult(), result);
+                throw error(clause, "expected a condition on indices");
+            }
+            result = choice(condition, clause.getResult(), result);
         }
         return result;
     }
 
     private Numeric orElse(Node node, Optional<Expression> otherwise) {
-        return number(otherwise.orElseThrow(() -> error(node, "there is no NULL here, so this needs a value for the other case")));
+        return number(otherwise.orElseThrow(
+                () -> error(node, "there is no NULL here, so this needs a value for the other case")));
     }
 
     private Numeric choice(Expression condition, Expression then, Numeric otherwise) {
@@ -345,7 +362,11 @@ result = choice(condition, clause.getResult(), result);
                 ? Arithmetic.Function.LEAST
                 : Arithmetic.Function.GREATEST;
         return new Numeric(
-                logical.getTerms().stream().map(this::condition).reduce(function::of).orElseThrow(), Type.BOOLEAN);
+                logical.getTerms().stream()
+                        .map(this::condition)
+                        .reduce(function::of)
+                        .orElseThrow(),
+                Type.BOOLEAN);
     }
 
     private Arithmetic plain(Node node, String function, Meaning operand) {

@@ -63,8 +63,10 @@ final class FromBinder {
         return switch (relation) {
             case Join join -> join(join);
             case AliasedRelation aliased -> {
-                if (aliased.getColumnNames() != null && !aliased.getColumnNames().isEmpty()) {
-                    throw context.position(aliased).error("name the columns with AS in a select list, not after the alias");
+                if (aliased.getColumnNames() != null
+                        && !aliased.getColumnNames().isEmpty()) {
+                    throw context.position(aliased)
+                            .error("name the columns with AS in a select list, not after the alias");
                 }
                 yield table(aliased.getRelation(), Optional.of(Names.of(aliased.getAlias())));
             }
@@ -77,8 +79,10 @@ final class FromBinder {
             all.getTerms().forEach(term -> where(term, scope));
             return;
         }
-        ExpressionBinder binder = new ExpressionBinder(context::position, context.names(), scope, keys, Optional.empty());
-        if (condition instanceof Predicated predicated && predicated.getPredicate() instanceof ComparisonPredicate comparison) {
+        ExpressionBinder binder =
+                new ExpressionBinder(context::position, context.names(), scope, keys, Optional.empty());
+        if (condition instanceof Predicated predicated
+                && predicated.getPredicate() instanceof ComparisonPredicate comparison) {
             compare(
                     context.position(predicated.getValue()),
                     comparison.getOperator(),
@@ -95,12 +99,16 @@ final class FromBinder {
             filter(position, Numbers.compare(operator, first.value(), second.value()));
         } else if (equal && left instanceof Key(int first) && right instanceof Key(int second)) {
             keys.join(position, first, second);
-        } else if (equal && left instanceof Key(int key) && right instanceof Numeric(var value, _) && value.equals(Arithmetic.ZERO)) {
+        } else if (equal
+                && left instanceof Key(int key)
+                && right instanceof Numeric(var value, var _)
+                && value.equals(Arithmetic.ZERO)) {
             keys.requireSingle(position, Set.of(key), "this picks its first block only");
         } else if (left instanceof Block || right instanceof Block) {
             throw position.error("a condition cannot look at blocks; multiply by step(...) instead");
         } else {
-            throw position.error("which blocks this condition picks would depend on block shape; positions can only be equal to each other");
+            throw position.error(
+                    "which blocks this condition picks would depend on block shape; positions can only be equal to each other");
         }
     }
 
@@ -127,7 +135,11 @@ final class FromBinder {
             case JoinOn on -> where(on.getExpression(), left.plus(right));
             case JoinUsing using -> {
                 for (Identifier column : using.getColumns()) {
-                    compare(context.position(column), ComparisonPredicate.Operator.EQUAL, shared(left, column), shared(right, column));
+                    compare(
+                            context.position(column),
+                            ComparisonPredicate.Operator.EQUAL,
+                            shared(left, column),
+                            shared(right, column));
                     right = right.merging(Names.of(column));
                 }
             }
@@ -145,7 +157,8 @@ final class FromBinder {
 
     private Scope table(Relation relation, Optional<String> alias) {
         return switch (relation) {
-            case Table table when table.getQueryPeriod().isEmpty() && table.getBranch().isEmpty() -> reference(table, alias);
+            case Table table
+            when table.getQueryPeriod().isEmpty() && table.getBranch().isEmpty() -> reference(table, alias);
             case TableFunctionInvocation call -> add(Generators.bind(call, context), alias.orElse(""), Output.BLOCKS);
             case TableSubquery subquery -> subquery(SelectBinder.body(subquery.getQuery(), context), alias.orElse(""));
             default -> throw ExpressionBinder.unsupported(context.position(relation), relation);
@@ -155,7 +168,10 @@ final class FromBinder {
     private Scope reference(Table table, Optional<String> alias) {
         String family = table.getName().toString().toLowerCase(Locale.ROOT);
         References.Bound bound = References.bind(
-                context.reference(context.position(table), family), context.names(), context.arities(), context::newVariable);
+                context.reference(context.position(table), family),
+                context.names(),
+                context.arities(),
+                context::newVariable);
         loops.addAll(bound.loops());
         if (loops.size() > TABLES_MAX) {
             throw context.position(table).error("a query may have at most " + TABLES_MAX + " unions");
@@ -167,10 +183,14 @@ final class FromBinder {
     }
 
     private Scope subquery(Relation body, String alias) {
-        List<SelectBinder.Bound> branches =
-                branches(body).stream().map(branch -> SelectBinder.bind(branch, context)).toList();
+        List<SelectBinder.Bound> branches = branches(body).stream()
+                .map(branch -> SelectBinder.bind(branch, context))
+                .toList();
         if (branches.size() == 1) {
-            return add(new Source.Subquery(branches.getFirst().query()), alias, branches.getFirst().outputs());
+            return add(
+                    new Source.Subquery(branches.getFirst().query()),
+                    alias,
+                    branches.getFirst().outputs());
         }
         List<Output> outputs = new ArrayList<>(branches.getFirst().outputs());
         for (SelectBinder.Bound branch : branches) {
@@ -179,12 +199,16 @@ final class FromBinder {
                 throw position.error("the branches of this UNION ALL have different numbers of columns");
             }
             for (int column = 0; column < outputs.size(); column++) {
-                outputs.set(column, Output.common(position, outputs.get(column), branch.outputs().get(column)));
+                outputs.set(
+                        column,
+                        Output.common(
+                                position, outputs.get(column), branch.outputs().get(column)));
             }
         }
         int variable = context.newVariable();
         loops.add(new Loop(variable, Arithmetic.ZERO, new Arithmetic.Constant(branches.size() - 1)));
-        List<BlockQuery> queries = branches.stream().map(SelectBinder.Bound::query).toList();
+        List<BlockQuery> queries =
+                branches.stream().map(SelectBinder.Bound::query).toList();
         return add(new Source.Branches(variable, queries), alias, outputs);
     }
 
@@ -211,12 +235,11 @@ final class FromBinder {
         }
         List<Scope.Column> columns = new ArrayList<>();
         for (Output output : outputs) {
-            Meaning meaning =
-                    switch (output) {
-                        case Output.Key(_, int index) -> new Key(ids.get(index));
-                        case Output.Value(_, int rowKey, int colKey) ->
-                            new Block(new Term.Column(values++), axis(ids, rowKey), axis(ids, colKey));
-                    };
+            Meaning meaning = switch (output) {
+                case Output.Key(var _, int index) -> new Key(ids.get(index));
+                case Output.Value(var _, int rowKey, int colKey) ->
+                    new Block(new Term.Column(values++), axis(ids, rowKey), axis(ids, colKey));
+            };
             columns.add(new Scope.Column(table, output.name(), meaning, false));
         }
         return new Scope(columns);

@@ -40,7 +40,8 @@ final class Generators {
     private void collect(List<TableFunctionArgument> given, Context context) {
         List<String> parameters = PARAMETERS.get(function);
         if (parameters == null) {
-            throw position.error("unknown table function " + function + "; there are random_blocks, constant_blocks and zero_blocks");
+            throw position.error("unknown table function " + function
+                    + "; there are random_blocks, constant_blocks and zero_blocks");
         }
         for (TableFunctionArgument argument : given) {
             String next = arguments.size() < parameters.size() ? parameters.get(arguments.size()) : "";
@@ -48,7 +49,8 @@ final class Generators {
             if (!parameters.contains(name)
                     || !(argument.getValue() instanceof Expression value)
                     || arguments.put(name, value) != null) {
-                throw context.position(argument).error(function + " takes " + String.join(", ", parameters) + ", once each");
+                throw context.position(argument)
+                        .error(function + " takes " + String.join(", ", parameters) + ", once each");
             }
         }
     }
@@ -57,12 +59,16 @@ final class Generators {
         Arithmetic rows = binder.steadyInteger(required("row_count"), "a size");
         Arithmetic cols = binder.steadyInteger(required("col_count"), "a size");
         if (!function.equals("random_blocks")) {
-            Arithmetic value = function.equals("zero_blocks") ? Arithmetic.ZERO : binder.number(required("value")).value();
+            Arithmetic value = function.equals("zero_blocks")
+                    ? Arithmetic.ZERO
+                    : binder.number(required("value")).value();
             return new Source.Generated(position, rows, cols, value, Optional.empty());
         }
-        Arithmetic scale = optional("scale").map(value -> binder.number(value).value()).orElse(Arithmetic.ONE);
+        Arithmetic scale =
+                optional("scale").map(value -> binder.number(value).value()).orElse(Arithmetic.ONE);
         Arithmetic stream = optional("stream").map(binder::integer).orElse(Arithmetic.ZERO);
-        Distribution distribution = optional("distribution").map(this::distribution).orElse(Distribution.NORMAL);
+        Distribution distribution =
+                optional("distribution").map(this::distribution).orElse(Distribution.NORMAL);
         return new Source.Generated(position, rows, cols, scale, Optional.of(new Source.Draw(distribution, stream)));
     }
 

@@ -53,7 +53,9 @@ final class Grouping {
     /** Call this once the select list is bound. */
     List<Aggregate> aggregates() {
         if (!aggregates.isEmpty() && bareBlock.isPresent()) {
-            throw bareBlock.get().error("this column must be inside an aggregate; or aggregate in a subquery, and join to that");
+            throw bareBlock
+                    .get()
+                    .error("this column must be inside an aggregate; or aggregate in a subquery, and join to that");
         }
         return List.copyOf(aggregates);
     }

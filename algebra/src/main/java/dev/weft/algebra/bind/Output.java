@@ -19,14 +19,17 @@ sealed interface Output {
 
     /** The column that both branches of a UNION ALL can fill. */
     static Output common(Position position, Output first, Output other) {
-        if (first instanceof Key(_, int index) && other instanceof Key(_, int otherIndex) && index == otherIndex) {
+        if (first instanceof Key(var _, int index)
+                && other instanceof Key(var _, int otherIndex)
+                && index == otherIndex) {
             return first;
         }
         if (first instanceof Value left
                 && other instanceof Value right
                 && agree(left.rowKey(), right.rowKey())
                 && agree(left.colKey(), right.colKey())) {
-            Value both = new Value(first.name(), Math.max(left.rowKey(), right.rowKey()), Math.max(left.colKey(), right.colKey()));
+            Value both = new Value(
+                    first.name(), Math.max(left.rowKey(), right.rowKey()), Math.max(left.colKey(), right.colKey()));
             if (both.rowKey() == NONE || both.rowKey() != both.colKey()) {
                 return both;
             }

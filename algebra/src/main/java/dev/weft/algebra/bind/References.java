@@ -34,12 +34,16 @@ final class References {
             ExpressionBinder binder = ExpressionBinder.ofNumbers(_ -> bracket.position(), names);
             boolean iteration = indices.isEmpty();
             switch (bracket) {
-                case Bracket.Single(_, var value) ->
-                    indices.add(iteration ? binder.integer(value) : binder.steadyInteger(value, "an index after the first"));
+                case Bracket.Single(var _, var value) ->
+                    indices.add(
+                            iteration
+                                    ? binder.integer(value)
+                                    : binder.steadyInteger(value, "an index after the first"));
                 case Bracket.Range(var position, var name, var from, var openTo) -> {
                     Expression to = openTo.orElseThrow(() -> position.error("the range of a union needs an end"));
                     int variable = newVariable.getAsInt();
-                    loops.add(new Loop(variable, end(position, binder, from, iteration), end(position, binder, to, iteration)));
+                    loops.add(new Loop(
+                            variable, end(position, binder, from, iteration), end(position, binder, to, iteration)));
                     Arithmetic index = iteration
                             ? Arithmetic.Function.ADD.of(new Arithmetic.Iteration(), new Arithmetic.Variable(variable))
                             : new Arithmetic.Variable(variable);
@@ -53,7 +57,9 @@ final class References {
                 ? new Source.Relative(Arithmetic.ZERO)
                 : when(reference.brackets().getFirst().position(), indices.removeFirst());
         return new Bound(
-                new Source.Reference(reference.position(), reference.family(), when, List.copyOf(indices)), loops, columns);
+                new Source.Reference(reference.position(), reference.family(), when, List.copyOf(indices)),
+                loops,
+                columns);
     }
 
     private static void requireKnown(Indexed reference, Map<String, Integer> arities) {
@@ -63,7 +69,10 @@ final class References {
             throw reference.position().error("unknown table " + family + Names.hint(family, arities.keySet()));
         }
         if (arity != reference.brackets().size()) {
-            throw reference.position().error(family + " has " + count(arity) + ", not " + reference.brackets().size());
+            throw reference
+                    .position()
+                    .error(family + " has " + count(arity) + ", not "
+                            + reference.brackets().size());
         }
     }
 

@@ -32,7 +32,8 @@ record Scope(List<Column> columns) {
 
     Scope merging(String name) {
         return new Scope(columns.stream()
-                .map(column -> column.name().equals(name) ? new Column(column.table(), name, column.meaning(), true) : column)
+                .map(column ->
+                        column.name().equals(name) ? new Column(column.table(), name, column.meaning(), true) : column)
                 .toList());
     }
 

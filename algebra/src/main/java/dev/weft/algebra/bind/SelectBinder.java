@@ -52,16 +52,25 @@ final class SelectBinder {
             case QuerySpecification select -> new SelectBinder(context, select).bind();
             case TableSubquery parenthesized -> bind(body(parenthesized.getQuery(), context), context);
             case Union _ ->
-                throw context.position(body).error("a union must be aggregated: SELECT r, c, sum(m) FROM (...) GROUP BY r, c");
+                throw context.position(body)
+                        .error("a union must be aggregated: SELECT r, c, sum(m) FROM (...) GROUP BY r, c");
             default -> throw ExpressionBinder.unsupported(context.position(body), body);
         };
     }
 
     static Relation body(Query query, Context context) {
         Position position = context.position(query);
-        refuse(position, "WITH", query.getWith().isPresent() || !query.getFunctions().isEmpty() || !query.getSessionProperties().isEmpty());
+        refuse(
+                position,
+                "WITH",
+                query.getWith().isPresent()
+                        || !query.getFunctions().isEmpty()
+                        || !query.getSessionProperties().isEmpty());
         refuse(position, "ORDER BY", query.getOrderBy().isPresent());
-        refuse(position, "LIMIT or OFFSET", query.getLimit().isPresent() || query.getOffset().isPresent());
+        refuse(
+                position,
+                "LIMIT or OFFSET",
+                query.getLimit().isPresent() || query.getOffset().isPresent());
         return query.getQueryBody();
     }
 
@@ -76,17 +85,23 @@ final class SelectBinder {
         refuse(position, "HAVING", select.getHaving().isPresent());
         refuse(position, "WINDOW", !select.getWindows().isEmpty());
         refuse(position, "ORDER BY", select.getOrderBy().isPresent());
-        refuse(position, "LIMIT or OFFSET", select.getLimit().isPresent() || select.getOffset().isPresent());
+        refuse(
+                position,
+                "LIMIT or OFFSET",
+                select.getLimit().isPresent() || select.getOffset().isPresent());
 
         FromBinder from = new FromBinder(context, keys);
         Scope scope = select.getFrom().map(from::bind).orElse(Scope.EMPTY);
         select.getWhere().ifPresent(condition -> from.where(condition, scope));
-        Grouping grouping = new Grouping(keys, select.getGroupBy().map(clause -> groups(clause, scope)).orElse(Set.of()));
+        Grouping grouping = new Grouping(
+                keys, select.getGroupBy().map(clause -> groups(clause, scope)).orElse(Set.of()));
         List<Item> items = items(scope, grouping);
 
         List<BlockQuery.Aggregate> aggregates = grouping.aggregates();
-        if (aggregates.isEmpty() && (select.getGroupBy().isPresent() || !from.loops().isEmpty())) {
-            throw position.error((from.loops().isEmpty() ? "GROUP BY" : "a union") + " needs an aggregate of blocks: sum or max");
+        if (aggregates.isEmpty()
+                && (select.getGroupBy().isPresent() || !from.loops().isEmpty())) {
+            throw position.error(
+                    (from.loops().isEmpty() ? "GROUP BY" : "a union") + " needs an aggregate of blocks: sum or max");
         }
         List<Integer> selected = new ArrayList<>();
         List<Output> outputs = outputs(items, selected);
@@ -101,15 +116,26 @@ final class SelectBinder {
                 Blocks.difference(positioned, Set.copyOf(selected)),
                 "the result would have a row for each of its blocks; is a join or an aggregate missing?");
         List<Term> values = items.stream()
-                .map(Item::meaning).filter(Block.class::isInstance).map(meaning -> ((Block) meaning).term())
+                .map(Item::meaning)
+                .filter(Block.class::isInstance)
+                .map(meaning -> ((Block) meaning).term())
                 .toList();
         BlockQuery query = new BlockQuery(
-                position, from.sources(), from.loops(), from.filters(), keys.names(), keys.checks(), aggregates, List.copyOf(selected), values);
+                position,
+                from.sources(),
+                from.loops(),
+                from.filters(),
+                keys.names(),
+                keys.checks(),
+                aggregates,
+                List.copyOf(selected),
+                values);
         return new Bound(query, outputs);
     }
 
     private Set<Integer> groups(GroupBy clause, Scope scope) {
-        ExpressionBinder binder = new ExpressionBinder(context::position, context.names(), scope, keys, Optional.empty());
+        ExpressionBinder binder =
+                new ExpressionBinder(context::position, context.names(), scope, keys, Optional.empty());
         Set<Integer> groups = new TreeSet<>();
         for (GroupingElement element : clause.getGroupingElements()) {
             if (!(element instanceof SimpleGroupBy simple)) {
@@ -120,7 +146,8 @@ final class SelectBinder {
                 if (binder.bind(expression) instanceof Key(int key)) {
                     groups.add(keys.classOf(key));
                 } else if (!isZero(expression)) {
-                    throw context.position(written).error("only the positions of blocks, such as r and c, can be grouped by");
+                    throw context.position(written)
+                            .error("only the positions of blocks, such as r and c, can be grouped by");
                 }
             }
         }
@@ -137,15 +164,20 @@ final class SelectBinder {
     }
 
     private List<Item> items(Scope scope, Grouping grouping) {
-        ExpressionBinder binder = new ExpressionBinder(context::position, context.names(), scope, keys, Optional.of(grouping));
+        ExpressionBinder binder =
+                new ExpressionBinder(context::position, context.names(), scope, keys, Optional.of(grouping));
         List<Item> items = new ArrayList<>();
         for (SelectItem item : select.getSelect().getSelectItems()) {
             if (item instanceof SingleColumn column) {
                 Expression expression = column.getExpression();
-                String name = column.getAlias().or(() -> impliedName(expression)).map(Names::of).orElse("");
-                items.add(isZero(expression)
-                        ? new Item(context.position(item), name, new Key(BlockQuery.ZERO))
-                        : item(binder, item, name, binder.bind(expression)));
+                String name = column.getAlias()
+                        .or(() -> impliedName(expression))
+                        .map(Names::of)
+                        .orElse("");
+                items.add(
+                        isZero(expression)
+                                ? new Item(context.position(item), name, new Key(BlockQuery.ZERO))
+                                : item(binder, item, name, binder.bind(expression)));
             } else if (item instanceof AllColumns all && all.getTarget().isEmpty()) {
                 scope.columns().stream()
                         .filter(column -> !column.merged())
@@ -162,7 +194,9 @@ final class SelectBinder {
 
     private Item item(ExpressionBinder binder, Node node, String name, Meaning meaning) {
         return new Item(
-                context.position(node), name, meaning instanceof Key(int key) ? new Key(keys.classOf(key)) : binder.asBlock(node, meaning));
+                context.position(node),
+                name,
+                meaning instanceof Key(int key) ? new Key(keys.classOf(key)) : binder.asBlock(node, meaning));
     }
 
     private static Optional<Identifier> impliedName(Expression expression) {
@@ -212,6 +246,10 @@ final class SelectBinder {
     }
 
     private static int firstOf(List<Integer> selected, Set<Integer> axis) {
-        return selected.stream().filter(axis::contains).findFirst().map(selected::indexOf).orElse(Output.NONE);
+        return selected.stream()
+                .filter(axis::contains)
+                .findFirst()
+                .map(selected::indexOf)
+                .orElse(Output.NONE);
     }
 }

@@ -79,7 +79,8 @@ public sealed interface Arithmetic extends Scalar {
                         ? (truth != 0 ? then : otherwise).given(variables)
                         : new If(known, then.given(variables), otherwise.given(variables));
             }
-            case Element element -> element.pick(element.index().integer(variables)).given(variables);
+            case Element element ->
+                element.pick(element.index().integer(variables)).given(variables);
         };
     }
 
@@ -88,7 +89,9 @@ public sealed interface Arithmetic extends Scalar {
         double value = given(variables).at(0);
         if (value != (int) value) {
             throw new ArithmeticException(
-                    Double.isNaN(value) ? "division by zero" : "%.0f is too large for an index or a size".formatted(value));
+                    Double.isNaN(value)
+                            ? "division by zero"
+                            : "%.0f is too large for an index or a size".formatted(value));
         }
         return (int) value;
     }
@@ -100,7 +103,8 @@ public sealed interface Arithmetic extends Scalar {
             case Iteration() -> iteration;
             case Call(var function, var left, var right) ->
                 function.operation.applyAsDouble(left.at(iteration), right.at(iteration));
-            case If(var condition, var then, var otherwise) -> (condition.at(iteration) != 0 ? then : otherwise).at(iteration);
+            case If(var condition, var then, var otherwise) ->
+                (condition.at(iteration) != 0 ? then : otherwise).at(iteration);
             case Variable _, Element _ -> throw new IllegalStateException("the variables are not filled in: " + this);
         };
     }
@@ -110,9 +114,10 @@ public sealed interface Arithmetic extends Scalar {
         return switch (this) {
             case Constant _, Variable _ -> false;
             case Iteration() -> true;
-            case Call(_, var left, var right) -> left.varies() || right.varies();
-            case If(var condition, var then, var otherwise) -> condition.varies() || then.varies() || otherwise.varies();
-            case Element(var array, _) -> array.stream().anyMatch(Arithmetic::varies);
+            case Call(var _, var left, var right) -> left.varies() || right.varies();
+            case If(var condition, var then, var otherwise) ->
+                condition.varies() || then.varies() || otherwise.varies();
+            case Element(var array, var _) -> array.stream().anyMatch(Arithmetic::varies);
         };
     }
 }

@@ -12,7 +12,8 @@ final class Budget {
     void spend(Position position, long units) {
         spent += Math.max(0, units);
         if (spent > UNITS_MAX) {
-            throw position.error("the program is too large: it unrolls to more than " + UNITS_MAX + " tables and operators");
+            throw position.error(
+                    "the program is too large: it unrolls to more than " + UNITS_MAX + " tables and operators");
         }
     }
 }

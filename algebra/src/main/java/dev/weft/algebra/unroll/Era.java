@@ -58,14 +58,18 @@ final class Era {
     Target resolve(Source.Reference reference, int[] variables) {
         Slot member = new Slot(
                 reference.family(),
-                reference.indices().stream().map(index -> index.integer(variables)).toList());
-        long lag =
-                switch (reference.when()) {
-                    case Source.Relative(var offset) -> -(long) offset.integer(variables);
-                    case Source.Fixed(long iteration) -> first - iteration;
-                };
+                reference.indices().stream()
+                        .map(index -> index.integer(variables))
+                        .toList());
+        long lag = switch (reference.when()) {
+            case Source.Relative(var offset) -> -(long) offset.integer(variables);
+            case Source.Fixed(long iteration) -> first - iteration;
+        };
         if (lag < 0) {
-            throw reference.position().error("iteration " + first + " cannot read " + Instance.name(member, first - lag) + ", which comes later");
+            throw reference
+                    .position()
+                    .error("iteration " + first + " cannot read " + Instance.name(member, first - lag)
+                            + ", which comes later");
         }
         // An iteration that a constant names is an era of its own, so it is either this era or before it.
         if (reference.when() instanceof Source.Fixed(long iteration) && lag > (first == last ? 1 : 0)) {
@@ -130,9 +134,11 @@ final class Era {
 
     String undefined(Slot member, long iteration) {
         return switch (member.family()) {
-            case String family when !families.has(family) ->
+            case String family
+            when !families.has(family) ->
                 "this model has no " + (family.equals("features") ? "features" : "label, so there is no " + family);
-            case "features", "labels", "class_weights" -> "there is no " + Instance.name(member, iteration) + ": batches count from 1";
+            case "features", "labels", "class_weights" ->
+                "there is no " + Instance.name(member, iteration) + ": batches count from 1";
             default -> "no definition covers " + Instance.name(member, iteration) + "; is a base case missing?";
         };
     }
@@ -146,6 +152,7 @@ final class Era {
                 .limit(CYCLE_SHOWN_MAX)
                 .map(member -> Instance.name(member, iteration) + " -> ")
                 .collect(Collectors.joining());
-        return "definitions form a cycle: " + shown + (members.size() > CYCLE_SHOWN_MAX ? "... -> " : "") + Instance.name(again, iteration);
+        return "definitions form a cycle: " + shown + (members.size() > CYCLE_SHOWN_MAX ? "... -> " : "")
+                + Instance.name(again, iteration);
     }
 }

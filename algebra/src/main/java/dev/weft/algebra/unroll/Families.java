@@ -33,14 +33,16 @@ final class Families {
     }
 
     boolean definedOnlyAt(String family, long iteration) {
-        return byFamily.get(family).stream().allMatch(template -> template.first() == iteration && template.last() == iteration);
+        return byFamily.get(family).stream()
+                .allMatch(template -> template.first() == iteration && template.last() == iteration);
     }
 
     Optional<Instance> find(Slot member, long iteration) {
         Optional<Instance> found = Optional.empty();
         for (Template template : byFamily.getOrDefault(member.family(), List.of())) {
-            Optional<int[]> variables =
-                    template.covers(iteration) ? Instance.located(template, () -> template.match(member.indices())) : Optional.empty();
+            Optional<int[]> variables = template.covers(iteration)
+                    ? Instance.located(template, () -> template.match(member.indices()))
+                    : Optional.empty();
             if (variables.isPresent()) {
                 found.ifPresent(earlier -> overlap(earlier.template(), template, member, iteration));
                 found = Optional.of(new Instance(member, template, variables.get()));
@@ -68,7 +70,8 @@ final class Families {
                 prefixes = longer;
             }
             return prefixes.stream()
-                    .map(indices -> new Slot(template.family(), Arrays.stream(indices).boxed().toList()))
+                    .map(indices -> new Slot(
+                            template.family(), Arrays.stream(indices).boxed().toList()))
                     .toList();
         });
     }
@@ -77,7 +80,9 @@ final class Families {
     private void requireNoOverlap(Template template) {
         List<Template> family = byFamily.get(template.family());
         if (family.size() > DEFINITIONS_PER_FAMILY_MAX) {
-            throw template.position().error(template.family() + " has more than " + DEFINITIONS_PER_FAMILY_MAX + " definitions; use ranges");
+            throw template.position()
+                    .error(template.family() + " has more than " + DEFINITIONS_PER_FAMILY_MAX
+                            + " definitions; use ranges");
         }
         for (Template earlier : family) {
             if (earlier == template) {
@@ -106,6 +111,7 @@ final class Families {
 
     private static void overlap(Template earlier, Template later, Slot member, long iteration) {
         throw later.position()
-                .error("patterns overlap: the definition at " + earlier.position() + " also defines " + Instance.name(member, iteration));
+                .error("patterns overlap: the definition at " + earlier.position() + " also defines "
+                        + Instance.name(member, iteration));
     }
 }

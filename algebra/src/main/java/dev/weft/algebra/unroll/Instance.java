@@ -22,6 +22,7 @@ record Instance(Slot member, Template template, int[] variables) {
 
     /** A member as the text would write it. */
     static String name(Slot member, long iteration) {
-        return member.family() + "[" + iteration + "]" + member.toString().substring(member.family().length());
+        return member.family() + "[" + iteration + "]"
+                + member.toString().substring(member.family().length());
     }
 }

@@ -91,10 +91,14 @@ final class Lowering {
         query.checks().forEach(check -> check(check, query.keyNames(), extents, instance));
         TermLowering terms = terms(instance, columns, List.of());
         return new Table(
-                query.keys().stream().map(key -> key == BlockQuery.ZERO ? Extent.SINGLE : extents.get(key)).toList(),
+                query.keys().stream()
+                        .map(key -> key == BlockQuery.ZERO ? Extent.SINGLE : extents.get(key))
+                        .toList(),
                 query.aggregates().isEmpty()
                         ? query.values().stream().map(terms::lower).toList()
-                        : query.aggregates().stream().map(aggregate -> terms.lower(aggregate.term())).toList());
+                        : query.aggregates().stream()
+                                .map(aggregate -> terms.lower(aggregate.term()))
+                                .toList());
     }
 
     private Table fold(BlockQuery query, Instance instance, Table sofar, Table next) {
@@ -103,9 +107,13 @@ final class Lowering {
             Value left = sofar.values().get(index);
             Value right = next.values().get(index);
             if (!left.kept().equals(right.kept())) {
-                throw error(query.position(), instance, "shapes do not match: this union has both " + left + " and " + right);
+                throw error(
+                        query.position(),
+                        instance,
+                        "shapes do not match: this union has both " + left + " and " + right);
             }
-            BinaryFunction function = query.aggregates().get(index).fold() == Fold.SUM ? BinaryFunction.ADD : BinaryFunction.MAX;
+            BinaryFunction function =
+                    query.aggregates().get(index).fold() == Fold.SUM ? BinaryFunction.ADD : BinaryFunction.MAX;
             Formula formula = new Formula.Binary(function, new Formula.Input(0), new Formula.Input(1));
             folded.add(matrices.apply(formula, List.of(left, right), List.of(), false));
         }
@@ -116,47 +124,66 @@ final class Lowering {
         return switch (source) {
             case Source.Reference reference -> {
                 Target target = era.resolve(reference, instance.variables());
-                yield Table.of(target instanceof Target.Current ? values.get(target.member()) : matrices.add(past.apply(target)));
+                yield Table.of(
+                        target instanceof Target.Current
+                                ? values.get(target.member())
+                                : matrices.add(past.apply(target)));
             }
             case Source.Batch(var part) -> {
-                int cols =
-                        switch (part) {
-                            case FEATURES -> mode.signature().featureWidth();
-                            case LABELS -> mode.signature().labelWidth();
-                            case WEIGHTS -> 1;
-                        };
+                int cols = switch (part) {
+                    case FEATURES -> mode.signature().featureWidth();
+                    case LABELS -> mode.signature().labelWidth();
+                    case WEIGHTS -> 1;
+                };
                 yield Table.of(matrices.add(new Operator.Batch(new Shape(mode.rows(), cols, true), part)));
             }
-            case Source.Generated generated -> Table.of(terms(instance, List.of(), List.of()).generate(generated));
+            case Source.Generated generated ->
+                Table.of(terms(instance, List.of(), List.of()).generate(generated));
             case Source.Subquery(var query) -> query(query, instance);
-            case Source.Branches(int variable, var queries) -> query(queries.get(instance.variables()[variable]), instance);
+            case Source.Branches(int variable, var queries) ->
+                query(queries.get(instance.variables()[variable]), instance);
         };
     }
 
     private void check(Check check, List<String> names, List<Extent> extents, Instance instance) {
-        Function<Integer, String> spans = key -> names.get(key) + " spans " + (extents.get(key).batched() ? "the batch of " : "") + extents.get(key).length();
+        Function<Integer, String> spans =
+                key -> names.get(key) + " spans " + (extents.get(key).batched() ? "the batch of " : "")
+                        + extents.get(key).length();
         switch (check) {
             case Check.Same(var position, int left, int right) -> {
                 if (extents.get(left).length() != extents.get(right).length()) {
-                    throw error(position, instance, "shapes do not match: " + spans.apply(left) + " but " + spans.apply(right));
+                    throw error(
+                            position,
+                            instance,
+                            "shapes do not match: " + spans.apply(left) + " but " + spans.apply(right));
                 }
             }
             case Check.Single(var position, int key, String otherwise) -> {
                 if (!extents.get(key).equals(Extent.SINGLE)) {
-                    throw error(position, instance, "the result would depend on block shape: " + spans.apply(key) + ", and " + otherwise);
+                    throw error(
+                            position,
+                            instance,
+                            "the result would depend on block shape: " + spans.apply(key) + ", and " + otherwise);
                 }
             }
             case Check.OneWide(var position, var keys) -> {
-                List<Integer> wide = keys.stream().filter(key -> !extents.get(key).equals(Extent.SINGLE)).toList();
+                List<Integer> wide = keys.stream()
+                        .filter(key -> !extents.get(key).equals(Extent.SINGLE))
+                        .toList();
                 if (wide.size() > 1) {
-                    throw error(position, instance, "the result would depend on block shape: " + names.get(wide.get(0)) + " and " + names.get(wide.get(1)) + " are not joined");
+                    throw error(
+                            position,
+                            instance,
+                            "the result would depend on block shape: " + names.get(wide.get(0)) + " and "
+                                    + names.get(wide.get(1)) + " are not joined");
                 }
             }
         }
     }
 
     private TermLowering terms(Instance instance, List<Value> columns, List<Value> aggregates) {
-        return new TermLowering(matrices, mode.signature().seed(), mode.training(), instance.variables(), columns, aggregates);
+        return new TermLowering(
+                matrices, mode.signature().seed(), mode.training(), instance.variables(), columns, aggregates);
     }
 
     private ProgramException error(Position position, Instance instance, String problem) {

@@ -30,13 +30,16 @@ final class Matrices {
     }
 
     private Value storedProduct(Value left, Value right) {
-        Shape shape = new Shape(left.rows().length(), right.cols().length(), left.rows().batched());
-        return add(new Operator.Product(shape, left.operator(), left.transposed(), right.operator(), right.transposed()));
+        Shape shape = new Shape(
+                left.rows().length(), right.cols().length(), left.rows().batched());
+        return add(
+                new Operator.Product(shape, left.operator(), left.transposed(), right.operator(), right.transposed()));
     }
 
     Value reduce(Fold fold, Axis over, Value input) {
         if (input.transposed()) {
-            return reduce(fold, over == Axis.ROWS ? Axis.COLS : Axis.ROWS, input.flipped()).flipped();
+            return reduce(fold, over == Axis.ROWS ? Axis.COLS : Axis.ROWS, input.flipped())
+                    .flipped();
         }
         if ((over == Axis.ROWS ? input.rows() : input.cols()).equals(Value.Extent.SINGLE)) {
             return input;
@@ -55,15 +58,24 @@ final class Matrices {
     Value apply(Formula formula, List<Value> inputs, List<Scalar> parameters, boolean positional) {
         boolean flip = !positional
                 && inputs.stream()
-                        .max(Comparator.comparing((Value input) -> input.stored().batched())
+                        .max(Comparator.comparing(
+                                        (Value input) -> input.stored().batched())
                                 .thenComparingLong(input -> input.stored().bytes())
                                 .thenComparing(input -> !input.transposed()))
                         .map(Value::transposed)
                         .orElse(false);
-        List<Value> operands = inputs.stream().map(input -> stored(flip ? input.flipped() : input)).toList();
+        List<Value> operands = inputs.stream()
+                .map(input -> stored(flip ? input.flipped() : input))
+                .toList();
         Shape shape = new Shape(
-                operands.stream().mapToInt(operand -> operand.stored().rows()).max().orElse(1),
-                operands.stream().mapToInt(operand -> operand.stored().cols()).max().orElse(1),
+                operands.stream()
+                        .mapToInt(operand -> operand.stored().rows())
+                        .max()
+                        .orElse(1),
+                operands.stream()
+                        .mapToInt(operand -> operand.stored().cols())
+                        .max()
+                        .orElse(1),
                 operands.stream().anyMatch(operand -> operand.stored().batched()));
         Value result = add(new Operator.Apply(
                 shape, formula, operands.stream().map(Value::operator).toList(), List.copyOf(parameters)));
@@ -80,7 +92,8 @@ final class Matrices {
         }
         if (graph.get(value.operator()) instanceof Operator.Product product) {
             return storedProduct(
-                    operand(product.right(), !product.transposeRight()), operand(product.left(), !product.transposeLeft()));
+                    operand(product.right(), !product.transposeRight()),
+                    operand(product.left(), !product.transposeLeft()));
         }
         return add(new Operator.Transpose(value.kept(), value.operator()));
     }

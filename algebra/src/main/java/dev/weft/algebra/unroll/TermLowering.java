@@ -26,7 +26,7 @@ record TermLowering(
             case Term.Product(var left, var right) -> matrices.product(lower(left), lower(right));
             case Term.Reduced(var fold, var over, var operand) -> matrices.reduce(fold, over, lower(operand));
             case Term.Total(var operand) -> matrices.total(lower(operand));
-            case Term.Dropout(var operand, _, _) when !training -> lower(operand);
+            case Term.Dropout(var operand, var _, var _) when !training -> lower(operand);
             case Term.Dropout dropout -> dropout(dropout);
             case Term.Numeric _, Term.Unary _, Term.Binary _, Term.Power _ -> {
                 Elementwise work = new Elementwise();
@@ -48,7 +48,8 @@ record TermLowering(
             int key = work.parameter(new RandomKey(seed, stream.given(variables), false));
             formula = new Formula.Binary(BinaryFunction.MULTIPLY, new Formula.Random(distribution, key), formula);
         }
-        return matrices.add(new Operator.Apply(new Shape(rows, cols, false), formula, List.of(), List.copyOf(work.parameters)));
+        return matrices.add(
+                new Operator.Apply(new Shape(rows, cols, false), formula, List.of(), List.copyOf(work.parameters)));
     }
 
     private Formula formula(Term term, Elementwise work) {
@@ -88,7 +89,8 @@ record TermLowering(
         int key = work.parameter(new RandomKey(seed, dropout.stream().given(variables), true));
         Formula margin = new Formula.Binary(
                 BinaryFunction.SUBTRACT, new Formula.Random(Formula.Distribution.UNIFORM, key), work.number(rate));
-        return matrices.apply(new Formula.Binary(BinaryFunction.GATE, scaled, margin), work.inputs, work.parameters, true);
+        return matrices.apply(
+                new Formula.Binary(BinaryFunction.GATE, scaled, margin), work.inputs, work.parameters, true);
     }
 
     /** The inputs and parameters of a formula in the making. */

@@ -43,7 +43,7 @@ final class Timeline {
         unroll(budget);
         lagMax = eras.values().stream()
                 .flatMap(era -> era.past().keySet().stream())
-                .mapToInt(target -> target instanceof Target.Lagged(_, int lag) ? lag : 1)
+                .mapToInt(target -> target instanceof Target.Lagged(var _, int lag) ? lag : 1)
                 .max()
                 .orElse(1);
     }
@@ -57,7 +57,8 @@ final class Timeline {
             }
             isolateFixedIterations(template.query(), starts);
             if (starts.size() > ERAS_MAX) {
-                throw template.position().error("the definitions may change at most " + ERAS_MAX + " times over the iterations");
+                throw template.position()
+                        .error("the definitions may change at most " + ERAS_MAX + " times over the iterations");
             }
         }
         return starts;
@@ -66,9 +67,11 @@ final class Timeline {
     private static void isolateFixedIterations(BlockQuery query, NavigableSet<Long> starts) {
         for (Source source : query.sources()) {
             switch (source) {
-                case Source.Reference(_, _, Source.Fixed(long iteration), _) -> starts.addAll(List.of(iteration, iteration + 1));
+                case Source.Reference(var _, var _, Source.Fixed(long iteration), var _) ->
+                    starts.addAll(List.of(iteration, iteration + 1));
                 case Source.Subquery(var inner) -> isolateFixedIterations(inner, starts);
-                case Source.Branches(_, var queries) -> queries.forEach(inner -> isolateFixedIterations(inner, starts));
+                case Source.Branches(var _, var queries) ->
+                    queries.forEach(inner -> isolateFixedIterations(inner, starts));
                 case Source.Reference _, Source.Batch _, Source.Generated _ -> {}
             }
         }
@@ -123,15 +126,15 @@ final class Timeline {
     static long earliest(Era reader, Target target) {
         return switch (target) {
             case Target.Current _ -> reader.first();
-            case Target.Lagged(_, int lag) -> reader.first() - lag;
-            case Target.Pinned(_, long iteration) -> iteration;
+            case Target.Lagged(var _, int lag) -> reader.first() - lag;
+            case Target.Pinned(var _, long iteration) -> iteration;
         };
     }
 
     /** The eras that make what another reads. */
     Collection<Era> writers(Era reader, Target target) {
         long earliest = earliest(reader, target);
-        long latest = target instanceof Target.Lagged(_, int lag) ? reader.last() - lag : earliest;
+        long latest = target instanceof Target.Lagged(var _, int lag) ? reader.last() - lag : earliest;
         return eras.subMap(eraOf(earliest).first(), true, latest, true).values();
     }
 

@@ -52,7 +52,8 @@ public final class UnrolledProgram implements Program {
         for (Era era : timeline.eras()) {
             era.past().forEach((target, position) -> requireSteadyShape(era, target, position));
             if (era.first() > 0) {
-                clause(LOSS).ifPresent(position -> requireNumber(training.get(era).valueOf(LOSS), position));
+                clause(LOSS)
+                        .ifPresent(position -> requireNumber(training.get(era).valueOf(LOSS), position));
                 clause(PREDICT).ifPresent(position -> requireScorable(era, position));
             }
         }
@@ -111,7 +112,9 @@ public final class UnrolledProgram implements Program {
             }
         }
         Lowering lowering = lowering(era, new Lowering.Mode(signature, rows, false), budget);
-        instances.stream().filter(instance -> needed.contains(instance.member())).forEach(lowering::lower);
+        instances.stream()
+                .filter(instance -> needed.contains(instance.member()))
+                .forEach(lowering::lower);
         return extract(lowering.matrices(), new LinkedHashMap<>(), Optional.of(lowering.valueOf(PREDICT)));
     }
 
@@ -130,7 +133,8 @@ public final class UnrolledProgram implements Program {
         return new Lowering(
                 era,
                 mode,
-                target -> new Operator.Read(shape(target.member(), Timeline.earliest(era, target)), timeline.slotOf(target)),
+                target -> new Operator.Read(
+                        shape(target.member(), Timeline.earliest(era, target)), timeline.slotOf(target)),
                 budget);
     }
 
@@ -150,15 +154,16 @@ public final class UnrolledProgram implements Program {
         for (Era writer : timeline.writers(reader, target)) {
             Value later = training.get(writer).valueOf(member);
             if (!later.kept().equals(first.kept())) {
-                throw position.error("shapes do not match: " + Instance.name(member, earliest) + " is " + first + " but "
-                        + Instance.name(member, writer.first()) + " is " + later);
+                throw position.error("shapes do not match: " + Instance.name(member, earliest) + " is " + first
+                        + " but " + Instance.name(member, writer.first()) + " is " + later);
             }
         }
     }
 
     private static void requireNumber(Value loss, Position position) {
         if (!loss.stored().equals(new Shape(1, 1, false))) {
-            throw position.error("LOSS must be one number for the whole batch, such as sum(total(m)), but this is " + loss);
+            throw position.error(
+                    "LOSS must be one number for the whole batch, such as sum(total(m)), but this is " + loss);
         }
     }
 
@@ -168,14 +173,15 @@ public final class UnrolledProgram implements Program {
         try {
             step = scoring(era, signature.batchSize() == 2 ? 3 : 2);
         } catch (ProgramException e) {
-            throw new ProgramException(e.line(), e.column(), "PREDICT must work for any number of rows, but " + e.problem());
+            throw new ProgramException(
+                    e.line(), e.column(), "PREDICT must work for any number of rows, but " + e.problem());
         }
         List<Operator> operators = step.operators();
         if (!operators.get(step.result().orElseThrow()).shape().batched()) {
             throw position.error("PREDICT must have a row for each row of the features");
         }
         for (Operator operator : operators) {
-            if (operator instanceof Operator.Batch(_, var part) && part != Operator.BatchPart.FEATURES) {
+            if (operator instanceof Operator.Batch(var _, var part) && part != Operator.BatchPart.FEATURES) {
                 throw position.error("PREDICT must not depend on the labels");
             }
             if (mixesExamples(operator, operators)) {
@@ -185,11 +191,14 @@ public final class UnrolledProgram implements Program {
     }
 
     private static boolean mixesExamples(Operator operator, List<Operator> operators) {
-        boolean readsBatch = operator.inputs().stream().anyMatch(input -> operators.get(input).shape().batched());
+        boolean readsBatch = operator.inputs().stream()
+                .anyMatch(input -> operators.get(input).shape().batched());
         return switch (operator) {
-            case Operator.Product product when operators.get(product.right()).shape().batched() -> true;
+            case Operator.Product product
+            when operators.get(product.right()).shape().batched() -> true;
             // A fixed matrix that happens to have as many rows as were tried.
-            case Operator.Apply apply when readsBatch ->
+            case Operator.Apply apply
+            when readsBatch ->
                 apply.inputs().stream()
                         .map(input -> operators.get(input).shape())
                         .anyMatch(shape -> !shape.batched() && shape.rows() > 1);

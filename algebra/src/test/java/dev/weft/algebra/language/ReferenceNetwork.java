@@ -42,7 +42,8 @@ final class ReferenceNetwork {
         Map<Slot, double[][]> gradients = new HashMap<>();
         state.forEach((slot, values) -> {
             if (slot.family().equals("weights") || slot.family().equals("biases")) {
-                gradients.put(slot, Run.table(values.length, values[0].length, (row, col) -> slope(batch, values[row], col)));
+                gradients.put(
+                        slot, Run.table(values.length, values[0].length, (row, col) -> slope(batch, values[row], col)));
             }
         });
         gradients.forEach((slot, gradient) -> update(slot, gradient, iteration));
@@ -78,18 +79,17 @@ final class ReferenceNetwork {
         for (int row = 0; row < values.length; row++) {
             for (int col = 0; col < values[row].length; col++) {
                 double slope = gradient[row][col] + options.weightDecay() * values[row][col];
-                double direction =
-                        switch (options.optimizer()) {
-                            case SGD -> slope;
-                            case MOMENTUM -> first[row][col] = iteration == 1 ? slope : 0.9 * first[row][col] + slope;
-                            case ADAM -> {
-                                first[row][col] = 0.9 * first[row][col] + (1 - 0.9) * slope;
-                                second[row][col] = 0.999 * second[row][col] + (1 - 0.999) * slope * slope;
-                                double mean = first[row][col] / (1 - Math.pow(0.9, iteration));
-                                double square = second[row][col] / (1 - Math.pow(0.999, iteration));
-                                yield mean / (Math.sqrt(square) + 1e-8);
-                            }
-                        };
+                double direction = switch (options.optimizer()) {
+                    case SGD -> slope;
+                    case MOMENTUM -> first[row][col] = iteration == 1 ? slope : 0.9 * first[row][col] + slope;
+                    case ADAM -> {
+                        first[row][col] = 0.9 * first[row][col] + (1 - 0.9) * slope;
+                        second[row][col] = 0.999 * second[row][col] + (1 - 0.999) * slope * slope;
+                        double mean = first[row][col] / (1 - Math.pow(0.9, iteration));
+                        double square = second[row][col] / (1 - Math.pow(0.999, iteration));
+                        yield mean / (Math.sqrt(square) + 1e-8);
+                    }
+                };
                 values[row][col] -= learningRate * direction;
             }
         }

@@ -36,12 +36,16 @@ final class Run {
     /** @return the loss, or NaN if there is none */
     double step(Batch batch) {
         version++;
-        Interpreter.Outcome outcome = Interpreter.run(program.step(version), version, slots::get, part -> matrix(
-                switch (part) {
-                    case FEATURES -> batch.features();
-                    case LABELS -> batch.labels();
-                    case WEIGHTS -> batch.weights();
-                }));
+        Interpreter.Outcome outcome = Interpreter.run(
+                program.step(version),
+                version,
+                slots::get,
+                part -> matrix(
+                        switch (part) {
+                            case FEATURES -> batch.features();
+                            case LABELS -> batch.labels();
+                            case WEIGHTS -> batch.weights();
+                        }));
         slots = outcome.state();
         return outcome.result().map(loss -> (double) loss.get(0, 0)).orElse(Double.NaN);
     }
@@ -54,7 +58,11 @@ final class Run {
     }
 
     double[][] predict(double[][] features) {
-        return array(Interpreter.run(program.scoring(version, features.length).orElseThrow(), version + 1, slots::get, _ -> matrix(features))
+        return array(Interpreter.run(
+                        program.scoring(version, features.length).orElseThrow(),
+                        version + 1,
+                        slots::get,
+                        _ -> matrix(features))
                 .result()
                 .orElseThrow());
     }
@@ -84,15 +92,22 @@ final class Run {
     }
 
     static double[][] combine(double[][] left, double[][] right, DoubleBinaryOperator function) {
-        return table(left.length, left[0].length, (row, col) -> function.applyAsDouble(left[row][col], right[row][col]));
+        return table(
+                left.length, left[0].length, (row, col) -> function.applyAsDouble(left[row][col], right[row][col]));
     }
 
     /** @param tolerance as a share of the largest expected magnitude */
     static void assertClose(Object name, double[][] actual, double[][] expected, double tolerance) {
-        double largest = Arrays.stream(expected).flatMapToDouble(Arrays::stream).map(Math::abs).max().orElseThrow();
+        double largest = Arrays.stream(expected)
+                .flatMapToDouble(Arrays::stream)
+                .map(Math::abs)
+                .max()
+                .orElseThrow();
         assertThat(actual).as("%s", name).hasDimensions(expected.length, expected[0].length);
         for (int row = 0; row < expected.length; row++) {
-            assertThat(actual[row]).as("row %d of %s", row, name).containsExactly(expected[row], within(largest * tolerance));
+            assertThat(actual[row])
+                    .as("row %d of %s", row, name)
+                    .containsExactly(expected[row], within(largest * tolerance));
         }
     }
 

@@ -53,7 +53,10 @@ final class StandardNetworkTest {
 
             assertThat(run.step(batch)).isCloseTo(loss, within(1e-5 * loss));
             assertThat(run.state().keySet()).isEqualTo(reference.state().keySet());
-            reference.state().forEach((slot, expected) -> Run.assertClose(slot, run.state().get(slot), expected, 1e-4));
+            reference
+                    .state()
+                    .forEach((slot, expected) ->
+                            Run.assertClose(slot, run.state().get(slot), expected, 1e-4));
         }
     }
 
@@ -95,7 +98,9 @@ final class StandardNetworkTest {
     void hugeLogitsGiveAFiniteLoss() {
         Options options = new Options(Task.CLASSIFICATION, List.of(), Activation.RELU, Optimizer.SGD, 0, 0, false);
         Run run = new Run(bind(options, ROWS, 0));
-        assertThat(run.step(batch(options, new Random(5), ROWS, 1e4))).isFinite().isGreaterThan(100);
+        assertThat(run.step(batch(options, new Random(5), ROWS, 1e4)))
+                .isFinite()
+                .isGreaterThan(100);
     }
 
     @Test
@@ -134,7 +139,8 @@ final class StandardNetworkTest {
     private static List<double[][]> masks(Options options, int iteration) {
         List<double[][]> masks = new ArrayList<>();
         for (int layer = 1; options.dropout() > 0 && layer <= options.hidden().size(); layer++) {
-            Run run = new Run(Programs.bind("""
+            Run run = new Run(Programs.bind(
+                    """
                     mask[i:0...] AS (SELECT r, c, dropout(m, %s, %s) FROM TABLE(constant_blocks(batch_size, %s, 1))),
                     keep[i:1...] AS (SELECT * FROM mask[i-1])
                     """.formatted(options.dropout(), layer, options.hidden().get(layer - 1)), signature(ROWS, 0)));

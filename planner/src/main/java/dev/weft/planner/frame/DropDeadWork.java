@@ -10,11 +10,15 @@ final class DropDeadWork {
     private DropDeadWork() {}
 
     static Frame apply(Frame frame) {
-        BitSet needed = Graph.needed(frame.operators(), FrameBuilder.outputs(frame).stream().boxed().toList());
+        BitSet needed = Graph.needed(
+                frame.operators(), FrameBuilder.outputs(frame).stream().boxed().toList());
         if (needed.cardinality() == frame.operators().size()) {
             return frame;
         }
         return FrameBuilder.rewrite(
-                frame, (builder, id, operator) -> needed.get(id) ? builder.add(operator, frame.iterations().get(id)) : GONE);
+                frame,
+                (builder, id, operator) -> needed.get(id)
+                        ? builder.add(operator, frame.iterations().get(id))
+                        : GONE);
     }
 }

@@ -20,13 +20,14 @@ final class Formulas {
     /** Whether an operator's value can differ between iterations even if its inputs do not. */
     static boolean varies(Operator operator) {
         return operator instanceof Operator.Batch
-                || (operator instanceof Operator.Apply apply && apply.parameters().stream().anyMatch(Scalar::varies));
+                || (operator instanceof Operator.Apply apply
+                        && apply.parameters().stream().anyMatch(Scalar::varies));
     }
 
     static int size(Formula formula) {
         return switch (formula) {
-            case Formula.Unary(_, var operand) -> 1 + size(operand);
-            case Formula.Binary(_, var left, var right) -> 1 + size(left) + size(right);
+            case Formula.Unary(var _, var operand) -> 1 + size(operand);
+            case Formula.Binary(var _, var left, var right) -> 1 + size(left) + size(right);
             default -> 1;
         };
     }
@@ -44,10 +45,13 @@ final class Formulas {
         return switch (part) {
             case Formula.Constant _ -> part;
             case Formula.Input(int index) -> operands.apply(owner.inputs().get(index));
-            case Formula.Parameter(int index) -> new Formula.Parameter(place(parameters, owner.parameters().get(index)));
+            case Formula.Parameter(int index) ->
+                new Formula.Parameter(place(parameters, owner.parameters().get(index)));
             case Formula.Random(var distribution, int key) ->
-                new Formula.Random(distribution, place(parameters, owner.parameters().get(key)));
-            case Formula.Unary(var function, var operand) -> new Formula.Unary(function, adopt(owner, operand, operands));
+                new Formula.Random(
+                        distribution, place(parameters, owner.parameters().get(key)));
+            case Formula.Unary(var function, var operand) ->
+                new Formula.Unary(function, adopt(owner, operand, operands));
             case Formula.Binary(var function, var left, var right) ->
                 new Formula.Binary(function, adopt(owner, left, operands), adopt(owner, right, operands));
         };
@@ -63,7 +67,9 @@ final class Formulas {
         Formula formula = fused.adopt(
                 consumer,
                 consumer.formula(),
-                operand -> operand == input ? fused.adopt(producer, producer.formula(), fused::input) : fused.input(operand));
+                operand -> operand == input
+                        ? fused.adopt(producer, producer.formula(), fused::input)
+                        : fused.input(operand));
         return fused.build(consumer.shape(), formula);
     }
 

@@ -32,7 +32,8 @@ final class FrameBuilder {
         FrameBuilder builder = new FrameBuilder();
         int[] ids = new int[frame.operators().size()];
         for (int id = 0; id < ids.length; id++) {
-            ids[id] = replacement.of(builder, id, Graph.rewired(frame.operators().get(id), input -> ids[input]));
+            ids[id] =
+                    replacement.of(builder, id, Graph.rewired(frame.operators().get(id), input -> ids[input]));
         }
         frame.results().forEach(result -> builder.result(result, 0, id -> ids[id]));
         frame.exports().forEach((slot, id) -> builder.export(slot, ids[id]));

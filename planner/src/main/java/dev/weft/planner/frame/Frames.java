@@ -6,6 +6,7 @@ import dev.weft.algebra.Step;
 import dev.weft.planner.frame.cut.ByteCutter;
 import dev.weft.planner.frame.cut.Cutter;
 import dev.weft.planner.frame.cut.Dependencies;
+import dev.weft.planner.frame.cut.IterationCutter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -42,7 +43,8 @@ public final class Frames implements Iterator<Frame> {
         }
 
         private static int size(Frame frame) {
-            return (int) frame.operators().stream().filter(Dependencies::computes).count();
+            return (int)
+                    frame.operators().stream().filter(Dependencies::computes).count();
         }
     }
 
@@ -60,7 +62,9 @@ public final class Frames implements Iterator<Frame> {
         Set<Slot> slots(boolean hoisted) {
             Set<Slot> slots = new LinkedHashSet<>(run.step.state().keySet());
             if (hoisted) {
-                run.iteration.first().exports().keySet().stream().filter(run.iteration.hoisted()::contains).forEach(slots::add);
+                run.iteration.first().exports().keySet().stream()
+                        .filter(run.iteration.hoisted()::contains)
+                        .forEach(slots::add);
             }
             return slots;
         }
@@ -85,6 +89,11 @@ public final class Frames implements Iterator<Frame> {
 
     public static Iterator<Frame> from(Program program, long firstIteration) {
         return from(program, firstIteration, ByteCutter.DEFAULT);
+    }
+
+    /** With every rewrite, but no frame spans iterations or is a part of one. */
+    public static Iterator<Frame> oneIterationEach(Program program, long firstIteration) {
+        return from(program, firstIteration, new IterationCutter());
     }
 
     /** The first frame sees the state of version {@code firstIteration - 1} in its slots, and nothing else. */
@@ -133,12 +142,14 @@ public final class Frames implements Iterator<Frame> {
         boolean starts = iteration <= Math.max(1, firstIteration) || program.step(iteration - 1) != step;
         boolean ends = iteration == 0 || program.step(iteration + 1) != step;
         int number = runs.size();
-        return new Turn(runs.computeIfAbsent(step, _ -> new Run(step, Iteration.of(step, !ends, number))), starts, ends);
+        return new Turn(
+                runs.computeIfAbsent(step, _ -> new Run(step, Iteration.of(step, !ends, number))), starts, ends);
     }
 
     private List<Frame> plan(List<Turn> turns, Set<Slot> stateBefore) {
         Set<Slot> kept = turns.getLast().slots(!turns.getLast().ends());
-        Set<Slot> drops = new LinkedHashSet<>(turns.getFirst().starts() ? stateBefore : turns.getFirst().slots(true));
+        Set<Slot> drops = new LinkedHashSet<>(
+                turns.getFirst().starts() ? stateBefore : turns.getFirst().slots(true));
         drops.removeAll(kept);
         return Split.of(Splice.of(turns.stream().map(Turn::frame).toList(), kept, List.copyOf(drops)), cutter);
     }

@@ -29,7 +29,8 @@ final class FuseElementwise {
                         && builder.get(input) instanceof Operator.Apply producer
                         && producer.shape().equals(consumer.shape())) {
                     Operator.Apply fused = Formulas.inline(consumer, input, producer);
-                    if (Formulas.size(fused.formula()) <= FORMULA_SIZE_MAX && fused.inputs().size() <= INPUTS_MAX) {
+                    if (Formulas.size(fused.formula()) <= FORMULA_SIZE_MAX
+                            && fused.inputs().size() <= INPUTS_MAX) {
                         result = fused;
                     }
                 }

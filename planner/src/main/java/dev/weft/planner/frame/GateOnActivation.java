@@ -21,7 +21,11 @@ final class GateOnActivation {
     static Frame apply(Frame frame) {
         BitSet rectified = new BitSet();
         frame.operators().stream()
-                .filter(operator -> isActivation(operator) && operator.shape().equals(frame.operators().get(operator.inputs().getFirst()).shape()))
+                .filter(operator -> isActivation(operator)
+                        && operator.shape()
+                                .equals(frame.operators()
+                                        .get(operator.inputs().getFirst())
+                                        .shape()))
                 .forEach(operator -> rectified.set(operator.inputs().getFirst()));
         Map<Integer, Integer> activations = new HashMap<>();
         return FrameBuilder.rewrite(frame, (builder, id, operator) -> {
@@ -34,7 +38,8 @@ final class GateOnActivation {
             }
             // This copy precedes every gate. Sharing repeated work merges it with the original.
             if (rectified.get(id)) {
-                activations.put(added, builder.add(new Operator.Apply(operator.shape(), RELU, List.of(added), List.of()), 0));
+                activations.put(
+                        added, builder.add(new Operator.Apply(operator.shape(), RELU, List.of(added), List.of()), 0));
             }
             return added;
         });
@@ -44,15 +49,22 @@ final class GateOnActivation {
         return operator instanceof Operator.Apply apply && apply.formula().equals(RELU);
     }
 
-    private static Formula regated(Operator.Apply owner, Formula part, Formulas parts, Map<Integer, Integer> activations) {
+    private static Formula regated(
+            Operator.Apply owner, Formula part, Formulas parts, Map<Integer, Integer> activations) {
         return switch (part) {
-            case Formula.Binary(var function, var left, Formula.Input(int index)) when function == BinaryFunction.GATE -> {
+            case Formula.Binary(var function, var left, Formula.Input(int index))
+            when function == BinaryFunction.GATE -> {
                 int gate = owner.inputs().get(index);
-                yield new Formula.Binary(function, regated(owner, left, parts, activations), parts.input(activations.getOrDefault(gate, gate)));
+                yield new Formula.Binary(
+                        function,
+                        regated(owner, left, parts, activations),
+                        parts.input(activations.getOrDefault(gate, gate)));
             }
             case Formula.Binary(var function, var left, var right) ->
-                new Formula.Binary(function, regated(owner, left, parts, activations), regated(owner, right, parts, activations));
-            case Formula.Unary(var function, var operand) -> new Formula.Unary(function, regated(owner, operand, parts, activations));
+                new Formula.Binary(
+                        function, regated(owner, left, parts, activations), regated(owner, right, parts, activations));
+            case Formula.Unary(var function, var operand) ->
+                new Formula.Unary(function, regated(owner, operand, parts, activations));
             default -> parts.adopt(owner, part, parts::input);
         };
     }

@@ -37,9 +37,12 @@ record HoistInvariants(Frame first, Frame later, Set<Slot> slots) {
                 iteration.completes());
         Frame later = FrameBuilder.rewrite(
                 iteration,
-                (builder, id, operator) -> builder.add(hoisted.get(id) ? new Operator.Read(operator.shape(), slot(run, id)) : operator, 0));
+                (builder, id, operator) -> builder.add(
+                        hoisted.get(id) ? new Operator.Read(operator.shape(), slot(run, id)) : operator, 0));
         return new HoistInvariants(
-                first, DropDeadWork.apply(later), hoisted.stream().mapToObj(id -> slot(run, id)).collect(Collectors.toSet()));
+                first,
+                DropDeadWork.apply(later),
+                hoisted.stream().mapToObj(id -> slot(run, id)).collect(Collectors.toSet()));
     }
 
     private static BitSet invariants(Frame iteration) {
@@ -48,9 +51,10 @@ record HoistInvariants(Frame first, Frame later, Set<Slot> slots) {
             Operator operator = iteration.operators().get(id);
             invariants.set(
                     id,
-                    operator instanceof Operator.Read(_, var slot)
+                    operator instanceof Operator.Read(var _, var slot)
                             ? !iteration.exports().containsKey(slot)
-                            : !Formulas.varies(operator) && operator.inputs().stream().allMatch(invariants::get));
+                            : !Formulas.varies(operator)
+                                    && operator.inputs().stream().allMatch(invariants::get));
         }
         return invariants;
     }
@@ -58,7 +62,9 @@ record HoistInvariants(Frame first, Frame later, Set<Slot> slots) {
     /** The computed invariants that something else needs. */
     private static BitSet frontier(Frame iteration, BitSet invariants) {
         BitSet frontier = FrameBuilder.outputs(iteration);
-        for (int id = invariants.nextClearBit(0); id < iteration.operators().size(); id = invariants.nextClearBit(id + 1)) {
+        for (int id = invariants.nextClearBit(0);
+                id < iteration.operators().size();
+                id = invariants.nextClearBit(id + 1)) {
             iteration.operators().get(id).inputs().forEach(frontier::set);
         }
         frontier.and(invariants);

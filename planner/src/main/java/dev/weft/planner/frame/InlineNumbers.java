@@ -13,7 +13,8 @@ final class InlineNumbers {
             for (int input : operator.inputs()) {
                 if (result instanceof Operator.Apply consumer
                         && builder.get(input) instanceof Operator.Apply producer
-                        && (producer.formula() instanceof Formula.Constant || producer.formula() instanceof Formula.Parameter)) {
+                        && (producer.formula() instanceof Formula.Constant
+                                || producer.formula() instanceof Formula.Parameter)) {
                     result = Formulas.inline(consumer, input, producer);
                 }
             }

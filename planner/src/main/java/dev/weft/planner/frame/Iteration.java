@@ -12,7 +12,8 @@ record Iteration(Frame first, Frame later, Set<Slot> hoisted) {
     static Iteration of(Step step, boolean repeats, int run) {
         Frame frame = tidy(GateOnActivation.apply(InlineNumbers.apply(unoptimised(step))));
         // Hoisting comes before fusion, which would bury invariant work in operators that vary.
-        HoistInvariants hoisting = repeats ? HoistInvariants.apply(frame, run) : new HoistInvariants(frame, frame, Set.of());
+        HoistInvariants hoisting =
+                repeats ? HoistInvariants.apply(frame, run) : new HoistInvariants(frame, frame, Set.of());
         Frame first = finish(hoisting.first());
         return new Iteration(first, hoisting.slots().isEmpty() ? first : finish(hoisting.later()), hoisting.slots());
     }
@@ -23,7 +24,8 @@ record Iteration(Frame first, Frame later, Set<Slot> hoisted) {
         step.result().ifPresent(loss -> builder.result(new Frame.Loss(0, loss), 0, id -> id));
         step.state().forEach((slot, operator) -> {
             builder.result(new Frame.State(0, operator, slot), 0, id -> id);
-            if (!(step.operators().get(operator) instanceof Operator.Read read && read.slot().equals(slot))) {
+            if (!(step.operators().get(operator) instanceof Operator.Read read
+                    && read.slot().equals(slot))) {
                 builder.export(slot, operator);
             }
         });

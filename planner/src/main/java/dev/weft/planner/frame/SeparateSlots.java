@@ -21,11 +21,13 @@ final class SeparateSlots {
     static Frame apply(Frame frame) {
         Map<Integer, Set<Slot>> filled = new HashMap<>();
         for (Frame.Result result : frame.results()) {
-            if (result instanceof Frame.State(_, int operator, Slot slot)) {
+            if (result instanceof Frame.State(var _, int operator, Slot slot)) {
                 filled.computeIfAbsent(operator, _ -> new LinkedHashSet<>()).add(slot);
             }
         }
-        frame.exports().forEach((slot, operator) -> filled.computeIfAbsent(operator, _ -> new LinkedHashSet<>()).add(slot));
+        frame.exports()
+                .forEach((slot, operator) -> filled.computeIfAbsent(operator, _ -> new LinkedHashSet<>())
+                        .add(slot));
 
         FrameBuilder builder = new FrameBuilder();
         Map<Filling, Integer> owners = new HashMap<>();
@@ -34,15 +36,22 @@ final class SeparateSlots {
             Operator operator = Graph.rewired(frame.operators().get(id), input -> ids[input]);
             int iteration = frame.iterations().get(id);
             ids[id] = builder.add(operator, iteration);
-            boolean free = !(operator instanceof Operator.Read) && !operator.shape().batched();
+            boolean free =
+                    !(operator instanceof Operator.Read) && !operator.shape().batched();
             for (Slot slot : filled.getOrDefault(id, Set.of())) {
-                boolean unchanged = operator instanceof Operator.Read read && read.slot().equals(slot);
-                owners.put(new Filling(id, slot), free || unchanged ? ids[id] : builder.add(twin(operator, ids[id]), iteration));
+                boolean unchanged =
+                        operator instanceof Operator.Read read && read.slot().equals(slot);
+                owners.put(
+                        new Filling(id, slot),
+                        free || unchanged ? ids[id] : builder.add(twin(operator, ids[id]), iteration));
                 free = false;
             }
         }
         for (Frame.Result result : frame.results()) {
-            builder.result(result, 0, id -> result instanceof Frame.State state ? owners.get(new Filling(id, state.slot())) : ids[id]);
+            builder.result(
+                    result,
+                    0,
+                    id -> result instanceof Frame.State state ? owners.get(new Filling(id, state.slot())) : ids[id]);
         }
         frame.exports().forEach((slot, id) -> builder.export(slot, owners.get(new Filling(id, slot))));
         return builder.build(frame.drops(), frame.completes());
@@ -52,6 +61,7 @@ final class SeparateSlots {
     private static Operator twin(Operator operator, int id) {
         return operator instanceof Operator.Apply && operator.inputs().isEmpty()
                 ? operator
-                : Formulas.copyOf(id, new Shape(operator.shape().rows(), operator.shape().cols(), false));
+                : Formulas.copyOf(
+                        id, new Shape(operator.shape().rows(), operator.shape().cols(), false));
     }
 }

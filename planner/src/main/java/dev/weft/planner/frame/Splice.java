@@ -24,7 +24,7 @@ final class Splice {
             int[] ids = new int[frame.operators().size()];
             for (int id = 0; id < ids.length; id++) {
                 Operator operator = frame.operators().get(id);
-                ids[id] = operator instanceof Operator.Read(_, var slot) && written.containsKey(slot)
+                ids[id] = operator instanceof Operator.Read(var _, var slot) && written.containsKey(slot)
                         ? written.get(slot)
                         : builder.add(Graph.rewired(operator, input -> ids[input]), iteration);
             }
@@ -36,6 +36,8 @@ final class Splice {
         written.keySet().retainAll(kept);
         written.forEach(builder::export);
         Frame spliced = builder.build(drops, iterations.size());
-        return iterations.size() == 1 ? spliced : SeparateSlots.apply(DropDeadWork.apply(ShareRepeatedWork.apply(spliced)));
+        return iterations.size() == 1
+                ? spliced
+                : SeparateSlots.apply(DropDeadWork.apply(ShareRepeatedWork.apply(spliced)));
     }
 }

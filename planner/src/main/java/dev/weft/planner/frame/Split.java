@@ -81,8 +81,12 @@ final class Split {
                 parts.get(exportParts.get(slot)).exportLate(slot, id);
             }
         });
-        whole.results().stream().filter(result -> !computes(result.operator())).forEach(result -> parts.get(partOf(result)).find(result.operator(), 0));
-        IntStream.range(0, partOf.length).filter(this::computes).forEach(id -> parts.get(partOf[id]).compute(id));
+        whole.results().stream()
+                .filter(result -> !computes(result.operator()))
+                .forEach(result -> parts.get(partOf(result)).find(result.operator(), 0));
+        IntStream.range(0, partOf.length)
+                .filter(this::computes)
+                .forEach(id -> parts.get(partOf[id]).compute(id));
         whole.results().forEach(result -> parts.get(partOf(result)).result(result));
         parts.getLast().drops.addAll(whole.drops());
         return parts.stream().map(Part::build).toList();
@@ -92,7 +96,7 @@ final class Split {
     private Map<Slot, Integer> placeExports() {
         Map<Slot, Integer> lastReads = new HashMap<>();
         for (int id = 0; id < partOf.length; id++) {
-            if (whole.operators().get(id) instanceof Operator.Read(_, var slot)) {
+            if (whole.operators().get(id) instanceof Operator.Read(var _, var slot)) {
                 lastReads.merge(slot, lastUses[id], Math::max);
             }
         }
@@ -124,19 +128,24 @@ final class Split {
         private final int completes;
 
         Part(int index) {
-            firstIteration = (int) Arrays.stream(ends).filter(end -> end < index).count();
+            firstIteration =
+                    (int) Arrays.stream(ends).filter(end -> end < index).count();
             completes = (int) Arrays.stream(ends).filter(end -> end == index).count();
         }
 
         int find(int id, int iteration) {
             Operator operator = whole.operators().get(id);
             return ids.computeIfAbsent(
-                    id, _ -> builder.add(computes(id) ? new Operator.Read(operator.shape(), carriers.get(id)) : operator, iteration));
+                    id,
+                    _ -> builder.add(
+                            computes(id) ? new Operator.Read(operator.shape(), carriers.get(id)) : operator,
+                            iteration));
         }
 
         void compute(int id) {
             int iteration = whole.iterations().get(id) - firstIteration;
-            int added = builder.add(Graph.rewired(whole.operators().get(id), input -> find(input, iteration)), iteration);
+            int added =
+                    builder.add(Graph.rewired(whole.operators().get(id), input -> find(input, iteration)), iteration);
             ids.put(id, added);
             if (carriers.containsKey(id)) {
                 builder.export(carriers.get(id), added);
@@ -144,7 +153,12 @@ final class Split {
         }
 
         void exportLate(Slot slot, int id) {
-            builder.export(slot, builder.add(Formulas.copyOf(find(id, 0), whole.operators().get(id).shape()), 0));
+            builder.export(
+                    slot,
+                    builder.add(
+                            Formulas.copyOf(
+                                    find(id, 0), whole.operators().get(id).shape()),
+                            0));
         }
 
         void result(Frame.Result result) {

@@ -44,7 +44,9 @@ public record ByteCutter(int operatorsMax, int iterationsMax) implements Cutter 
         // Ordering a node costs about as much as a hundred steps of the dynamic program.
         long rounds = Math.clamp(STEPS_MAX / ((long) graph.size() * (operatorsMax + 100)), 1, ROUNDS_MAX);
         for (int round = 0; round < rounds && bestBytes > 0; round++) {
-            current = cut(graph, Orders.shuffled(graph, round % ROUNDS_PER_START == ROUNDS_PER_START - 1 ? uncut : current, random));
+            current = cut(
+                    graph,
+                    Orders.shuffled(graph, round % ROUNDS_PER_START == ROUNDS_PER_START - 1 ? uncut : current, random));
             long bytes = graph.cutBytes(current);
             if (bytes < bestBytes) {
                 best = current;
@@ -61,7 +63,10 @@ public record ByteCutter(int operatorsMax, int iterationsMax) implements Cutter 
         IntStream.range(0, size).forEach(rank -> ranks[order[rank]] = rank);
         long[] prices = Arrays.stream(order).mapToLong(graph::price).toArray();
         int[] lastUses = Arrays.stream(order)
-                .map(node -> Arrays.stream(graph.consumers(node)).map(consumer -> ranks[consumer]).max().orElse(0))
+                .map(node -> Arrays.stream(graph.consumers(node))
+                        .map(consumer -> ranks[consumer])
+                        .max()
+                        .orElse(0))
                 .toArray();
 
         long[] cheapest = new long[size + 1];

@@ -19,8 +19,12 @@ public final class Dependencies {
 
     private Dependencies(List<Operator> operators, BitSet free) {
         this.operators = operators;
-        positions = IntStream.range(0, operators.size()).filter(id -> computes(operators.get(id))).toArray();
-        prices = Arrays.stream(positions).mapToLong(id -> free.get(id) ? 0 : operators.get(id).shape().bytes()).toArray();
+        positions = IntStream.range(0, operators.size())
+                .filter(id -> computes(operators.get(id)))
+                .toArray();
+        prices = Arrays.stream(positions)
+                .mapToLong(id -> free.get(id) ? 0 : operators.get(id).shape().bytes())
+                .toArray();
         inputs = Arrays.stream(positions)
                 .mapToObj(id -> operators.get(id).inputs().stream()
                         .mapToInt(input -> Arrays.binarySearch(positions, input))

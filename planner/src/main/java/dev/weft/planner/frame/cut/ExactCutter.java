@@ -16,10 +16,14 @@ public record ExactCutter(int operatorsMax) implements Cutter {
     public int[] assign(Dependencies graph) {
         int size = graph.size();
         if (size > NODES_MAX) {
-            throw new IllegalArgumentException("an exact search takes at most " + NODES_MAX + " operators, not " + size);
+            throw new IllegalArgumentException(
+                    "an exact search takes at most " + NODES_MAX + " operators, not " + size);
         }
-        int[] inputs = IntStream.range(0, size).map(node -> mask(graph.inputs(node))).toArray();
-        int[] consumers = IntStream.range(0, size).map(node -> mask(graph.consumers(node))).toArray();
+        int[] inputs =
+                IntStream.range(0, size).map(node -> mask(graph.inputs(node))).toArray();
+        int[] consumers = IntStream.range(0, size)
+                .map(node -> mask(graph.consumers(node)))
+                .toArray();
         // Ascending order puts every set after its subsets.
         int[] closedSets = IntStream.range(0, 1 << size)
                 .filter(set -> members(set).allMatch(node -> (inputs[node] & ~set) == 0))
@@ -28,7 +32,8 @@ public record ExactCutter(int operatorsMax) implements Cutter {
         int[] previous = new int[1 << size];
         for (int end = 1; end < closedSets.length; end++) {
             int done = closedSets[end];
-            int stillWanted = mask(members(done).filter(node -> (consumers[node] & ~done) != 0).toArray());
+            int stillWanted = mask(
+                    members(done).filter(node -> (consumers[node] & ~done) != 0).toArray());
             cheapest[done] = Long.MAX_VALUE;
             for (int start = 0; start < end; start++) {
                 int before = closedSets[start];
@@ -58,6 +63,7 @@ public record ExactCutter(int operatorsMax) implements Cutter {
     }
 
     private static IntStream members(int set) {
-        return IntStream.range(0, Integer.SIZE - Integer.numberOfLeadingZeros(set)).filter(node -> (set >> node & 1) != 0);
+        return IntStream.range(0, Integer.SIZE - Integer.numberOfLeadingZeros(set))
+                .filter(node -> (set >> node & 1) != 0);
     }
 }

@@ -12,7 +12,9 @@ final class Orders {
 
     /** An order that keeps each frame's nodes together, and mostly runs a node as soon as its last input is there. */
     static int[] shuffled(Dependencies graph, int[] frames, Random random) {
-        int[] missing = IntStream.range(0, graph.size()).map(node -> graph.inputs(node).length).toArray();
+        int[] missing = IntStream.range(0, graph.size())
+                .map(node -> graph.inputs(node).length)
+                .toArray();
         List<List<Integer>> ready = new ArrayList<>();
         for (int node = 0; node < graph.size(); node++) {
             while (ready.size() <= frames[node]) {
