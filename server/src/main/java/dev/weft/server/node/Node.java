@@ -4,6 +4,8 @@ import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.Settings;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.server.cli.Size;
+import dev.weft.sql.engine.Engine;
+import dev.weft.sql.engine.EngineSettings;
 import dev.weft.sql.extension.Extension;
 import dev.weft.sql.feed.FeedExtension;
 import dev.weft.sql.matrix.MatrixExtension;
@@ -31,7 +33,7 @@ final class Node implements AutoCloseable {
         var feed = new FeedExtension(cluster, store, settings.directory());
         extensions.add(feed);
         extensions.add(new MatrixExtension());
-        // ENGINE
+        own(Engine.start(cluster, store, EngineSettings.of(settings.directory()), extensions));
     }
 
     /** Returns when the node serves. If it cannot, the process is expected to end. */

@@ -6,6 +6,7 @@ import io.trino.spi.connector.ColumnMetadata;
 import io.trino.spi.function.FunctionKind;
 import io.trino.spi.type.Type;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Runs SQL on this gateway on behalf of the system itself. Failures are {@link TrinoException}s, as a client would see them. */
@@ -28,10 +29,15 @@ public interface Queries {
     /**
      * @param tables the tables read, also through views, as {@code catalog.schema.table}
      * @param functions the functions called, also inside views, including {@code current_date} and its kin
+     * @param constructs which of LIMIT, OFFSET, FETCH, TABLESAMPLE and TABLE FUNCTION it uses, also inside views
      * @param frozen the stored tables and views among them, as they are now
      */
     record Description(
-            List<ColumnMetadata> columns, List<String> tables, List<FunctionUse> functions, FrozenTables frozen) {}
+            List<ColumnMetadata> columns,
+            List<String> tables,
+            List<FunctionUse> functions,
+            Set<String> constructs,
+            FrozenTables frozen) {}
 
     /** @param window whether it was called with an OVER clause */
     record FunctionUse(

@@ -2,6 +2,7 @@ package dev.weft.sql.extension;
 
 import static io.trino.spi.type.RealType.REAL;
 
+import io.airlift.slice.Slices;
 import io.trino.spi.Page;
 import io.trino.spi.block.ArrayBlockBuilder;
 import io.trino.spi.block.Block;
@@ -61,6 +62,10 @@ public final class Rows {
                             write(map.getValueType(), values, item);
                         }));
             case Number number when type.equals(REAL) -> REAL.writeFloat(out, number.floatValue());
+            case Number number when type.getJavaType() == double.class -> type.writeDouble(out, number.doubleValue());
+            case Number number when type.getJavaType() == long.class -> type.writeLong(out, number.longValue());
+            case String text -> type.writeSlice(out, Slices.utf8Slice(text));
+            case byte[] bytes -> type.writeSlice(out, Slices.wrappedBuffer(bytes));
             case Instant instant ->
                 type.writeLong(out, DateTimeEncoding.packDateTimeWithZone(instant.toEpochMilli(), TimeZoneKey.UTC_KEY));
             default -> TypeUtils.writeNativeValue(type, out, value);

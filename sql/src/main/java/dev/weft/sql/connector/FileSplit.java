@@ -1,0 +1,27 @@
+package dev.weft.sql.connector;
+
+import dev.weft.store.FileRef;
+import io.trino.spi.HostAddress;
+import io.trino.spi.SplitWeight;
+import io.trino.spi.connector.ConnectorSplit;
+import java.util.List;
+
+/** The row groups that start in a range of a file. It runs on one of its holders if any is up, and anywhere otherwise. */
+public record FileSplit(FileRef file, long start, long length, List<HostAddress> holders) implements ConnectorSplit {
+    static final long BYTES_MAX = 16 << 20;
+
+    @Override
+    public List<HostAddress> getAddresses() {
+        return holders;
+    }
+
+    @Override
+    public SplitWeight getSplitWeight() {
+        return SplitWeight.fromProportion(Math.clamp((double) length / BYTES_MAX, 0.05, 1));
+    }
+
+    @Override
+    public long getRetainedSizeInBytes() {
+        return 256;
+    }
+}

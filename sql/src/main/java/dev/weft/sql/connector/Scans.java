@@ -1,0 +1,151 @@
+package dev.weft.sql.connector;
+
+import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.membership.Membership;
+import dev.weft.sql.extension.Part;
+import dev.weft.sql.extension.ProvidedTable;
+import dev.weft.sql.extension.Rows;
+import dev.weft.sql.parquet.DataFileReader;
+import dev.weft.sql.table.Manifests;
+import dev.weft.store.Store;
+import io.trino.spi.HostAddress;
+import io.trino.spi.Page;
+import io.trino.spi.connector.ColumnHandle;
+import io.trino.spi.connector.ColumnMetadata;
+import io.trino.spi.connector.ConnectorPageSource;
+import io.trino.spi.connector.ConnectorPageSourceProvider;
+import io.trino.spi.connector.ConnectorSession;
+import io.trino.spi.connector.ConnectorSplit;
+import io.trino.spi.connector.ConnectorSplitManager;
+import io.trino.spi.connector.ConnectorSplitSource;
+import io.trino.spi.connector.ConnectorTableCredentials;
+import io.trino.spi.connector.ConnectorTableHandle;
+import io.trino.spi.connector.ConnectorTransactionHandle;
+import io.trino.spi.connector.Constraint;
+import io.trino.spi.connector.DynamicFilter;
+import io.trino.spi.connector.EmptyPageSource;
+import io.trino.spi.connector.FixedPageSource;
+import io.trino.spi.connector.FixedSplitSource;
+import io.trino.spi.connector.MemoryContext;
+import io.trino.spi.function.table.ConnectorTableFunctionHandle;
+import io.trino.spi.predicate.TupleDomain;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
+
+/** Cuts scans into splits on the gateway, and reads the splits wherever they are sent. */
+final class Scans implements ConnectorSplitManager, ConnectorPageSourceProvider {
+    private static final int RANGES_PER_COLUMN_MAX = 1000;
+
+    private final WeftConnector connector;
+    private final Membership membership;
+    private final Store store;
+    private final Manifests manifests;
+    private final Executor executor;
+
+    Scans(WeftConnector connector, Membership membership, Store store, Manifests manifests, Executor executor) {
+        this.connector = connector;
+        this.membership = membership;
+        this.store = store;
+        this.manifests = manifests;
+        this.executor = executor;
+    }
+
+    @Override
+    public ConnectorSplitSource getSplits(
+            ConnectorTransactionHandle transaction,
+            ConnectorSession session,
+            ConnectorTableHandle table,
+            Set<ColumnHandle> joinColumns,
+            Constraint constraint) {
+        ScanHandle scan = (ScanHandle) table;
+        return switch (connector.names(transaction, session).source(scan)) {
+            case Source.Stored stored ->
+                new FileSplitSource(
+                        scan,
+                        stored.version(),
+                        manifests,
+                        file -> store.holders(file).stream().map(Scans::host).toList(),
+                        executor);
+            case Source.Provided(var _, ProvidedTable.Distributed provided) ->
+                splits(
+                        scan.predicate().isNone()
+                                ? List.of()
+                                : provided.parts().apply(scan.predicateWith(TupleDomain.all())));
+            case Source.Provided _ -> splits(List.of(Part.onGateway("")));
+        };
+    }
+
+    @Override
+    public ConnectorSplitSource getSplits(
+            ConnectorTransactionHandle transaction, ConnectorSession session, ConnectorTableFunctionHandle handle) {
+        return splits(connector.function(handle).parts(connector.scope(transaction, session), handle));
+    }
+
+    @Override
+    public ConnectorPageSource createPageSource(
+            ConnectorTransactionHandle transaction,
+            ConnectorSession session,
+            ConnectorSplit split,
+            ConnectorTableHandle table,
+            Optional<ConnectorTableCredentials> credentials,
+            List<ColumnHandle> handles,
+            DynamicFilter joinKeys,
+            MemoryContext memory) {
+        ScanHandle scan = (ScanHandle) table;
+        List<WeftColumn> columns = handles.stream().map(WeftColumn.class::cast).toList();
+        TupleDomain<String> predicate =
+                scan.predicateWith(joinKeys.getCurrentPredicate().simplify(RANGES_PER_COLUMN_MAX));
+        if (predicate.isNone()) {
+            return new EmptyPageSource();
+        }
+        if (split instanceof FileSplit part) {
+            return new DataFileReader(
+                    store,
+                    part.file(),
+                    part.start(),
+                    part.length(),
+                    columns.stream().map(WeftColumn::inFile).toList(),
+                    predicate,
+                    memory);
+        }
+        Part part = Part.of(split);
+        if (part.gateway()
+                && connector.names(transaction, session).source(scan)
+                        instanceof Source.Provided(var _, ProvidedTable.Computed computed)) {
+            return new FixedPageSource(List.of(compute(computed, columns, predicate)));
+        }
+        List<ColumnMetadata> wanted = columns.stream()
+                .map(column -> new ColumnMetadata(column.name(), column.type()))
+                .toList();
+        return connector.provider(scan.provider().orElseThrow()).read(part.payload(), wanted, predicate);
+    }
+
+    private static Page compute(ProvidedTable.Computed table, List<WeftColumn> columns, TupleDomain<String> predicate) {
+        List<String> names =
+                table.columns().stream().map(ColumnMetadata::getName).toList();
+        return Rows.toPage(
+                        table.columns().stream().map(ColumnMetadata::getType).toList(),
+                        table.rows().apply(predicate))
+                .getColumns(columns.stream()
+                        .mapToInt(column -> names.indexOf(column.name()))
+                        .toArray());
+    }
+
+    private ConnectorSplitSource splits(List<Part> parts) {
+        return new FixedSplitSource(parts.stream()
+                .map(part -> {
+                    Stream<Member> nodes = part.gateway()
+                            ? Stream.of(membership.self())
+                            : part.nodes().stream().flatMap(id -> membership.member(id).stream());
+                    return new PartSplit(part, nodes.map(Scans::host).toList());
+                })
+                .toList());
+    }
+
+    private static HostAddress host(Member member) {
+        return HostAddress.fromParts(member.address().host(), member.address().port());
+    }
+}

@@ -1,0 +1,215 @@
+package dev.weft.sql.connector;
+
+import dev.weft.cluster.ClusterNode;
+import dev.weft.sql.extension.TableFunction;
+import dev.weft.sql.extension.TableProvider;
+import dev.weft.sql.table.Committer;
+import dev.weft.sql.table.Manifests;
+import dev.weft.store.Store;
+import io.trino.spi.connector.Connector;
+import io.trino.spi.connector.ConnectorAccessControl;
+import io.trino.spi.connector.ConnectorCapabilities;
+import io.trino.spi.connector.ConnectorMetadata;
+import io.trino.spi.connector.ConnectorNodePartitioningProvider;
+import io.trino.spi.connector.ConnectorPageSinkProvider;
+import io.trino.spi.connector.ConnectorPageSourceProvider;
+import io.trino.spi.connector.ConnectorSession;
+import io.trino.spi.connector.ConnectorSplitManager;
+import io.trino.spi.connector.ConnectorTransactionHandle;
+import io.trino.spi.function.FunctionProvider;
+import io.trino.spi.function.table.Argument;
+import io.trino.spi.function.table.ArgumentSpecification;
+import io.trino.spi.function.table.ConnectorTableFunction;
+import io.trino.spi.function.table.ConnectorTableFunctionHandle;
+import io.trino.spi.function.table.ReturnTypeSpecification;
+import io.trino.spi.function.table.TableFunctionAnalysis;
+import io.trino.spi.function.table.TableFunctionProcessorProvider;
+import io.trino.spi.procedure.Procedure;
+import io.trino.spi.session.PropertyMetadata;
+import io.trino.spi.transaction.IsolationLevel;
+import io.trino.spi.type.TypeManager;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Collectors;
+
+/** The catalog {@code weft}: stored tables and views, and whatever the extensions add. */
+public final class WeftConnector implements Connector {
+    public static final String NAME = "weft";
+
+    private final ExecutorService executor = Executors.newCachedThreadPool(
+            Thread.ofPlatform().daemon().name("tables-", 0).factory());
+    private final Scopes scopes;
+    private final List<TableProvider> providers;
+    private final List<TableFunction> functions;
+    private final Set<Procedure> procedures;
+    private final TableDefinitions definitions;
+    private final Manifests manifests;
+    private final Committer committer;
+    private final Listings listings;
+    private final Scans scans;
+    private final Sinks sinks;
+
+    public WeftConnector(
+            ClusterNode node,
+            Store store,
+            Scopes scopes,
+            TypeManager types,
+            List<TableProvider> providers,
+            List<TableFunction> functions,
+            Set<Procedure> procedures) {
+        long heapBytes = Runtime.getRuntime().maxMemory();
+        this.scopes = scopes;
+        this.providers = List.copyOf(providers);
+        this.functions = List.copyOf(functions);
+        this.procedures = Set.copyOf(procedures);
+        this.definitions = new TableDefinitions(types);
+        this.manifests = new Manifests(store, heapBytes / 16);
+        this.committer = new Committer(node.catalog(), store, manifests);
+        this.listings = new Listings(store, manifests);
+        this.scans = new Scans(this, node.membership(), store, manifests, executor);
+        this.sinks =
+                new Sinks(store, executor, Math.max(heapBytes / 6 / node.self().cores(), 48 << 20));
+    }
+
+    @Override
+    public ConnectorTransactionHandle beginTransaction(IsolationLevel isolation, boolean readOnly, boolean autoCommit) {
+        return scopes.begin();
+    }
+
+    @Override
+    public void commit(ConnectorTransactionHandle transaction) {
+        scopes.end(transaction);
+    }
+
+    @Override
+    public void rollback(ConnectorTransactionHandle transaction) {
+        scopes.end(transaction);
+    }
+
+    @Override
+    public ConnectorMetadata getMetadata(ConnectorSession session, ConnectorTransactionHandle transaction) {
+        return new WeftMetadata(
+                scope(transaction, session), names(transaction, session), definitions, manifests, committer);
+    }
+
+    @Override
+    public ConnectorSplitManager getSplitManager() {
+        return scans;
+    }
+
+    @Override
+    public ConnectorPageSourceProvider getPageSourceProvider() {
+        return scans;
+    }
+
+    @Override
+    public ConnectorPageSinkProvider getPageSinkProvider() {
+        return sinks;
+    }
+
+    @Override
+    public ConnectorNodePartitioningProvider getNodePartitioningProvider() {
+        return (_, _, routing, types, writers) -> ((Routing) routing).function(types, writers);
+    }
+
+    @Override
+    public Set<ConnectorTableFunction> getTableFunctions() {
+        return functions.stream()
+                .map(function -> new ScopedFunction(function, scopes))
+                .collect(Collectors.toSet());
+    }
+
+    @Override
+    public Optional<FunctionProvider> getFunctionProvider() {
+        return Optional.of(new FunctionProvider() {
+            @Override
+            public TableFunctionProcessorProvider getTableFunctionProcessorProvider(
+                    ConnectorTableFunctionHandle handle) {
+                return function(handle).processors(handle);
+            }
+        });
+    }
+
+    @Override
+    public Set<Procedure> getProcedures() {
+        return procedures;
+    }
+
+    @Override
+    public List<PropertyMetadata<?>> getTableProperties() {
+        return TableDefinitions.PROPERTIES;
+    }
+
+    @Override
+    public Set<ConnectorCapabilities> getCapabilities() {
+        return Set.of(ConnectorCapabilities.NOT_NULL_COLUMN_CONSTRAINT);
+    }
+
+    @Override
+    public void shutdown() {
+        executor.shutdownNow();
+    }
+
+    Scope scope(ConnectorTransactionHandle transaction, ConnectorSession session) {
+        return scopes.of(transaction, session);
+    }
+
+    Names names(ConnectorTransactionHandle transaction, ConnectorSession session) {
+        return new Names(scope(transaction, session), providers, listings);
+    }
+
+    TableProvider provider(String name) {
+        return providers.stream()
+                .filter(provider -> provider.name().equals(name))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    TableFunction function(ConnectorTableFunctionHandle handle) {
+        return functions.stream()
+                .filter(function -> function.handleType().isInstance(handle))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** A function may be the first to look at the catalog, so its scope must be set up before it is analysed. */
+    private record ScopedFunction(TableFunction function, Scopes scopes) implements ConnectorTableFunction {
+        @Override
+        public String getSchema() {
+            return function.getSchema();
+        }
+
+        @Override
+        public String getName() {
+            return function.getName();
+        }
+
+        @Override
+        public String getDescription() {
+            return function.getDescription();
+        }
+
+        @Override
+        public List<ArgumentSpecification> getArguments() {
+            return function.getArguments();
+        }
+
+        @Override
+        public ReturnTypeSpecification getReturnTypeSpecification() {
+            return function.getReturnTypeSpecification();
+        }
+
+        @Override
+        public TableFunctionAnalysis analyze(
+                ConnectorSession session,
+                ConnectorTransactionHandle transaction,
+                Map<String, Argument> arguments,
+                ConnectorAccessControl access) {
+            return function.analyze(session, scopes.of(transaction, session), arguments, access);
+        }
+    }
+}

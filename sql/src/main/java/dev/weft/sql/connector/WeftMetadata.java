@@ -1,0 +1,351 @@
+package dev.weft.sql.connector;
+
+import static io.trino.spi.StandardErrorCode.ALREADY_EXISTS;
+import static io.trino.spi.StandardErrorCode.NOT_SUPPORTED;
+
+import dev.weft.cluster.catalog.Transaction;
+import dev.weft.sql.parquet.DataFileReader;
+import dev.weft.sql.table.Column;
+import dev.weft.sql.table.Committer;
+import dev.weft.sql.table.Definition;
+import dev.weft.sql.table.Manifests;
+import dev.weft.sql.table.Relation;
+import dev.weft.sql.table.TableRules;
+import dev.weft.sql.table.Tables;
+import io.airlift.slice.Slice;
+import io.trino.spi.TrinoException;
+import io.trino.spi.connector.ColumnHandle;
+import io.trino.spi.connector.ColumnMetadata;
+import io.trino.spi.connector.ColumnPosition;
+import io.trino.spi.connector.ConnectorInsertTableHandle;
+import io.trino.spi.connector.ConnectorMergeTableHandle;
+import io.trino.spi.connector.ConnectorOutputMetadata;
+import io.trino.spi.connector.ConnectorOutputTableHandle;
+import io.trino.spi.connector.ConnectorPartitioningHandle;
+import io.trino.spi.connector.ConnectorSession;
+import io.trino.spi.connector.ConnectorTableHandle;
+import io.trino.spi.connector.ConnectorTableLayout;
+import io.trino.spi.connector.ConnectorTableMetadata;
+import io.trino.spi.connector.ConnectorViewDefinition;
+import io.trino.spi.connector.RetryMode;
+import io.trino.spi.connector.RowChangeParadigm;
+import io.trino.spi.connector.SaveMode;
+import io.trino.spi.connector.SchemaTableName;
+import io.trino.spi.connector.ViewNotFoundException;
+import io.trino.spi.connector.WriterScalingOptions;
+import io.trino.spi.security.TrinoPrincipal;
+import io.trino.spi.statistics.ComputedStatistics;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
+
+/** The statements that change schemas, tables and views. Each ends in one commit. */
+final class WeftMetadata extends ReadMetadata {
+    private static final WeftColumn ROW_ID =
+            new WeftColumn(DataFileReader.ROW_ID.field(), DataFileReader.ROW_ID.field(), DataFileReader.ROW_ID.type());
+
+    private final Committer committer;
+
+    WeftMetadata(Scope scope, Names names, TableDefinitions definitions, Manifests manifests, Committer committer) {
+        super(scope, names, definitions, manifests);
+        this.committer = committer;
+    }
+
+    @Override
+    public void createSchema(
+            ConnectorSession session, String schema, Map<String, Object> properties, TrinoPrincipal owner) {
+        names.checkWritable(schema);
+        committer.apply(change -> TableRules.createSchema(change, schema, owner.getName()));
+    }
+
+    @Override
+    public void dropSchema(ConnectorSession session, String schema, boolean cascade) {
+        names.checkWritable(schema);
+        committer.apply(change -> TableRules.dropSchema(change, schema, cascade));
+    }
+
+    @Override
+    public void renameSchema(ConnectorSession session, String from, String to) {
+        names.checkWritable(from);
+        names.checkWritable(to);
+        committer.apply(change -> TableRules.renameSchema(change, from, to, session.getUser()));
+    }
+
+    @Override
+    public void createView(
+            ConnectorSession session,
+            SchemaTableName name,
+            ConnectorViewDefinition view,
+            Map<String, Object> properties,
+            boolean replace) {
+        names.checkWritable(name.getSchemaName());
+        committer.apply(
+                change -> TableRules.createView(change, name, new Relation.View(VIEW_JSON.toJson(view)), replace));
+    }
+
+    @Override
+    public void renameView(ConnectorSession session, SchemaTableName from, SchemaTableName to) {
+        names.checkWritable(to.getSchemaName());
+        committer.apply(change -> TableRules.rename(stillAView(change, from), from, to));
+    }
+
+    @Override
+    public void dropView(ConnectorSession session, SchemaTableName name) {
+        committer.apply(change -> TableRules.drop(stillAView(change, name), name));
+    }
+
+    @Override
+    public void createTable(ConnectorSession session, ConnectorTableMetadata table, SaveMode mode) {
+        names.checkWritable(table.getTable().getSchemaName());
+        try {
+            committer.createEmpty(table.getTable(), TableDefinitions.emptyTable(table), mode == SaveMode.REPLACE);
+        } catch (TrinoException e) {
+            if (mode != SaveMode.IGNORE || !e.getErrorCode().equals(ALREADY_EXISTS.toErrorCode())) {
+                throw e;
+            }
+        }
+    }
+
+    @Override
+    public void dropTable(ConnectorSession session, ConnectorTableHandle table) {
+        change(table, (change, stored) -> TableRules.drop(change, stored.name()));
+    }
+
+    @Override
+    public void renameTable(ConnectorSession session, ConnectorTableHandle table, SchemaTableName to) {
+        names.checkWritable(to.getSchemaName());
+        change(table, (change, stored) -> TableRules.rename(change, stored.name(), to));
+    }
+
+    @Override
+    public void setTableProperties(
+            ConnectorSession session, ConnectorTableHandle table, Map<String, Optional<Object>> properties) {
+        if (!properties.keySet().equals(Set.of(TableDefinitions.KEEP_VERSIONS))) {
+            throw new TrinoException(
+                    NOT_SUPPORTED,
+                    "Only keep_versions can be altered; use CREATE OR REPLACE TABLE to change the layout");
+        }
+        int count = TableDefinitions.keepVersions(properties.get(TableDefinitions.KEEP_VERSIONS));
+        change(table, (change, stored) -> TableRules.keepVersions(change, stored.name(), stored.table(), count));
+    }
+
+    @Override
+    public void setTableComment(ConnectorSession session, ConnectorTableHandle table, Optional<String> comment) {
+        redefine(table, definition -> definition.withComment(comment));
+    }
+
+    @Override
+    public void setColumnComment(
+            ConnectorSession session, ConnectorTableHandle table, ColumnHandle column, Optional<String> comment) {
+        redefine(
+                table,
+                definition -> definition.withColumn(((WeftColumn) column).field(), old -> old.withComment(comment)));
+    }
+
+    @Override
+    public void renameColumn(ConnectorSession session, ConnectorTableHandle table, ColumnHandle column, String name) {
+        redefine(table, definition -> definition.withColumn(((WeftColumn) column).field(), old -> old.named(name)));
+    }
+
+    @Override
+    public void addColumn(
+            ConnectorSession session, ConnectorTableHandle table, ColumnMetadata column, ColumnPosition position) {
+        if (!column.isNullable()) {
+            throw new TrinoException(
+                    NOT_SUPPORTED, "An added column cannot be NOT NULL, since older rows have no value for it");
+        }
+        redefine(table, definition -> {
+            List<Column> columns = new ArrayList<>(definition.columns());
+            int index = switch (position) {
+                case ColumnPosition.First _ -> 0;
+                case ColumnPosition.After after ->
+                    columns.stream().map(Column::name).toList().indexOf(after.columnName()) + 1;
+                case ColumnPosition.Last _ -> columns.size();
+            };
+            columns.add(index, TableDefinitions.laterColumn(column));
+            return definition.withColumns(columns);
+        });
+    }
+
+    @Override
+    public void dropColumn(ConnectorSession session, ConnectorTableHandle table, ColumnHandle handle) {
+        WeftColumn dropped = (WeftColumn) handle;
+        redefine(table, definition -> {
+            if (definition.layoutFields().contains(dropped.field())) {
+                throw new TrinoException(
+                        NOT_SUPPORTED,
+                        "Column '%s' partitions or buckets the table, so it cannot be dropped"
+                                .formatted(dropped.name()));
+            }
+            return definition.withColumns(definition.columns().stream()
+                    .filter(column -> !column.field().equals(dropped.field()))
+                    .toList());
+        });
+    }
+
+    @Override
+    public Optional<ConnectorTableLayout> getNewTableLayout(ConnectorSession session, ConnectorTableMetadata table) {
+        return Routing.layout(TableDefinitions.definition(table));
+    }
+
+    @Override
+    public Optional<ConnectorTableLayout> getInsertLayout(ConnectorSession session, ConnectorTableHandle table) {
+        return Routing.layout(names.writable(table).version().definition());
+    }
+
+    @Override
+    public WriterScalingOptions getNewTableWriterScalingOptions(
+            ConnectorSession session, SchemaTableName name, Map<String, Object> properties) {
+        return Routing.scaling(TableDefinitions.isPartitionedOnly(properties));
+    }
+
+    @Override
+    public WriterScalingOptions getInsertWriterScalingOptions(ConnectorSession session, ConnectorTableHandle table) {
+        return getNewTableWriterScalingOptions(
+                session,
+                getTableName(session, table),
+                getTableMetadata(session, table).getProperties());
+    }
+
+    @Override
+    public ConnectorOutputTableHandle beginCreateTable(
+            ConnectorSession session,
+            ConnectorTableMetadata table,
+            Optional<ConnectorTableLayout> layout,
+            RetryMode retries,
+            boolean replace) {
+        names.checkWritable(table.getTable().getSchemaName());
+        Relation.Table empty = TableDefinitions.emptyTable(table);
+        // Refuses now, and not after all the rows are written, if the commit is bound to fail.
+        TableRules.createTable(Transaction.on(scope.snapshot()), table.getTable(), empty, replace);
+        return beginWrite(table.getTable(), empty, replace, Optional.empty());
+    }
+
+    @Override
+    public Optional<ConnectorOutputMetadata> finishCreateTable(
+            ConnectorSession session,
+            ConnectorOutputTableHandle handle,
+            Collection<Slice> fragments,
+            Collection<ComputedStatistics> statistics) {
+        WriteHandle write = (WriteHandle) handle;
+        committer.create(write.name(), write.table(), write.replace(), write.lease(), Fragments.decode(fragments));
+        return Optional.empty();
+    }
+
+    @Override
+    public ConnectorInsertTableHandle beginInsert(
+            ConnectorSession session, ConnectorTableHandle table, List<ColumnHandle> columns, RetryMode retries) {
+        Source.Stored stored = names.writable(table);
+        return beginWrite(stored.name(), stored.table(), false, Optional.empty());
+    }
+
+    @Override
+    public Optional<ConnectorOutputMetadata> finishInsert(
+            ConnectorSession session,
+            ConnectorInsertTableHandle handle,
+            List<ConnectorTableHandle> sources,
+            Collection<Slice> fragments,
+            Collection<ComputedStatistics> statistics) {
+        WriteHandle write = (WriteHandle) handle;
+        committer.change(write.name(), write.table(), "INSERT", write.lease(), Fragments.decode(fragments), _ -> false);
+        return Optional.empty();
+    }
+
+    @Override
+    public RowChangeParadigm getRowChangeParadigm(ConnectorSession session, ConnectorTableHandle table) {
+        return RowChangeParadigm.DELETE_ROW_AND_INSERT_ROW;
+    }
+
+    @Override
+    public ColumnHandle getMergeRowIdColumnHandle(ConnectorSession session, ConnectorTableHandle table) {
+        names.writable(table);
+        return ROW_ID;
+    }
+
+    @Override
+    public Optional<ConnectorPartitioningHandle> getUpdateLayout(ConnectorSession session, ConnectorTableHandle table) {
+        return Optional.of(Routing.BY_FILE);
+    }
+
+    @Override
+    public ConnectorMergeTableHandle beginMerge(
+            ConnectorSession session,
+            ConnectorTableHandle table,
+            Map<Integer, Collection<ColumnHandle>> updatedColumns,
+            RetryMode retries) {
+        Source.Stored stored = names.writable(table);
+        return beginWrite(stored.name(), stored.table(), false, Optional.of((ScanHandle) table));
+    }
+
+    @Override
+    public void finishMerge(
+            ConnectorSession session,
+            ConnectorMergeTableHandle handle,
+            List<ConnectorTableHandle> sources,
+            Collection<Slice> fragments,
+            Collection<ComputedStatistics> statistics) {
+        WriteHandle write = (WriteHandle) handle;
+        committer.change(
+                write.name(),
+                write.table(),
+                "CHANGE",
+                write.lease(),
+                Fragments.decode(fragments),
+                fileFilter(write.table().current(), write.scan().orElseThrow()));
+    }
+
+    @Override
+    public Optional<ConnectorTableHandle> applyDelete(ConnectorSession session, ConnectorTableHandle table) {
+        return ((ScanHandle) table).predicate().isAll() ? Optional.of(table) : Optional.empty();
+    }
+
+    @Override
+    public OptionalLong executeDelete(ConnectorSession session, ConnectorTableHandle table) {
+        Source.Stored stored = names.writable(table);
+        return OptionalLong.of(committer.truncate(stored.name(), stored.table()));
+    }
+
+    @Override
+    public void truncateTable(ConnectorSession session, ConnectorTableHandle table) {
+        executeDelete(session, table);
+    }
+
+    private WriteHandle beginWrite(
+            SchemaTableName name, Relation.Table table, boolean replace, Optional<ScanHandle> scan) {
+        return new WriteHandle(
+                name,
+                table,
+                definitions.handles(table.current().definition()),
+                scope.openLease("writing to " + name),
+                replace,
+                scan);
+    }
+
+    /** Applies a rule to the table as it is at the time of the commit. */
+    private void change(ConnectorTableHandle handle, BiConsumer<Transaction.Builder, Source.Stored> rule) {
+        Source.Stored seen = names.writable(handle);
+        committer.apply(change -> {
+            Relation.Table now = TableRules.stillThere(change.snapshot(), seen.name(), seen.table());
+            rule.accept(change, new Source.Stored(seen.name(), now, now.current()));
+        });
+    }
+
+    private void redefine(ConnectorTableHandle table, UnaryOperator<Definition> change) {
+        Source.Stored stored = names.writable(table);
+        committer.redefine(
+                stored.name(), stored.table(), change.apply(stored.version().definition()));
+    }
+
+    private static Transaction.Builder stillAView(Transaction.Builder change, SchemaTableName name) {
+        if (Tables.view(change.snapshot(), name).isEmpty()) {
+            throw new ViewNotFoundException(name);
+        }
+        return change;
+    }
+}

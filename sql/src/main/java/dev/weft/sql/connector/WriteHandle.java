@@ -1,0 +1,41 @@
+package dev.weft.sql.connector;
+
+import dev.weft.sql.table.Definition;
+import dev.weft.sql.table.Relation;
+import dev.weft.store.Lease;
+import io.trino.spi.connector.ConnectorInsertTableHandle;
+import io.trino.spi.connector.ConnectorMergeTableHandle;
+import io.trino.spi.connector.ConnectorOutputTableHandle;
+import io.trino.spi.connector.ConnectorTableHandle;
+import io.trino.spi.connector.SchemaTableName;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * All that a writer on any node needs to know.
+ *
+ * @param table as the statement saw it; when creating, a table with no rows
+ * @param scan for a statement that also removes rows, the scan that finds them
+ */
+public record WriteHandle(
+        SchemaTableName name,
+        Relation.Table table,
+        List<WeftColumn> columns,
+        Lease lease,
+        boolean replace,
+        Optional<ScanHandle> scan)
+        implements ConnectorOutputTableHandle, ConnectorInsertTableHandle, ConnectorMergeTableHandle {
+    Definition definition() {
+        return table.current().definition();
+    }
+
+    @Override
+    public ConnectorTableHandle getTableHandle() {
+        return scan.orElseThrow();
+    }
+
+    @Override
+    public String toString() {
+        return name.toString();
+    }
+}

@@ -1,0 +1,140 @@
+package dev.weft.sql.engine;
+
+import com.google.inject.Injector;
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.ClusterException;
+import dev.weft.sql.connector.Scopes;
+import dev.weft.sql.connector.WeftConnector;
+import dev.weft.sql.extension.Extension;
+import dev.weft.sql.extension.Queries;
+import dev.weft.sql.extension.TableFunction;
+import dev.weft.sql.extension.TableProvider;
+import dev.weft.store.Store;
+import io.airlift.bootstrap.Bootstrap;
+import io.airlift.bootstrap.LifeCycleManager;
+import io.airlift.log.Logger;
+import io.trino.connector.CatalogStoreManager;
+import io.trino.connector.ConnectorServicesProvider;
+import io.trino.dispatcher.DispatchManager;
+import io.trino.eventlistener.EventListenerManager;
+import io.trino.metadata.CatalogManager;
+import io.trino.security.AccessControlManager;
+import io.trino.server.PluginInstaller;
+import io.trino.server.StartupStatus;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/** The SQL engine of one node: a Trino worker and, on a gateway, a coordinator too. */
+public final class Engine implements AutoCloseable {
+    static final String TRINO_VERSION = "483";
+    private static final Logger log = Logger.get(Engine.class);
+    private static final long WATCH_MILLIS = 200;
+
+    private final Injector trino;
+    private final ScheduledExecutorService watcher = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().daemon().name("sql-nodes").factory());
+
+    private Engine(Injector trino) {
+        this.trino = trino;
+    }
+
+    /**
+     * Returns once the node serves on its base port.
+     *
+     * @throws ClusterException if the port is taken or the directory cannot be used
+     */
+    public static Engine start(ClusterNode node, Store store, EngineSettings settings, List<Extension> extensions) {
+        Locale.setDefault(Locale.US);
+        prepare(node, settings);
+        Scopes scopes = new Scopes(store);
+        Commands commands = new Commands(extensions, store);
+        Engine engine = new Engine(new Bootstrap(TrinoModules.of(node, new Dialect(extensions, commands), scopes))
+                .doNotInitializeLogging()
+                .setRequiredConfigurationProperties(
+                        TrinoConfig.of(node, settings, Runtime.getRuntime().maxMemory()))
+                .quiet()
+                .initialize());
+
+        List<TableProvider> providers = extensions.stream()
+                .flatMap(extension -> extension.tableProviders().stream())
+                .toList();
+        List<TableFunction> functions = Stream.concat(
+                        extensions.stream().flatMap(extension -> extension.tableFunctions().stream()),
+                        Stream.of(new CommandFunction(commands)))
+                .toList();
+        PluginInstaller plugins = engine.part(PluginInstaller.class);
+        extensions.forEach(extension -> extension.plugins().forEach(plugins::installPlugin));
+        plugins.installPlugin(new Catalogs(context -> new WeftConnector(
+                node, store, scopes, context.getTypeManager(), providers, functions, Set.of(commands.procedure()))));
+        engine.part(AccessControlManager.class).setSystemAccessControls(List.of(new FixedCatalogs()));
+
+        if (node.self().gateway()) {
+            engine.startGateway(node);
+            commands.gatewayStarted(engine.queries(), engine.part(DispatchManager.class));
+            extensions.forEach(extension -> extension.gatewayStarted(engine.queries()));
+        }
+        engine.part(StartupStatus.class).startupComplete();
+        LiveNodes.announce(node.membership());
+        return engine;
+    }
+
+    /** Only a gateway has them. */
+    public Queries queries() {
+        return part(GatewayQueries.class);
+    }
+
+    @Override
+    public void close() {
+        watcher.shutdownNow();
+        part(LifeCycleManager.class).stop();
+    }
+
+    private void startGateway(ClusterNode node) {
+        part(CatalogStoreManager.class).loadConfiguredCatalogStore();
+        part(ConnectorServicesProvider.class).loadInitialCatalogs();
+        part(EventListenerManager.class).loadEventListeners();
+        Catalogs.create(part(CatalogManager.class), node);
+        LiveNodes nodes = part(LiveNodes.class);
+        RunningTasks tasks = part(RunningTasks.class);
+        nodes.refreshNodes(true);
+        watcher.scheduleWithFixedDelay(
+                () -> {
+                    try {
+                        nodes.refreshNodes(true);
+                        tasks.failThoseOfDeadNodes();
+                    } catch (RuntimeException e) {
+                        log.error(e, "Cannot update the list of nodes");
+                    }
+                },
+                WATCH_MILLIS,
+                WATCH_MILLIS,
+                TimeUnit.MILLISECONDS);
+    }
+
+    private <T> T part(Class<T> type) {
+        return trino.getInstance(type);
+    }
+
+    /** Trino would report these failures several seconds later, and at great length. */
+    private static void prepare(ClusterNode node, EngineSettings settings) {
+        int port = node.self().address().port();
+        try {
+            new ServerSocket(port, 1, node.bindAddress()).close();
+        } catch (IOException e) {
+            throw new ClusterException("Cannot serve SQL on port %d: %s".formatted(port, e.getMessage()), e);
+        }
+        try {
+            Files.createDirectories(settings.scratch());
+        } catch (IOException e) {
+            throw new ClusterException("Cannot create %s: %s".formatted(settings.scratch(), e.getMessage()), e);
+        }
+    }
+}

@@ -1,0 +1,31 @@
+package dev.weft.sql.engine;
+
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/**
+ * @param directory the node's directory, of which the engine uses {@code sql/}, for scratch files only
+ * @param overrides Trino's configuration properties, which replace those that the engine would choose
+ */
+public record EngineSettings(Path directory, Map<String, String> overrides) {
+    private static final String OVERRIDE_PREFIX = "weft.trino.";
+
+    public EngineSettings {
+        overrides = Map.copyOf(overrides);
+    }
+
+    /** Takes overrides from the JVM's properties, as in {@code -Dweft.trino.query.max-memory=10GB}. */
+    public static EngineSettings of(Path directory) {
+        return new EngineSettings(
+                directory,
+                System.getProperties().stringPropertyNames().stream()
+                        .filter(name -> name.startsWith(OVERRIDE_PREFIX))
+                        .collect(Collectors.toMap(
+                                name -> name.substring(OVERRIDE_PREFIX.length()), System::getProperty)));
+    }
+
+    Path scratch() {
+        return directory.resolve("sql").toAbsolutePath();
+    }
+}

@@ -1,0 +1,24 @@
+package dev.weft.sql.engine;
+
+import com.google.inject.Inject;
+import dev.weft.sql.connector.Scopes;
+import io.opentelemetry.api.trace.Span;
+import io.trino.Session;
+import io.trino.server.QuerySessionSupplier;
+import io.trino.server.SessionContext;
+import io.trino.server.SessionSupplier;
+import io.trino.spi.QueryId;
+
+/** Gives an internal query the start time that it asked for. */
+record InternalSessions(QuerySessionSupplier ordinary, Scopes scopes) implements SessionSupplier {
+    @Inject
+    InternalSessions {}
+
+    @Override
+    public Session createSession(QueryId id, Span span, SessionContext context) {
+        Session session = ordinary.createSession(id, span, context);
+        return scopes.internalQuery(context.getTraceToken(), session.getUser())
+                .map(query -> Session.builder(session).setStart(query.start()).build())
+                .orElse(session);
+    }
+}

@@ -1,0 +1,107 @@
+package dev.weft.sql.engine;
+
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.Listeners;
+import dev.weft.cluster.base.Registration;
+import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.membership.Membership;
+import dev.weft.cluster.membership.Pulse;
+import io.trino.node.AllNodes;
+import io.trino.node.InternalNode;
+import io.trino.node.InternalNodeManager;
+import io.trino.spi.HostAddress;
+import io.trino.spi.NodeVersion;
+import java.net.URI;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/** Trino's list of nodes on a gateway: the live members whose engines have said that they are up. */
+final class LiveNodes implements InternalNodeManager {
+    private static final String REPORT = "sql";
+
+    private final ClusterNode node;
+    private final Listeners<AllNodes> listeners = new Listeners<>();
+    private final Map<Consumer<AllNodes>, Registration> registrations = new ConcurrentHashMap<>();
+    private volatile Map<String, String> bootIds = Map.of();
+    private volatile AllNodes view;
+
+    LiveNodes(ClusterNode node) {
+        this.node = node;
+        refreshNodes(true);
+    }
+
+    /** A member is alive some seconds before its engine is, so the engine speaks for itself. */
+    static void announce(Membership membership) {
+        membership.publish(REPORT, () -> true);
+    }
+
+    /** Tells one run of a node's process from the next. Empty while the node takes no tasks. */
+    Optional<String> bootId(String nodeId) {
+        return Optional.ofNullable(bootIds.get(nodeId));
+    }
+
+    @Override
+    public synchronized boolean refreshNodes(boolean forceAndWait) {
+        Member self = node.self();
+        Map<String, String> boots = new HashMap<>(Map.of(self.id(), node.bootId()));
+        Set<InternalNode> active = new HashSet<>(Set.of(toTrino(self)));
+        Set<InternalNode> draining = new HashSet<>();
+        Set<InternalNode> down = new HashSet<>();
+        for (Member member : node.membership().members()) {
+            // A gateway that computes counts on all gateways to do so.
+            if (member.id().equals(self.id()) || (self.computes() && !member.computes())) {
+                continue;
+            }
+            Optional<Pulse> pulse = node.membership()
+                    .pulse(member.id())
+                    .filter(last -> last.reports().containsKey(REPORT));
+            pulse.ifPresent(last -> boots.put(member.id(), last.bootId()));
+            (pulse.isEmpty() ? down : member.state() == Member.State.DRAINING ? draining : active).add(toTrino(member));
+        }
+        Set<InternalNode> gateways =
+                active.stream().filter(InternalNode::isCoordinator).collect(Collectors.toSet());
+        AllNodes next = new AllNodes(active, down, draining, Set.of(), Set.of(), gateways);
+        bootIds = boots;
+        if (!next.equals(view)) {
+            view = next;
+            listeners.tell(next);
+        }
+        return true;
+    }
+
+    @Override
+    public AllNodes getAllNodes() {
+        return view;
+    }
+
+    @Override
+    public boolean isGone(HostAddress address) {
+        return view.inactiveNodes().stream()
+                .anyMatch(each -> each.getHostAndPort().equals(address));
+    }
+
+    @Override
+    public void addNodeChangeListener(Consumer<AllNodes> listener) {
+        registrations.put(listener, listeners.add(listener));
+        listener.accept(view);
+    }
+
+    @Override
+    public void removeNodeChangeListener(Consumer<AllNodes> listener) {
+        Optional.ofNullable(registrations.remove(listener)).ifPresent(Registration::close);
+    }
+
+    private static InternalNode toTrino(Member member) {
+        return new InternalNode(
+                member.id(),
+                URI.create("http://" + member.address()),
+                new NodeVersion(Engine.TRINO_VERSION),
+                member.gateway());
+    }
+}

@@ -1,0 +1,124 @@
+package dev.weft.sql.engine;
+
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.membership.Member;
+import dev.weft.sql.connector.WeftConnector;
+import dev.weft.sql.extension.TableFunction;
+import dev.weft.sql.table.Tables;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Trino's configuration for one node. Its defaults suit a few large machines that do nothing else; ours are often the opposite. */
+final class TrinoConfig {
+    private final Map<String, String> properties = new TreeMap<>();
+
+    private TrinoConfig() {}
+
+    static Map<String, String> of(ClusterNode node, EngineSettings settings, long heapBytes) {
+        Member self = node.self();
+        TrinoConfig config = new TrinoConfig();
+        config.identity(node, settings.scratch());
+        config.threads(self.cores());
+        config.memory(heapBytes, settings.scratch());
+        config.failures();
+        config.planning(self.computes());
+        if (self.gateway()) {
+            config.gateway(self.cores());
+        }
+        config.properties.putAll(settings.overrides());
+        return config.properties;
+    }
+
+    private void identity(ClusterNode node, Path scratch) {
+        set("coordinator", node.self().gateway());
+        set("node.environment", "weft");
+        set("node.id", node.self().id());
+        set("node.bind-ip", node.bindAddress().getHostAddress());
+        set("node.internal-address", node.self().address().host());
+        set("http-server.http.port", node.self().address().port());
+        set("http-server.log.enabled", false);
+        set("http.include-exception-in-response", false);
+        set("internal-communication.shared-secret", node.secret().derive("trino " + node.clusterId()));
+        set("internal-communication.http2.enabled", false);
+        // It must exist, but is never scanned.
+        set("plugin.dir", scratch);
+        set("catalog.management", "dynamic");
+        set("sql.default-catalog", WeftConnector.NAME);
+        set("sql.default-schema", Tables.DEFAULT_SCHEMA);
+        set("sql.path", WeftConnector.NAME + "." + TableFunction.SCHEMA);
+    }
+
+    private void threads(int cores) {
+        int concurrency = Math.min(Integer.highestOneBit(cores), 16);
+        // The other scheduler wakes a hundred times a second even when it has nothing to do.
+        set("experimental.thread-per-driver-scheduler-enabled", false);
+        set("task.max-worker-threads", Math.max(4, 2 * cores));
+        set("task.concurrency", concurrency);
+        set("task.max-writer-count", Math.min(concurrency, 8));
+        set("task.http-response-threads", 4 + 2 * cores);
+        set("task.task-notification-threads", 2 + cores / 4);
+        set("exchange.client-threads", 2 + cores);
+        set("exchange.page-buffer-client.max-callback-threads", 2 + cores);
+        set("http-server.threads.max", 64 + 16 * cores);
+    }
+
+    private void memory(long heapBytes, Path scratch) {
+        long buffer = Math.clamp(heapBytes / 128, 4 << 20, 32 << 20);
+        setBytes("memory.heap-headroom-per-node", heapBytes * 35 / 100);
+        setBytes("query.max-memory-per-node", heapBytes / 2);
+        set("query.max-memory", "1PB");
+        setBytes("sink.max-buffer-size", buffer);
+        setBytes("sink.max-broadcast-buffer-size", 4 * buffer);
+        setBytes("exchange.max-buffer-size", buffer);
+        setBytes("exchange.max-response-size", buffer / 2);
+        setBytes("driver.max-page-partitioning-buffer-size", buffer);
+        setBytes("task.max-local-exchange-buffer-size", 2 * buffer);
+        setBytes("max-memory-per-partition-writer", 4 * buffer);
+        setBytes("join-max-broadcast-table-size", Math.min(heapBytes / 16, 100 << 20));
+        set("spill-enabled", true);
+        set("spiller-spill-path", scratch.resolve("spill"));
+        set("spiller-max-used-space-threshold", 0.98);
+        set("task.info.max-age", "1m");
+    }
+
+    /** Tasks on a dead node fail as soon as membership says so. These limits can therefore be patient with a busy one. */
+    private void failures() {
+        set("retry-policy", "QUERY");
+        set("retry-policy.allowed", "QUERY,NONE");
+        set("retry-initial-delay", "200ms");
+        set("retry-max-delay", "3s");
+        set("query-retry-attempts", 5);
+        set("query.remote-task.max-error-duration", "30s");
+        set("exchange.max-error-duration", "30s");
+        // How long the tasks of a dead gateway go on.
+        set("task.client.timeout", "1m");
+    }
+
+    private void planning(boolean computes) {
+        set("node-scheduler.include-coordinator", computes);
+        set("query.max-hash-partition-count", 64);
+        set("query.max-writer-task-count", 1000);
+        set("query.max-stage-count", 300);
+        set("query.stage-count-warning-threshold", 300);
+        set("redistribute-writes", false);
+    }
+
+    private void gateway(int cores) {
+        set("catalog.store", "memory");
+        // Gateways would prune each other's catalogs from the workers.
+        set("catalog.prune.enabled", false);
+        set("query.max-history", 100);
+        set("query.min-expire-age", "10s");
+        set("query.client.timeout", "2m");
+        set("http-server.threads.max", 200 + 16 * cores);
+    }
+
+    private void set(String name, Object value) {
+        properties.put(name, value.toString());
+    }
+
+    private void setBytes(String name, long bytes) {
+        set(name, bytes + "B");
+    }
+}

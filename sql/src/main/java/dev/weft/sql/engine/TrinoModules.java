@@ -1,0 +1,110 @@
+package dev.weft.sql.engine;
+
+import com.google.inject.Binder;
+import com.google.inject.Module;
+import com.google.inject.Singleton;
+import com.google.inject.multibindings.OptionalBinder;
+import com.google.inject.util.Modules;
+import dev.weft.cluster.ClusterNode;
+import dev.weft.sql.connector.Scopes;
+import io.airlift.configuration.ConfigurationAwareModule;
+import io.airlift.configuration.ConfigurationFactory;
+import io.airlift.http.server.HttpServerModule;
+import io.airlift.jaxrs.JaxrsModule;
+import io.airlift.jmx.JmxModule;
+import io.airlift.json.JsonModule;
+import io.airlift.node.NodeModule;
+import io.airlift.tracing.TracingModule;
+import io.trino.connector.CatalogManagerModule;
+import io.trino.eventlistener.EventListenerModule;
+import io.trino.exchange.ExchangeManagerModule;
+import io.trino.execution.NodeTaskMap;
+import io.trino.execution.scheduler.NodeSelectorFactory;
+import io.trino.execution.scheduler.UniformNodeSelectorFactory;
+import io.trino.execution.warnings.WarningCollectorModule;
+import io.trino.memory.ClusterMemoryManager;
+import io.trino.node.InternalNodeManager;
+import io.trino.node.WorkerInternalNodeManager;
+import io.trino.operator.DirectExchangeClientFactory;
+import io.trino.operator.DirectExchangeClientSupplier;
+import io.trino.security.AccessControlModule;
+import io.trino.server.NodeStateManagerModule;
+import io.trino.server.PrefixObjectNameGeneratorModule;
+import io.trino.server.QuerySessionSupplier;
+import io.trino.server.ServerMainModule;
+import io.trino.server.SessionSupplier;
+import io.trino.server.security.ServerSecurityModule;
+import io.trino.sql.parser.SqlParser;
+import io.trino.transaction.TransactionManagerModule;
+import java.util.List;
+import org.weakref.jmx.guice.MBeanModule;
+
+/** Trino's modules, with our parts in place of some of its own. */
+final class TrinoModules {
+    private TrinoModules() {}
+
+    static List<Module> of(ClusterNode node, Dialect dialect, Scopes scopes) {
+        Module replacements = binder -> {
+            binder.bind(SqlParser.class).toInstance(dialect);
+            if (node.self().gateway()) {
+                bindGateway(binder, node, scopes);
+            } else {
+                binder.bind(InternalNodeManager.class).toInstance(new WorkerInternalNodeManager());
+            }
+        };
+        return List.of(
+                new NodeModule(),
+                new HttpServerModule(),
+                new JsonModule(),
+                new JaxrsModule(),
+                new MBeanModule(),
+                new PrefixObjectNameGeneratorModule("io.trino"),
+                new JmxModule(),
+                new TracingModule("weft", Engine.TRINO_VERSION),
+                new ServerSecurityModule(),
+                new AccessControlModule(),
+                new EventListenerModule(),
+                new ExchangeManagerModule(),
+                new CatalogManagerModule(),
+                new TransactionManagerModule(),
+                new NodeStateManagerModule(),
+                new WarningCollectorModule(),
+                new Replacing(new ServerMainModule(Engine.TRINO_VERSION), replacements));
+    }
+
+    private static void bindGateway(Binder binder, ClusterNode node, Scopes scopes) {
+        binder.bind(Scopes.class).toInstance(scopes);
+        binder.bind(LiveNodes.class).toInstance(new LiveNodes(node));
+        binder.bind(InternalNodeManager.class).to(LiveNodes.class);
+        binder.bind(RunningTasks.class).in(Singleton.class);
+        binder.bind(NodeTaskMap.class).to(RunningTasks.class);
+        binder.bind(ClusterMemoryManager.class).to(QuietMemoryManager.class).in(Singleton.class);
+        binder.bind(UniformNodeSelectorFactory.class).in(Singleton.class);
+        binder.bind(NodeSelectorFactory.class)
+                .to(WarmNodeSelector.Factory.class)
+                .in(Singleton.class);
+        binder.bind(DirectExchangeClientFactory.class).in(Singleton.class);
+        binder.bind(DirectExchangeClientSupplier.class)
+                .to(ResultExchanges.class)
+                .in(Singleton.class);
+        binder.bind(QuerySessionSupplier.class).in(Singleton.class);
+        OptionalBinder.newOptionalBinder(binder, SessionSupplier.class)
+                .setBinding()
+                .to(InternalSessions.class)
+                .in(Singleton.class);
+        binder.bind(GatewayQueries.class).in(Singleton.class);
+    }
+
+    /** A bare override would hide the inner module from the bootstrap, which must hand it the configuration. */
+    private record Replacing(ServerMainModule server, Module replacements) implements ConfigurationAwareModule {
+        @Override
+        public void setConfigurationFactory(ConfigurationFactory factory) {
+            server.setConfigurationFactory(factory);
+        }
+
+        @Override
+        public void configure(Binder binder) {
+            binder.install(Modules.override(server).with(replacements));
+        }
+    }
+}

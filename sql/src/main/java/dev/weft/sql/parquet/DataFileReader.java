@@ -1,0 +1,220 @@
+package dev.weft.sql.parquet;
+
+import static io.trino.spi.type.BigintType.BIGINT;
+import static io.trino.spi.type.VarcharType.VARCHAR;
+
+import dev.weft.store.FileRef;
+import dev.weft.store.Store;
+import io.airlift.slice.Slices;
+import io.airlift.units.DataSize;
+import io.trino.memory.context.AggregatedMemoryContext;
+import io.trino.parquet.AbstractParquetDataSource;
+import io.trino.parquet.Column;
+import io.trino.parquet.ParquetDataSource;
+import io.trino.parquet.ParquetDataSourceId;
+import io.trino.parquet.ParquetReaderOptions;
+import io.trino.parquet.ParquetTypeUtils;
+import io.trino.parquet.metadata.ParquetMetadata;
+import io.trino.parquet.predicate.PredicateUtils;
+import io.trino.parquet.reader.MetadataReader;
+import io.trino.parquet.reader.ParquetReader;
+import io.trino.parquet.reader.RowGroupInfo;
+import io.trino.spi.block.Block;
+import io.trino.spi.block.RowBlock;
+import io.trino.spi.block.RunLengthEncodedBlock;
+import io.trino.spi.connector.ConnectorPageSource;
+import io.trino.spi.connector.MemoryContext;
+import io.trino.spi.connector.SourcePage;
+import io.trino.spi.predicate.TupleDomain;
+import io.trino.spi.type.RowType;
+import io.trino.spi.type.TypeUtils;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Function;
+import org.apache.parquet.column.ColumnDescriptor;
+import org.apache.parquet.io.MessageColumnIO;
+import org.apache.parquet.schema.MessageType;
+import org.joda.time.DateTimeZone;
+
+/** Reads the row groups that start in a range of one Parquet file. A column is decoded only if it is asked for. */
+public final class DataFileReader implements ConnectorPageSource {
+    /** Asks for each row's file and its position there, instead of a stored column. No stored field has such a name. */
+    public static final FileColumn ROW_ID = new FileColumn(
+            "$row_id", RowType.from(List.of(RowType.field("file", VARCHAR), RowType.field("position", BIGINT))));
+
+    private static final int RANGES_PER_COLUMN_MAX = 1000;
+    private static final ParquetReaderOptions OPTIONS = ParquetReaderOptions.builder()
+            .withMaxReadBlockSize(DataSize.of(4, DataSize.Unit.MEGABYTE))
+            .withMaxMergeDistance(DataSize.of(64, DataSize.Unit.KILOBYTE))
+            .withSmallFileThreshold(DataSize.of(256, DataSize.Unit.KILOBYTE))
+            .build();
+
+    private final AggregatedMemoryContext memory = AggregatedMemoryContext.newSimpleAggregatedMemoryContext();
+    private final List<Function<SourcePage, Block>> outputs = new ArrayList<>();
+    private final MemoryContext accounting;
+    private final ParquetDataSource source;
+    private final ParquetReader reader;
+    private long completedRows;
+    private boolean finished;
+
+    /** @param predicate by field; row groups that cannot satisfy it are skipped */
+    public DataFileReader(
+            Store store,
+            FileRef file,
+            long start,
+            long length,
+            List<FileColumn> columns,
+            TupleDomain<String> predicate,
+            MemoryContext accounting) {
+        this.accounting = accounting;
+        source = new StoreSource(store, file);
+        try {
+            ParquetMetadata footer = MetadataReader.readFooter(source, OPTIONS, Optional.empty(), Optional.empty());
+            MessageType schema = footer.getFileMetaData().getSchema();
+            MessageType requested = new MessageType(
+                    schema.getName(),
+                    columns.stream()
+                            .map(FileColumn::field)
+                            .distinct()
+                            .filter(schema::containsField)
+                            .map(schema::getType)
+                            .toList());
+            List<Column> stored = planOutputs(file, columns, ParquetTypeUtils.getColumnIO(schema, requested));
+            reader = new ParquetReader(
+                    Optional.ofNullable(footer.getFileMetaData().getCreatedBy()),
+                    stored,
+                    columns.contains(ROW_ID),
+                    rowGroups(footer, requested, start, length, predicate),
+                    source,
+                    DateTimeZone.UTC,
+                    memory,
+                    OPTIONS,
+                    failure ->
+                            failure instanceof RuntimeException unchecked ? unchecked : new RuntimeException(failure),
+                    Optional.empty(),
+                    Optional.empty(),
+                    Optional.empty());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Decides where each output comes from, and returns the columns that must be read for them. */
+    private List<Column> planOutputs(FileRef file, List<FileColumn> columns, MessageColumnIO available) {
+        List<Column> stored = new ArrayList<>();
+        for (FileColumn column : columns) {
+            if (column.equals(ROW_ID)) {
+                Block name = TypeUtils.writeNativeValue(VARCHAR, Slices.utf8Slice(file.toString()));
+                outputs.add(page -> RowBlock.fromFieldBlocks(page.getPositionCount(), new Block[] {
+                    RunLengthEncodedBlock.create(name, page.getPositionCount()),
+                    page.getBlock(page.getChannelCount() - 1)
+                }));
+            } else if (available.getChild(column.field()) == null) {
+                // The column was added after the file was written.
+                outputs.add(page -> RunLengthEncodedBlock.create(column.type(), null, page.getPositionCount()));
+            } else {
+                StoredType type = new StoredType(column.type());
+                int channel = stored.size();
+                stored.add(new Column(
+                        column.field(),
+                        ParquetTypeUtils.constructField(type.stored(), available.getChild(column.field()))
+                                .orElseThrow()));
+                outputs.add(page -> type.decode(page.getBlock(channel)));
+            }
+        }
+        return stored;
+    }
+
+    private List<RowGroupInfo> rowGroups(
+            ParquetMetadata footer, MessageType requested, long start, long length, TupleDomain<String> predicate)
+            throws IOException {
+        Map<List<String>, ColumnDescriptor> descriptors =
+                ParquetTypeUtils.getDescriptors(footer.getFileMetaData().getSchema(), requested);
+        TupleDomain<ColumnDescriptor> usable = predicate
+                .filter((field, domain) ->
+                        descriptors.containsKey(List.of(field)) && new StoredType(domain.getType()).hasRowGroupBounds())
+                .transformKeys(field -> descriptors.get(List.of(field)));
+        return PredicateUtils.getFilteredRowGroups(
+                start,
+                length,
+                source,
+                footer,
+                List.of(usable),
+                List.of(PredicateUtils.buildPredicate(requested, usable, descriptors, DateTimeZone.UTC)),
+                descriptors,
+                DateTimeZone.UTC,
+                RANGES_PER_COLUMN_MAX,
+                OPTIONS);
+    }
+
+    @Override
+    public SourcePage getNextSourcePage() {
+        try {
+            SourcePage page = finished ? null : reader.nextPage();
+            if (page == null) {
+                close();
+                return null;
+            }
+            accounting.setBytes(memory.getBytes());
+            completedRows += page.getPositionCount();
+            return new MappedPage(page, outputs);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public boolean isFinished() {
+        return finished;
+    }
+
+    @Override
+    public long getCompletedBytes() {
+        return source.getReadBytes();
+    }
+
+    @Override
+    public OptionalLong getCompletedPositions() {
+        return OptionalLong.of(completedRows);
+    }
+
+    @Override
+    public long getReadTimeNanos() {
+        return source.getReadTimeNanos();
+    }
+
+    @Override
+    public void close() {
+        if (!finished) {
+            finished = true;
+            accounting.setBytes(0);
+            try {
+                reader.close();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+
+    private static final class StoreSource extends AbstractParquetDataSource {
+        private final Store store;
+        private final FileRef file;
+
+        StoreSource(Store store, FileRef file) {
+            super(new ParquetDataSourceId(file.toString()), file.size(), OPTIONS);
+            this.store = store;
+            this.file = file;
+        }
+
+        @Override
+        protected void readInternal(long position, byte[] buffer, int offset, int length) {
+            store.read(file, position, ByteBuffer.wrap(buffer, offset, length).slice());
+        }
+    }
+}

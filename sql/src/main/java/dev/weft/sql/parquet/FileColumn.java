@@ -1,0 +1,6 @@
+package dev.weft.sql.parquet;
+
+import io.trino.spi.type.Type;
+
+/** A column as files know it. */
+public record FileColumn(String field, Type type) {}

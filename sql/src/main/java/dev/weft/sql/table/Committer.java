@@ -1,0 +1,236 @@
+package dev.weft.sql.table;
+
+import static io.trino.spi.StandardErrorCode.TRANSACTION_CONFLICT;
+
+import com.google.common.util.concurrent.Striped;
+import dev.weft.cluster.base.Deadline;
+import dev.weft.cluster.catalog.Catalog;
+import dev.weft.cluster.catalog.CatalogUnavailable;
+import dev.weft.cluster.catalog.Outcome;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.catalog.Transaction;
+import dev.weft.sql.table.Relation.Table;
+import dev.weft.store.FileRef;
+import dev.weft.store.Lease;
+import dev.weft.store.PinnedSnapshot;
+import dev.weft.store.Placement;
+import dev.weft.store.Store;
+import io.trino.spi.TrinoException;
+import io.trino.spi.connector.SchemaTableName;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** Turns a statement's changes into manifests and one record in the catalog. */
+public final class Committer {
+    /** How long to keep asking for the outcome of a commit, which covers an election or a gateway's restart. */
+    private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+    private final Catalog catalog;
+    private final Store store;
+    private final Manifests manifests;
+    /** Commits to one table take turns on each gateway, so that each has only the other gateways for rivals. */
+    private final Striped<Lock> turns = Striped.lock(256);
+
+    public Committer(Catalog catalog, Store store, Manifests manifests) {
+        this.store = store;
+        this.catalog = catalog;
+        this.manifests = manifests;
+    }
+
+    /** Applies a rule exactly once, or fails saying whether it may have been applied. */
+    public void apply(Consumer<Transaction.Builder> rule) {
+        Deadline deadline = Deadline.after(PATIENCE);
+        for (int attempt = 1; ; attempt++) {
+            Transaction.Builder change = Transaction.on(snapshot(deadline));
+            rule.accept(change);
+            if (decide(change.build()).committed()) {
+                return;
+            }
+            if (deadline.passed() && attempt > 10) {
+                throw new TrinoException(
+                        TRANSACTION_CONFLICT,
+                        "Too many others are changing the same table; nothing was changed, try again");
+            }
+            // Rivals that retry in step would conflict again.
+            LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(Math.min(attempt, 20) * 1_000_000L));
+        }
+    }
+
+    /** Creates a table, with the files written for it. */
+    public void create(SchemaTableName name, Table empty, boolean replace, Lease lease, FileChanges changes) {
+        Table table =
+                filled(empty, newRoots(writer(empty, lease), empty.current().definition(), changes));
+        apply(change -> TableRules.createTable(lease.guardAndEnd(change), name, table, replace));
+    }
+
+    public void createEmpty(SchemaTableName name, Table empty, boolean replace) {
+        apply(change -> TableRules.createTable(change, name, filled(empty, List.of()), replace));
+    }
+
+    /**
+     * Adds a version. Adding files never conflicts with anything; removing one that another commit has removed does.
+     *
+     * @param seen the table as the statement saw it
+     * @param scanned passes at least the files that are removed
+     */
+    public void change(
+            SchemaTableName name,
+            Table seen,
+            String operation,
+            Lease lease,
+            FileChanges changes,
+            Predicate<ManifestEntry> scanned) {
+        if (changes.added().isEmpty() && changes.removed().isEmpty()) {
+            return;
+        }
+        TreeWriter writer = writer(seen, lease);
+        List<Subtree> added = newRoots(writer, seen.current().definition(), changes);
+        Set<FileRef> removed = Set.copyOf(changes.removed());
+        Map<Subtree, Optional<Subtree>> rewritten = new HashMap<>();
+        Lock turn = turns.get(seen.id());
+        turn.lock();
+        try (PinnedSnapshot pin = store.pin()) {
+            Optional<TreeWriter.Merger> merger = writer.mergeCrowdedTier(
+                    TableRules.stillThere(pin.snapshot(), name, seen).current().roots());
+            apply(change -> {
+                Table table = TableRules.stillThere(change.snapshot(), name, seen);
+                List<Subtree> before = table.current().roots();
+                List<Subtree> roots = new ArrayList<>();
+                for (Subtree root : merger.map(merge -> merge.applyTo(before)).orElse(before)) {
+                    Optional<Subtree> kept = removed.isEmpty()
+                            ? Optional.of(root)
+                            : rewritten.computeIfAbsent(root, _ -> writer.without(root, removed, scanned));
+                    kept.ifPresent(roots::add);
+                }
+                if (roots.stream().mapToLong(Subtree::files).sum()
+                        != table.current().files() - changes.removed().size()) {
+                    throw new TrinoException(
+                            TRANSACTION_CONFLICT,
+                            "Another statement changed the same files of '%s' meanwhile; nothing was changed, try again"
+                                    .formatted(name));
+                }
+                roots.addAll(added);
+                TableRules.commit(
+                        lease.guardAndEnd(change),
+                        name,
+                        table,
+                        operation,
+                        Instant.now(),
+                        table.current().definition(),
+                        roots);
+            });
+        } finally {
+            turn.unlock();
+        }
+    }
+
+    /** Removes every row, and returns how many there were. */
+    public long truncate(SchemaTableName name, Table seen) {
+        AtomicLong rows = new AtomicLong();
+        apply(change -> {
+            Table table = TableRules.stillThere(change.snapshot(), name, seen);
+            rows.set(table.current().rows());
+            TableRules.commit(
+                    change,
+                    name,
+                    table,
+                    "DELETE",
+                    Instant.now(),
+                    table.current().definition(),
+                    List.of());
+        });
+        return rows.get();
+    }
+
+    /** Changes a table's columns or comments, provided that nobody else has since the statement began. */
+    public void redefine(SchemaTableName name, Table seen, Definition definition) {
+        apply(change -> {
+            Table table = TableRules.stillThere(change.snapshot(), name, seen);
+            if (!table.current().definition().equals(seen.current().definition())) {
+                throw new TrinoException(
+                        TRANSACTION_CONFLICT,
+                        "Table '%s' was altered meanwhile; nothing was changed, try again".formatted(name));
+            }
+            TableRules.commit(
+                    change,
+                    name,
+                    table,
+                    "ALTER",
+                    Instant.now(),
+                    definition,
+                    table.current().roots());
+        });
+    }
+
+    private static Table filled(Table empty, List<Subtree> roots) {
+        return new Table(
+                empty.id(),
+                1,
+                empty.keepVersions(),
+                new TableVersion(1, Instant.now(), "CREATE", empty.current().definition(), roots));
+    }
+
+    private TreeWriter writer(Table table, Lease lease) {
+        return new TreeWriter(
+                manifests, lease, Placement.table().byKey(table.id().hashCode()));
+    }
+
+    private static List<Subtree> newRoots(TreeWriter writer, Definition definition, FileChanges changes) {
+        Comparator<ManifestEntry> order = (_, _) -> 0;
+        for (String field : definition.partitionedBy()) {
+            order = order.thenComparing(entry -> entry.columns().get(field).min(), Arrays::compareUnsigned);
+        }
+        List<ManifestEntry> sorted = changes.added().stream()
+                .sorted(order.thenComparingInt(ManifestEntry::firstBucket))
+                .toList();
+        return sorted.isEmpty() ? List.of() : List.of(writer.build(sorted, changes.distinct()));
+    }
+
+    private Snapshot snapshot(Deadline deadline) {
+        while (true) {
+            try {
+                return catalog.snapshot();
+            } catch (CatalogUnavailable e) {
+                if (deadline.passed()) {
+                    throw WeftError.CATALOG_UNAVAILABLE.because("Nothing was changed: " + e.getMessage(), e);
+                }
+                pause();
+            }
+        }
+    }
+
+    /** Sends the very same transaction until it is decided. The catalog applies it once however often it arrives. */
+    private Outcome decide(Transaction transaction) {
+        Deadline deadline = Deadline.after(PATIENCE);
+        while (true) {
+            try {
+                return catalog.commit(transaction);
+            } catch (CatalogUnavailable e) {
+                if (deadline.passed()) {
+                    throw WeftError.OUTCOME_UNKNOWN.because(
+                            "The change may or may not have been made, so look before repeating it: " + e.getMessage(),
+                            e);
+                }
+                pause();
+            }
+        }
+    }
+
+    private static void pause() {
+        LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
+    }
+}

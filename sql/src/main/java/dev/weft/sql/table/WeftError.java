@@ -1,0 +1,27 @@
+package dev.weft.sql.table;
+
+import io.trino.spi.ErrorCode;
+import io.trino.spi.ErrorCodeSupplier;
+import io.trino.spi.ErrorType;
+import io.trino.spi.TrinoException;
+
+/** Errors that clients can tell apart by name. */
+public enum WeftError implements ErrorCodeSupplier {
+    /** No majority of the gateways answered. Nothing was changed, and the statement can be sent again. */
+    CATALOG_UNAVAILABLE,
+    /** The gateways stopped answering during a commit. */
+    OUTCOME_UNKNOWN,
+    /** A node failed too late for the statement to be restarted unseen. Nothing was changed, and it can be sent again. */
+    NODE_FAILED;
+
+    private static final int FIRST_CODE = 0x7E00_0000;
+
+    @Override
+    public ErrorCode toErrorCode() {
+        return new ErrorCode(FIRST_CODE + ordinal(), name(), ErrorType.EXTERNAL);
+    }
+
+    public TrinoException because(String message, Throwable cause) {
+        return new TrinoException(this, message, cause);
+    }
+}
