@@ -3,39 +3,42 @@ package dev.weft.sql.feed;
 import com.google.common.base.Throwables;
 import io.trino.spi.function.table.TableFunctionProcessorState;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.FutureTask;
 import java.util.function.Supplier;
 
 /** Work that a table function waits for. Trino's few threads must not block, or other queries would stand still. */
 public final class Background<T> implements AutoCloseable {
-    private final CompletableFuture<T> result = new CompletableFuture<>();
-    private final Thread thread;
+    private final CompletableFuture<Void> done = new CompletableFuture<>();
+    private final FutureTask<T> task;
 
-    public Background(Supplier<T> work) {
-        thread = Thread.ofPlatform()
-                .daemon()
-                .name("table-function")
-                .start(() -> result.completeAsync(() -> UserErrors.reported(work), Runnable::run));
+    public Background(Executor executor, Supplier<T> work) {
+        task = new FutureTask<>(() -> UserErrors.reported(work)) {
+            @Override
+            protected void done() {
+                done.complete(null);
+            }
+        };
+        executor.execute(task);
     }
 
     public boolean isDone() {
-        return result.isDone();
+        return task.isDone();
     }
 
     public TableFunctionProcessorState blocked() {
-        return TableFunctionProcessorState.Blocked.blocked(result.handle((_, _) -> null));
+        return TableFunctionProcessorState.Blocked.blocked(done.copy());
     }
 
     public T result() {
-        if (result.isCompletedExceptionally()) {
-            Throwables.throwIfUnchecked(result.exceptionNow());
+        if (task.state() == FutureTask.State.FAILED) {
+            Throwables.throwIfUnchecked(task.exceptionNow());
         }
-        return result.resultNow();
+        return task.resultNow();
     }
 
     @Override
     public void close() {
-        if (!result.isDone()) {
-            thread.interrupt();
-        }
+        task.cancel(true);
     }
 }

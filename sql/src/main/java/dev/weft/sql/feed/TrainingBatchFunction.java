@@ -132,7 +132,7 @@ public final class TrainingBatchFunction extends AbstractConnectorTableFunction 
         private boolean listed;
 
         Processor(Handle handle) {
-            listing = new Background<>(() -> list(handle));
+            listing = new Background<>(Thread::startVirtualThread, () -> list(handle));
         }
 
         @Override

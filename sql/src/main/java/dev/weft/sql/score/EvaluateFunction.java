@@ -1,0 +1,146 @@
+package dev.weft.sql.score;
+
+import static io.trino.spi.type.VarbinaryType.VARBINARY;
+
+import dev.weft.cluster.base.Json;
+import dev.weft.sql.extension.Rows;
+import dev.weft.sql.extension.StreamingProcessors;
+import dev.weft.sql.extension.TwoStepHandle;
+import dev.weft.sql.feed.InputColumns;
+import dev.weft.trainer.feed.encoding.Feature;
+import dev.weft.trainer.feed.encoding.FeatureEncoder;
+import dev.weft.trainer.feed.encoding.LabelEncoder;
+import dev.weft.trainer.feed.encoding.Target;
+import dev.weft.trainer.model.ModelException;
+import dev.weft.trainer.score.Scorer;
+import dev.weft.trainer.score.Scorers;
+import dev.weft.trainer.score.Scorers.Subject;
+import dev.weft.trainer.score.metrics.Metrics;
+import io.trino.spi.Page;
+import io.trino.spi.connector.ConnectorSession;
+import io.trino.spi.function.table.ConnectorTableFunctionHandle;
+import io.trino.spi.function.table.TableArgument;
+import io.trino.spi.function.table.TableArgumentSpecification;
+import io.trino.spi.function.table.TableFunctionAnalysis;
+import io.trino.spi.function.table.TableFunctionDataProcessor;
+import io.trino.spi.function.table.TableFunctionProcessorProvider;
+import io.trino.spi.type.Type;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+
+/** {@code evaluate(model, input, version)}: one row of metrics, or one for each partition of the input. */
+public final class EvaluateFunction extends ScoringFunction {
+    public enum Step {
+        WHOLE,
+        PARTIAL,
+        FINAL
+    }
+
+    /** @param subject as JSON */
+    public record Handle(String subject, InputColumns input, Type labelType, Step step) implements TwoStepHandle {
+        @Override
+        public Handle partialStep() {
+            return new Handle(subject, input, labelType, Step.PARTIAL);
+        }
+
+        @Override
+        public Handle finalStep() {
+            return new Handle(subject, input, labelType, Step.FINAL);
+        }
+    }
+
+    private final Scorers scorers;
+    private final Function<String, Type> types;
+
+    EvaluateFunction(Scorers scorers, Function<String, Type> types) {
+        super("evaluate", TableArgumentSpecification.builder().keepWhenEmpty(), "Measures how well one version of a model predicts labelled rows");
+        this.scorers = scorers;
+        this.types = types;
+    }
+
+    @Override
+    TableFunctionAnalysis analyze(Subject subject, TableArgument argument) {
+        Scorer scorer = scorers.of(subject);
+        Target target = scorer.target().orElseThrow(() -> ModelException.invalid(
+                "Model '%s' cannot be evaluated: it needs a label, and a PREDICT of the label's shape", subject.model().name()));
+        List<String> names = new ArrayList<>(scorer.encoding().features().stream().map(Feature::column).toList());
+        names.add(target.column());
+        InputColumns input = InputColumns.select(argument, names);
+        FeatureEncoder.check(scorer.encoding(), input.columns());
+        LabelEncoder.check(target, input.columns());
+        Type labelType = types.apply(target.type());
+        return TableFunctionAnalysis.builder()
+                .returnedType(new MetricsRow(subject, target, labelType).descriptor())
+                .requiredColumns(INPUT, input.positions())
+                .handle(new Handle(Json.write(subject), input, labelType, Step.WHOLE))
+                .build();
+    }
+
+    @Override
+    public Class<Handle> handleType() {
+        return Handle.class;
+    }
+
+    @Override
+    public TableFunctionProcessorProvider processors(ConnectorTableFunctionHandle handle) {
+        Subject subject = Json.read(((Handle) handle).subject(), Subject.class);
+        return new StreamingProcessors() {
+            @Override
+            public TableFunctionDataProcessor getDataProcessor(ConnectorSession session, ConnectorTableFunctionHandle handle) {
+                return new Processor(subject, (Handle) handle);
+            }
+        };
+    }
+
+    private final class Processor extends PageProcessor {
+        private final Subject subject;
+        private final Handle handle;
+        private Metrics metrics;
+
+        Processor(Subject subject, Handle handle) {
+            super(scorers.threads());
+            this.subject = subject;
+            this.handle = handle;
+        }
+
+        @Override
+        Optional<Page> add(Page page) {
+            if (handle.step() == Step.FINAL) {
+                for (int row = 0; row < page.getPositionCount(); row++) {
+                    metrics().add(Json.read(VARBINARY.getSlice(page.getBlock(0), row).getBytes(), Metrics.class));
+                }
+            } else {
+                score(page);
+            }
+            return Optional.empty();
+        }
+
+        private void score(Page page) {
+            Scorer scorer = scorers.of(subject);
+            var rows = handle.input().rows(page);
+            var labels = new LabelEncoder(target(), handle.input().columns());
+            var features = new FeatureEncoder(scorer.encoding(), handle.input().columns());
+            scorer.score(features, rows, (row, prediction) -> metrics().add(labels.encode(rows, row), prediction));
+        }
+
+        @Override
+        Optional<Page> finish() {
+            return Optional.of(handle.step() == Step.PARTIAL
+                    ? Rows.toPage(List.of(VARBINARY), List.of(List.of(Json.toBytes(metrics()))))
+                    : new MetricsRow(subject, target(), handle.labelType()).page(metrics()));
+        }
+
+        private Metrics metrics() {
+            if (metrics == null) {
+                metrics = Metrics.empty(target());
+            }
+            return metrics;
+        }
+
+        private Target target() {
+            return scorers.of(subject).target().orElseThrow();
+        }
+    }
+}

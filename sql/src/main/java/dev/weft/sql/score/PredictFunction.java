@@ -1,0 +1,139 @@
+package dev.weft.sql.score;
+
+import static io.trino.spi.type.BigintType.BIGINT;
+import static io.trino.spi.type.DoubleType.DOUBLE;
+
+import dev.weft.cluster.base.Json;
+import dev.weft.sql.extension.StreamingProcessors;
+import dev.weft.sql.feed.InputColumns;
+import dev.weft.sql.feed.ScalarForm;
+import dev.weft.trainer.feed.encoding.Feature;
+import dev.weft.trainer.feed.encoding.FeatureEncoder;
+import dev.weft.trainer.feed.encoding.Target;
+import dev.weft.trainer.score.Scorer;
+import dev.weft.trainer.score.Scorers;
+import dev.weft.trainer.score.Scorers.Subject;
+import dev.weft.trainer.score.metrics.Probabilities;
+import io.trino.spi.Page;
+import io.trino.spi.block.ArrayBlockBuilder;
+import io.trino.spi.block.BlockBuilder;
+import io.trino.spi.block.RunLengthEncodedBlock;
+import io.trino.spi.connector.ConnectorSession;
+import io.trino.spi.function.table.ConnectorTableFunctionHandle;
+import io.trino.spi.function.table.Descriptor;
+import io.trino.spi.function.table.TableArgument;
+import io.trino.spi.function.table.TableArgumentSpecification;
+import io.trino.spi.function.table.TableFunctionAnalysis;
+import io.trino.spi.function.table.TableFunctionDataProcessor;
+import io.trino.spi.function.table.TableFunctionProcessorProvider;
+import io.trino.spi.type.ArrayType;
+import io.trino.spi.type.Type;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+
+/** {@code predict(model, input, version)}: each row of the input, with its prediction. It runs where the rows are. */
+public final class PredictFunction extends ScoringFunction {
+    private static final ArrayType NUMBERS = new ArrayType(DOUBLE);
+
+    /** @param subject as JSON */
+    public record Handle(String subject, InputColumns input, Type predictionType) implements ConnectorTableFunctionHandle {}
+
+    private final Scorers scorers;
+    private final Function<String, Type> types;
+
+    PredictFunction(Scorers scorers, Function<String, Type> types) {
+        super("predict", TableArgumentSpecification.builder().rowSemantics().passThroughColumns(), "Scores rows with one version of a model");
+        this.scorers = scorers;
+        this.types = types;
+    }
+
+    @Override
+    TableFunctionAnalysis analyze(Subject subject, TableArgument argument) {
+        Scorer scorer = scorers.of(subject);
+        InputColumns input = InputColumns.select(argument, scorer.encoding().features().stream().map(Feature::column).toList());
+        FeatureEncoder.check(scorer.encoding(), input.columns());
+        Type predictionType = scorer.target().orElse(null) instanceof Target.Classes classes
+                ? types.apply(classes.type())
+                : scorer.width() == 1 ? DOUBLE : NUMBERS;
+        return TableFunctionAnalysis.builder()
+                .returnedType(Descriptor.descriptor(List.of("prediction", "probabilities", "model_version"), List.of(predictionType, NUMBERS, BIGINT)))
+                .requiredColumns(INPUT, input.positions())
+                .handle(new Handle(Json.write(subject), input, predictionType))
+                .build();
+    }
+
+    @Override
+    public Class<Handle> handleType() {
+        return Handle.class;
+    }
+
+    @Override
+    public TableFunctionProcessorProvider processors(ConnectorTableFunctionHandle handle) {
+        Subject subject = Json.read(((Handle) handle).subject(), Subject.class);
+        return new StreamingProcessors() {
+            @Override
+            public TableFunctionDataProcessor getDataProcessor(ConnectorSession session, ConnectorTableFunctionHandle handle) {
+                return new Processor(subject, (Handle) handle);
+            }
+        };
+    }
+
+    private final class Processor extends PageProcessor {
+        private final Subject subject;
+        private final InputColumns input;
+        private final Type predictionType;
+        private long rowsBefore;
+
+        Processor(Subject subject, Handle handle) {
+            super(scorers.threads());
+            this.subject = subject;
+            input = handle.input();
+            predictionType = handle.predictionType();
+        }
+
+        @Override
+        Optional<Page> add(Page page) {
+            Scorer scorer = scorers.of(subject);
+            int rows = page.getPositionCount();
+            BlockBuilder predictions = predictionType.createBlockBuilder(null, rows);
+            BlockBuilder probabilities = NUMBERS.createBlockBuilder(null, rows);
+            BlockBuilder passThrough = BIGINT.createFixedSizeBlockBuilder(rows);
+            Target target = scorer.target().orElse(null);
+            scorer.score(new FeatureEncoder(scorer.encoding(), input.columns()), input.rows(page), (row, values) -> {
+                if (target instanceof Target.Classes classes) {
+                    ScalarForm.of(predictionType).write(predictionType, classes.values().get(Probabilities.likeliest(values)), predictions);
+                    writeNumbers(values, probabilities);
+                } else {
+                    writeQuantities(values, predictions);
+                    probabilities.appendNull();
+                }
+                BIGINT.writeLong(passThrough, rowsBefore + row);
+            });
+            rowsBefore += rows;
+            var version = RunLengthEncodedBlock.create(BIGINT, subject.version().number(), rows);
+            return Optional.of(new Page(predictions.build(), probabilities.build(), version, passThrough.build()));
+        }
+
+        @Override
+        Optional<Page> finish() {
+            return Optional.empty();
+        }
+    }
+
+    private static void writeQuantities(double[] values, BlockBuilder out) {
+        if (values.length == 1) {
+            DOUBLE.writeDouble(out, values[0]);
+        } else {
+            writeNumbers(values, out);
+        }
+    }
+
+    private static void writeNumbers(double[] values, BlockBuilder out) {
+        ((ArrayBlockBuilder) out).buildEntry(elements -> {
+            for (double value : values) {
+                DOUBLE.writeDouble(elements, value);
+            }
+        });
+    }
+}

@@ -1,0 +1,167 @@
+package dev.weft.trainer.score;
+
+import com.google.common.collect.Lists;
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.rpc.Endpoint;
+import dev.weft.cluster.rpc.Parcel;
+import dev.weft.cluster.rpc.RpcException;
+import dev.weft.store.Store;
+import dev.weft.tensor.Matrix;
+import dev.weft.tensor.Rect;
+import dev.weft.tensor.Span;
+import dev.weft.trainer.feed.scan.Together;
+import dev.weft.trainer.feed.order.Hashes;
+import dev.weft.trainer.version.Tile;
+import io.airlift.log.Logger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+
+/** Sends activations and partial sums to the nodes that store a product's tiles, and serves such visits. */
+final class Holders {
+    private static final Logger LOG = Logger.get(Holders.class);
+
+    /** The bytes are the activations and then, unless they are all zeros, the sums; the answer is the new sums. */
+    private static final Endpoint<Visit, Void> MULTIPLY = new Endpoint<>("score.multiply", Visit.class, Void.class);
+
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
+    private static final int VISITS_AT_ONCE = 6;
+
+    record Visit(Factor factor, int rows) {
+        int leftBytes() {
+            return Math.toIntExact((long) rows * factor.inner().length() * Float.BYTES);
+        }
+
+        int sumsBytes() {
+            return Math.toIntExact((long) rows * factor.outer().length() * Float.BYTES);
+        }
+
+        boolean carriesSums() {
+            return factor.inner().from() > 0;
+        }
+    }
+
+    private record Call(Visit visit, ByteBuffer bytes) {}
+
+    /** A holder fell silent while it was being waited for. */
+    private static final class HolderLost extends RuntimeException {}
+
+    private final ClusterNode node;
+    private final Store store;
+    private final Panels panels;
+
+    /** @param threads do the arithmetic for other nodes; a virtual thread would keep its carrier from all other calls */
+    Holders(ClusterNode node, Store store, Panels panels, ExecutorService threads) {
+        this.node = node;
+        this.store = store;
+        this.panels = panels;
+        node.rpc().handleParcels(MULTIPLY, request -> new Parcel<>(null, threads.submit(() -> serve(request.value(), request.data())).get()));
+    }
+
+    /** @param factors in ascending order of the inner index */
+    void multiply(Matrix left, List<Factor> factors, Matrix product) {
+        Span rows = Span.of(left.rows());
+        for (List<Factor> wave : waves(factors)) {
+            for (List<Factor> together : Lists.partition(wave, VISITS_AT_ONCE)) {
+                Map<Factor, ByteBuffer> answers = new ConcurrentHashMap<>();
+                List<Call> calls = together.stream().map(factor -> call(left, factor, product)).toList();
+                Together.run(calls, call -> visit(call).ifPresent(sums -> answers.put(call.visit().factor(), sums)));
+                for (Factor factor : together) {
+                    Matrix sums = product.window(new Rect(rows, factor.outer()));
+                    if (answers.containsKey(factor)) {
+                        view(answers.get(factor), 0, sums.rows(), sums.cols()).copyTo(sums);
+                    } else {
+                        // No holder would do it. The store may still find a copy, and if not, it says why.
+                        panels.multiply(left.window(new Rect(rows, factor.inner())), factor, sums);
+                    }
+                }
+            }
+        }
+    }
+
+    /** A tile waits for the earlier ones that add to any of its columns. Those of one wave are independent. */
+    static List<List<Factor>> waves(List<Factor> factors) {
+        List<List<Factor>> waves = new ArrayList<>();
+        for (Factor factor : factors) {
+            int wave = waves.size();
+            while (wave > 0 && waves.get(wave - 1).stream().noneMatch(other -> other.outer().overlaps(factor.outer()))) {
+                wave--;
+            }
+            if (wave == waves.size()) {
+                waves.add(new ArrayList<>());
+            }
+            waves.get(wave).add(factor);
+        }
+        return waves;
+    }
+
+    private static Call call(Matrix left, Factor factor, Matrix product) {
+        Visit visit = new Visit(factor, left.rows());
+        Span rows = Span.of(left.rows());
+        ByteBuffer bytes = ByteBuffer.allocate(visit.leftBytes() + (visit.carriesSums() ? visit.sumsBytes() : 0));
+        left.window(new Rect(rows, factor.inner())).copyTo(view(bytes, 0, visit.rows(), factor.inner().length()));
+        if (visit.carriesSums()) {
+            product.window(new Rect(rows, factor.outer())).copyTo(view(bytes, visit.leftBytes(), visit.rows(), factor.outer().length()));
+        }
+        return new Call(visit, bytes);
+    }
+
+    /** Every node tries a tile's holders in the same order, so that only one of them caches it. */
+    private Optional<ByteBuffer> visit(Call call) {
+        Tile tile = call.visit().factor().tile();
+        long tileHash = Hashes.combine(tile.file().id().serial(), tile.offset());
+        List<Member> holders = store.holders(tile.file()).stream()
+                .sorted(Comparator.comparingLong(holder -> Hashes.combine(tileHash, holder.id().hashCode())))
+                .toList();
+        for (Member holder : holders) {
+            try {
+                return Optional.of(visit(holder, call));
+            } catch (RpcException | HolderLost e) {
+                LOG.debug(e, "Node %s did not multiply by its tile", holder.id());
+            }
+        }
+        return Optional.empty();
+    }
+
+    private ByteBuffer visit(Member holder, Call call) {
+        AtomicReference<ByteBuffer> answer = new AtomicReference<>();
+        Together.run(
+                List.of(new Parcel<>(call.visit(), call.bytes())),
+                request -> answer.set(node.rpc().exchange(holder, MULTIPLY, request, TIMEOUT).data()),
+                () -> {
+                    if (!node.membership().isAlive(holder.id())) {
+                        throw new HolderLost();
+                    }
+                });
+        return answer.get();
+    }
+
+    private ByteBuffer serve(Visit visit, ByteBuffer bytes) {
+        try (Arena arena = Arena.ofConfined()) {
+            Matrix left = Matrix.allocate(arena, visit.rows(), visit.factor().inner().length());
+            Matrix sums = Matrix.allocate(arena, visit.rows(), visit.factor().outer().length());
+            view(bytes, 0, left.rows(), left.cols()).copyTo(left);
+            if (visit.carriesSums()) {
+                view(bytes, visit.leftBytes(), sums.rows(), sums.cols()).copyTo(sums);
+            }
+            panels.multiply(left, visit.factor(), sums);
+            ByteBuffer answer = ByteBuffer.allocate(visit.sumsBytes());
+            sums.copyTo(view(answer, 0, sums.rows(), sums.cols()));
+            return answer;
+        }
+    }
+
+    private static Matrix view(ByteBuffer bytes, int offset, int rows, int cols) {
+        return new Matrix(MemorySegment.ofBuffer(bytes).asSlice(offset), rows, cols, cols);
+    }
+}

@@ -1,0 +1,101 @@
+package dev.weft.trainer.score;
+
+import dev.weft.algebra.Program;
+import dev.weft.tensor.Matrix;
+import dev.weft.tensor.Span;
+import dev.weft.trainer.score.metrics.Probabilities;
+import dev.weft.trainer.feed.encoding.Encoding;
+import dev.weft.trainer.feed.encoding.FeatureEncoder;
+import dev.weft.trainer.feed.encoding.Rows;
+import dev.weft.trainer.feed.encoding.Target;
+import dev.weft.trainer.model.ModelException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+
+/** Scores rows with one version of a model. It is thread-safe. */
+public final class Scorer {
+    private static final long ACTIVATION_BYTES_MAX = 8L << 20;
+    private static final int CHUNK_ROWS_MAX = 512;
+    private static final int CHUNK_ROWS_MIN = 8;
+
+    public interface Predictions {
+        /** @param values a classifier's probabilities, or else the row of {@code PREDICT}; the next call overwrites it */
+        void accept(int row, double[] values);
+    }
+
+    private final Program program;
+    private final long version;
+    private final Encoding encoding;
+    private final Map<Integer, Forward> byRows = new ConcurrentHashMap<>();
+    private final Weights weights;
+    private final int chunkRows;
+    private final int width;
+
+    Scorer(Program program, long version, Encoding encoding, Function<Forward, Weights> weights) {
+        this.program = program;
+        this.version = version;
+        this.encoding = encoding;
+        Forward smallest = forward(CHUNK_ROWS_MIN);
+        this.weights = weights.apply(smallest);
+        chunkRows = Integer.highestOneBit(Math.clamp(ACTIVATION_BYTES_MAX / Float.BYTES / smallest.widthMax(), CHUNK_ROWS_MIN, CHUNK_ROWS_MAX));
+        width = smallest.resultWidth();
+    }
+
+    public Encoding encoding() {
+        return encoding;
+    }
+
+    /** The number of columns of {@code PREDICT}. */
+    public int width() {
+        return width;
+    }
+
+    /** The label, if {@code PREDICT} has its shape and so can be taken to predict it. */
+    public Optional<Target> target() {
+        return encoding.target().filter(target -> target.width() == width);
+    }
+
+    /** Predicts every row, in order. An interrupt ends it early. */
+    public void score(FeatureEncoder encoder, Rows rows, Predictions predictions) {
+        for (int first = 0; first < rows.size(); first += chunkRows) {
+            if (Thread.currentThread().isInterrupted()) {
+                throw new CancellationException("Scoring was cancelled");
+            }
+            Span chunk = new Span(first, Math.min(rows.size(), first + chunkRows));
+            // Rows do not affect each other, so padding to a few sizes saves binding the program for every size.
+            int padded = Math.max(CHUNK_ROWS_MIN, Integer.highestOneBit(2 * chunk.length() - 1));
+            forward(padded).run(weights, version + 1, features -> encode(encoder, rows, chunk, features), result -> report(result, chunk, predictions));
+        }
+    }
+
+    private static void encode(FeatureEncoder encoder, Rows rows, Span chunk, Matrix features) {
+        for (int row = 0; row < chunk.length(); row++) {
+            float[] encoded = encoder.encode(rows, chunk.from() + row);
+            MemorySegment.copy(encoded, 0, features.data(), ValueLayout.JAVA_FLOAT, features.byteOffset(row, 0), encoded.length);
+        }
+    }
+
+    private void report(Matrix result, Span chunk, Predictions predictions) {
+        boolean classifies = target().orElse(null) instanceof Target.Classes;
+        double[] values = new double[width];
+        for (int row = 0; row < chunk.length(); row++) {
+            for (int col = 0; col < width; col++) {
+                values[col] = result.get(row, col);
+            }
+            if (classifies) {
+                Probabilities.normalize(values);
+            }
+            predictions.accept(chunk.from() + row, values);
+        }
+    }
+
+    private Forward forward(int rows) {
+        return byRows.computeIfAbsent(rows, _ -> new Forward(program.scoring(version, rows)
+                .orElseThrow(() -> ModelException.invalid("The model's program has no PREDICT clause, so it cannot score"))));
+    }
+}
