@@ -9,8 +9,10 @@ import dev.weft.sql.engine.EngineSettings;
 import dev.weft.sql.extension.Extension;
 import dev.weft.sql.feed.FeedExtension;
 import dev.weft.sql.matrix.MatrixExtension;
+import dev.weft.sql.score.ScoreExtension;
 import dev.weft.store.Store;
 import dev.weft.store.node.StoreNode;
+import dev.weft.trainer.score.Scorers;
 import io.airlift.log.Logger;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
@@ -32,6 +34,8 @@ final class Node implements AutoCloseable {
         List<Extension> extensions = new ArrayList<>();
         var feed = new FeedExtension(cluster, store, settings.directory());
         extensions.add(feed);
+        extensions.add(
+                new ScoreExtension(own(new Scorers(cluster, store, resources.threads(), resources.scoringBytes()))));
         extensions.add(new MatrixExtension());
         own(Engine.start(cluster, store, EngineSettings.of(settings.directory()), extensions));
     }

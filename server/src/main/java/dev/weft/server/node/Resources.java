@@ -24,8 +24,13 @@ record Resources(int threads, long memoryBytes, long heapBytes) {
         }
     }
 
+    /** For the weights that {@code predict} keeps at hand. */
+    long scoringBytes() {
+        return memoryBytes / 32;
+    }
+
     /** The most that model blocks, activations and batches may take. */
     long trainingBytes() {
-        return Math.max(0, memoryBytes - heapBytes - JVM_BYTES);
+        return Math.max(0, memoryBytes - heapBytes - JVM_BYTES - scoringBytes());
     }
 }

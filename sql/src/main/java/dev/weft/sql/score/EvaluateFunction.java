@@ -55,7 +55,10 @@ public final class EvaluateFunction extends ScoringFunction {
     private final Function<String, Type> types;
 
     EvaluateFunction(Scorers scorers, Function<String, Type> types) {
-        super("evaluate", TableArgumentSpecification.builder().keepWhenEmpty(), "Measures how well one version of a model predicts labelled rows");
+        super(
+                "evaluate",
+                TableArgumentSpecification.builder().keepWhenEmpty(),
+                "Measures how well one version of a model predicts labelled rows");
         this.scorers = scorers;
         this.types = types;
     }
@@ -63,9 +66,12 @@ public final class EvaluateFunction extends ScoringFunction {
     @Override
     TableFunctionAnalysis analyze(Subject subject, TableArgument argument) {
         Scorer scorer = scorers.of(subject);
-        Target target = scorer.target().orElseThrow(() -> ModelException.invalid(
-                "Model '%s' cannot be evaluated: it needs a label, and a PREDICT of the label's shape", subject.model().name()));
-        List<String> names = new ArrayList<>(scorer.encoding().features().stream().map(Feature::column).toList());
+        Target target = scorer.target()
+                .orElseThrow(() -> ModelException.invalid(
+                        "Model '%s' cannot be evaluated: it needs a label, and a PREDICT of the label's shape",
+                        subject.model().name()));
+        List<String> names = new ArrayList<>(
+                scorer.encoding().features().stream().map(Feature::column).toList());
         names.add(target.column());
         InputColumns input = InputColumns.select(argument, names);
         FeatureEncoder.check(scorer.encoding(), input.columns());
@@ -88,7 +94,8 @@ public final class EvaluateFunction extends ScoringFunction {
         Subject subject = Json.read(((Handle) handle).subject(), Subject.class);
         return new StreamingProcessors() {
             @Override
-            public TableFunctionDataProcessor getDataProcessor(ConnectorSession session, ConnectorTableFunctionHandle handle) {
+            public TableFunctionDataProcessor getDataProcessor(
+                    ConnectorSession session, ConnectorTableFunctionHandle handle) {
                 return new Processor(subject, (Handle) handle);
             }
         };
@@ -109,7 +116,9 @@ public final class EvaluateFunction extends ScoringFunction {
         Optional<Page> add(Page page) {
             if (handle.step() == Step.FINAL) {
                 for (int row = 0; row < page.getPositionCount(); row++) {
-                    metrics().add(Json.read(VARBINARY.getSlice(page.getBlock(0), row).getBytes(), Metrics.class));
+                    metrics()
+                            .add(Json.read(
+                                    VARBINARY.getSlice(page.getBlock(0), row).getBytes(), Metrics.class));
                 }
             } else {
                 score(page);
@@ -127,9 +136,10 @@ public final class EvaluateFunction extends ScoringFunction {
 
         @Override
         Optional<Page> finish() {
-            return Optional.of(handle.step() == Step.PARTIAL
-                    ? Rows.toPage(List.of(VARBINARY), List.of(List.of(Json.toBytes(metrics()))))
-                    : new MetricsRow(subject, target(), handle.labelType()).page(metrics()));
+            return Optional.of(
+                    handle.step() == Step.PARTIAL
+                            ? Rows.toPage(List.of(VARBINARY), List.of(List.of(Json.toBytes(metrics()))))
+                            : new MetricsRow(subject, target(), handle.labelType()).page(metrics()));
         }
 
         private Metrics metrics() {

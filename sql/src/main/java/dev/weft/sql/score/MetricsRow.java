@@ -26,12 +26,16 @@ record MetricsRow(Subject subject, Target target, Type labelType) {
 
     Descriptor descriptor() {
         List<Cell> cells = cells(Metrics.empty(target));
-        return Descriptor.descriptor(cells.stream().map(Cell::name).toList(), cells.stream().map(Cell::type).toList());
+        return Descriptor.descriptor(
+                cells.stream().map(Cell::name).toList(),
+                cells.stream().map(Cell::type).toList());
     }
 
     Page page(Metrics metrics) {
         List<Cell> cells = cells(metrics);
-        return Rows.toPage(cells.stream().map(Cell::type).toList(), List.of(cells.stream().map(Cell::value).toList()));
+        return Rows.toPage(
+                cells.stream().map(Cell::type).toList(),
+                List.of(cells.stream().map(Cell::value).toList()));
     }
 
     private List<Cell> cells(Metrics metrics) {
@@ -41,22 +45,30 @@ record MetricsRow(Subject subject, Target target, Type labelType) {
                 new Cell("skipped_rows", BIGINT, metrics.skippedRows())));
         cells.addAll(
                 switch (metrics) {
-                    case ClassifierMetrics classifier -> List.of(
-                            new Cell("unknown_labels", BIGINT, classifier.unknownLabels()),
-                            measure("accuracy", classifier.accuracy()),
-                            measure("log_loss", classifier.logLoss()),
-                            measure("auc", classifier.areaUnderCurve()),
-                            measure("precision", classifier.precision()),
-                            measure("recall", classifier.recall()),
-                            measure("f1", classifier.f1()),
-                            new Cell("classes", new ArrayType(labelType), classes()),
-                            new Cell("confusion_matrix", new ArrayType(new ArrayType(BIGINT)), classifier.confusion().map(MetricsRow::lists).orElse(null)));
-                    case RegressionMetrics regression -> List.of(
-                            measure("mse", regression.meanSquaredError()),
-                            measure("rmse", Math.sqrt(regression.meanSquaredError())),
-                            measure("mae", regression.meanAbsoluteError()),
-                            measure("max_error", regression.errorMax()),
-                            measure("r2", regression.rSquared()));
+                    case ClassifierMetrics classifier ->
+                        List.of(
+                                new Cell("unknown_labels", BIGINT, classifier.unknownLabels()),
+                                measure("accuracy", classifier.accuracy()),
+                                measure("log_loss", classifier.logLoss()),
+                                measure("auc", classifier.areaUnderCurve()),
+                                measure("precision", classifier.precision()),
+                                measure("recall", classifier.recall()),
+                                measure("f1", classifier.f1()),
+                                new Cell("classes", new ArrayType(labelType), classes()),
+                                new Cell(
+                                        "confusion_matrix",
+                                        new ArrayType(new ArrayType(BIGINT)),
+                                        classifier
+                                                .confusion()
+                                                .map(MetricsRow::lists)
+                                                .orElse(null)));
+                    case RegressionMetrics regression ->
+                        List.of(
+                                measure("mse", regression.meanSquaredError()),
+                                measure("rmse", Math.sqrt(regression.meanSquaredError())),
+                                measure("mae", regression.meanAbsoluteError()),
+                                measure("max_error", regression.errorMax()),
+                                measure("r2", regression.rSquared()));
                 });
         return cells;
     }
@@ -67,11 +79,15 @@ record MetricsRow(Subject subject, Target target, Type labelType) {
 
     private Block classes() {
         BlockBuilder classes = labelType.createBlockBuilder(null, target.width());
-        ((Target.Classes) target).values().forEach(value -> ScalarForm.of(labelType).write(labelType, value, classes));
+        ((Target.Classes) target)
+                .values()
+                .forEach(value -> ScalarForm.of(labelType).write(labelType, value, classes));
         return classes.build();
     }
 
     private static List<List<Long>> lists(long[][] matrix) {
-        return Arrays.stream(matrix).map(row -> Arrays.stream(row).boxed().toList()).toList();
+        return Arrays.stream(matrix)
+                .map(row -> Arrays.stream(row).boxed().toList())
+                .toList();
     }
 }

@@ -33,7 +33,9 @@ abstract class PageProcessor implements TableFunctionDataProcessor, AutoCloseabl
             return FINISHED;
         }
         if (work == null) {
-            work = new Background<>(threads, input == null ? this::finish : () -> input.getFirst().flatMap(this::add));
+            work = new Background<>(
+                    threads,
+                    input == null ? this::finish : () -> input.getFirst().flatMap(this::add));
         }
         if (!work.isDone()) {
             return work.blocked();

@@ -37,13 +37,17 @@ public final class PredictFunction extends ScoringFunction {
     private static final ArrayType NUMBERS = new ArrayType(DOUBLE);
 
     /** @param subject as JSON */
-    public record Handle(String subject, InputColumns input, Type predictionType) implements ConnectorTableFunctionHandle {}
+    public record Handle(String subject, InputColumns input, Type predictionType)
+            implements ConnectorTableFunctionHandle {}
 
     private final Scorers scorers;
     private final Function<String, Type> types;
 
     PredictFunction(Scorers scorers, Function<String, Type> types) {
-        super("predict", TableArgumentSpecification.builder().rowSemantics().passThroughColumns(), "Scores rows with one version of a model");
+        super(
+                "predict",
+                TableArgumentSpecification.builder().rowSemantics().passThroughColumns(),
+                "Scores rows with one version of a model");
         this.scorers = scorers;
         this.types = types;
     }
@@ -51,13 +55,17 @@ public final class PredictFunction extends ScoringFunction {
     @Override
     TableFunctionAnalysis analyze(Subject subject, TableArgument argument) {
         Scorer scorer = scorers.of(subject);
-        InputColumns input = InputColumns.select(argument, scorer.encoding().features().stream().map(Feature::column).toList());
+        InputColumns input = InputColumns.select(
+                argument,
+                scorer.encoding().features().stream().map(Feature::column).toList());
         FeatureEncoder.check(scorer.encoding(), input.columns());
         Type predictionType = scorer.target().orElse(null) instanceof Target.Classes classes
                 ? types.apply(classes.type())
                 : scorer.width() == 1 ? DOUBLE : NUMBERS;
         return TableFunctionAnalysis.builder()
-                .returnedType(Descriptor.descriptor(List.of("prediction", "probabilities", "model_version"), List.of(predictionType, NUMBERS, BIGINT)))
+                .returnedType(Descriptor.descriptor(
+                        List.of("prediction", "probabilities", "model_version"),
+                        List.of(predictionType, NUMBERS, BIGINT)))
                 .requiredColumns(INPUT, input.positions())
                 .handle(new Handle(Json.write(subject), input, predictionType))
                 .build();
@@ -73,7 +81,8 @@ public final class PredictFunction extends ScoringFunction {
         Subject subject = Json.read(((Handle) handle).subject(), Subject.class);
         return new StreamingProcessors() {
             @Override
-            public TableFunctionDataProcessor getDataProcessor(ConnectorSession session, ConnectorTableFunctionHandle handle) {
+            public TableFunctionDataProcessor getDataProcessor(
+                    ConnectorSession session, ConnectorTableFunctionHandle handle) {
                 return new Processor(subject, (Handle) handle);
             }
         };
@@ -102,7 +111,8 @@ public final class PredictFunction extends ScoringFunction {
             Target target = scorer.target().orElse(null);
             scorer.score(new FeatureEncoder(scorer.encoding(), input.columns()), input.rows(page), (row, values) -> {
                 if (target instanceof Target.Classes classes) {
-                    ScalarForm.of(predictionType).write(predictionType, classes.values().get(Probabilities.likeliest(values)), predictions);
+                    ScalarForm.of(predictionType)
+                            .write(predictionType, classes.values().get(Probabilities.likeliest(values)), predictions);
                     writeNumbers(values, probabilities);
                 } else {
                     writeQuantities(values, predictions);

@@ -37,7 +37,11 @@ abstract class ScoringFunction extends AbstractConnectorTableFunction implements
                 List.of(
                         ModelArgument.SPECIFICATION,
                         input.name(INPUT).build(),
-                        ScalarArgumentSpecification.builder().name(VERSION).type(BIGINT).defaultValue(null).build()),
+                        ScalarArgumentSpecification.builder()
+                                .name(VERSION)
+                                .type(BIGINT)
+                                .defaultValue(null)
+                                .build()),
                 GENERIC_TABLE,
                 description);
     }
@@ -46,12 +50,18 @@ abstract class ScoringFunction extends AbstractConnectorTableFunction implements
 
     @Override
     public final TableFunctionAnalysis analyze(
-            ConnectorSession session, ConnectorTransactionHandle transaction, Map<String, Argument> arguments, ConnectorAccessControl accessControl) {
+            ConnectorSession session,
+            ConnectorTransactionHandle transaction,
+            Map<String, Argument> arguments,
+            ConnectorAccessControl accessControl) {
         return UserErrors.reported(() -> {
             Snapshot snapshot = StatementScope.of(transaction).snapshot();
             Model model = ModelArgument.resolve(arguments, snapshot, accessControl);
-            OptionalLong version = ((ScalarArgument) arguments.get(VERSION)).getValue() instanceof Long number ? OptionalLong.of(number) : OptionalLong.empty();
-            return analyze(new Subject(model, Versions.get(snapshot, model, version)), (TableArgument) arguments.get(INPUT));
+            OptionalLong version = ((ScalarArgument) arguments.get(VERSION)).getValue() instanceof Long number
+                    ? OptionalLong.of(number)
+                    : OptionalLong.empty();
+            return analyze(
+                    new Subject(model, Versions.get(snapshot, model, version)), (TableArgument) arguments.get(INPUT));
         });
     }
 }

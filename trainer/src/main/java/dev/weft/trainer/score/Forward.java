@@ -53,17 +53,22 @@ final class Forward {
         if (operator instanceof Operator.Batch batch && batch.part() != Operator.BatchPart.FEATURES) {
             throw ModelException.invalid("PREDICT depends on the labels, which scoring does not have");
         }
-        if (!operator.shape().batched() && operator.inputs().stream().anyMatch(input -> operators.get(input).shape().batched())) {
-            throw ModelException.invalid("PREDICT mixes the examples of a batch, so a row's prediction would depend on other rows");
+        if (!operator.shape().batched()
+                && operator.inputs().stream()
+                        .anyMatch(input -> operators.get(input).shape().batched())) {
+            throw ModelException.invalid(
+                    "PREDICT mixes the examples of a batch, so a row's prediction would depend on other rows");
         }
         if (!operator.shape().batched() && operator.shape().bytes() > WHOLE_BYTES_MAX) {
-            throw ModelException.invalid("PREDICT needs a %d x %d matrix on one node; a large matrix may only be the right side of a product",
+            throw ModelException.invalid(
+                    "PREDICT needs a %d x %d matrix on one node; a large matrix may only be the right side of a product",
                     operator.shape().rows(), operator.shape().cols());
         }
         if (operator instanceof Operator.Apply apply) {
             kernels[position] = Elementwise.compile(apply.formula());
         }
-        boolean byStored = operator instanceof Operator.Product product && stored(product).isPresent();
+        boolean byStored =
+                operator instanceof Operator.Product product && stored(product).isPresent();
         for (int input : byStored ? operator.inputs().subList(0, 1) : operator.inputs()) {
             lastUse[input] = Math.max(lastUse[input], position);
         }
@@ -87,12 +92,20 @@ final class Forward {
 
     /** The most columns that an example has on its way. */
     int widthMax() {
-        return operators.stream().map(Operator::shape).filter(Shape::batched).mapToInt(Shape::cols).max().orElseThrow();
+        return operators.stream()
+                .map(Operator::shape)
+                .filter(Shape::batched)
+                .mapToInt(Shape::cols)
+                .max()
+                .orElseThrow();
     }
 
     /** The size of the state that it reads. */
     long stateBytes() {
-        return operators.stream().filter(Operator.Read.class::isInstance).mapToLong(read -> read.shape().bytes()).sum();
+        return operators.stream()
+                .filter(Operator.Read.class::isInstance)
+                .mapToLong(read -> read.shape().bytes())
+                .sum();
     }
 
     /**
@@ -109,7 +122,10 @@ final class Forward {
                 }
                 Operator operator = operators.get(position);
                 arenas[position] = Arena.ofConfined();
-                values[position] = Matrix.allocate(arenas[position], operator.shape().rows(), operator.shape().cols());
+                values[position] = Matrix.allocate(
+                        arenas[position],
+                        operator.shape().rows(),
+                        operator.shape().cols());
                 compute(position, values, weights, iteration, features);
                 for (int input : operator.inputs()) {
                     if (lastUse[input] == position) {
@@ -129,13 +145,27 @@ final class Forward {
             case Operator.Batch _ -> features.accept(out);
             case Operator.Read read -> weights.read(read.slot(), out);
             case Operator.Transpose transpose -> Transposes.copy(values[transpose.input()], out);
-            case Operator.Product product -> stored(product).ifPresentOrElse(
-                    right -> weights.multiply(values[product.left()], right.slot(), right.transposed(), out),
-                    () -> Products.multiply(values[product.left()], product.transposeLeft(), values[product.right()], product.transposeRight(), out, false));
-            case Operator.Apply apply -> kernels[position].apply(
-                    apply.inputs().stream().map(input -> values[input]).toArray(Matrix[]::new),
-                    apply.parameters().stream().mapToDouble(parameter -> parameter.at(iteration)).toArray(),
-                    out, 0, 0);
+            case Operator.Product product ->
+                stored(product)
+                        .ifPresentOrElse(
+                                right ->
+                                        weights.multiply(values[product.left()], right.slot(), right.transposed(), out),
+                                () -> Products.multiply(
+                                        values[product.left()],
+                                        product.transposeLeft(),
+                                        values[product.right()],
+                                        product.transposeRight(),
+                                        out,
+                                        false));
+            case Operator.Apply apply ->
+                kernels[position].apply(
+                        apply.inputs().stream().map(input -> values[input]).toArray(Matrix[]::new),
+                        apply.parameters().stream()
+                                .mapToDouble(parameter -> parameter.at(iteration))
+                                .toArray(),
+                        out,
+                        0,
+                        0);
             case Operator.Reduce reduce -> {
                 switch (reduce.over()) {
                     case ROWS -> Folds.rows(reduce.fold(), values[reduce.input()], out, false);

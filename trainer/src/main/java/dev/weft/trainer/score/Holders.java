@@ -10,11 +10,10 @@ import dev.weft.store.Store;
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Rect;
 import dev.weft.tensor.Span;
-import dev.weft.trainer.feed.scan.Together;
 import dev.weft.trainer.feed.order.Hashes;
+import dev.weft.trainer.feed.scan.Together;
 import dev.weft.trainer.version.Tile;
 import io.airlift.log.Logger;
-import java.util.concurrent.atomic.AtomicReference;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
@@ -26,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** Sends activations and partial sums to the nodes that store a product's tiles, and serves such visits. */
 final class Holders {
@@ -65,7 +65,13 @@ final class Holders {
         this.node = node;
         this.store = store;
         this.panels = panels;
-        node.rpc().handleParcels(MULTIPLY, request -> new Parcel<>(null, threads.submit(() -> serve(request.value(), request.data())).get()));
+        node.rpc()
+                .handleParcels(
+                        MULTIPLY,
+                        request -> new Parcel<>(
+                                null,
+                                threads.submit(() -> serve(request.value(), request.data()))
+                                        .get()));
     }
 
     /** @param factors in ascending order of the inner index */
@@ -74,8 +80,13 @@ final class Holders {
         for (List<Factor> wave : waves(factors)) {
             for (List<Factor> together : Lists.partition(wave, VISITS_AT_ONCE)) {
                 Map<Factor, ByteBuffer> answers = new ConcurrentHashMap<>();
-                List<Call> calls = together.stream().map(factor -> call(left, factor, product)).toList();
-                Together.run(calls, call -> visit(call).ifPresent(sums -> answers.put(call.visit().factor(), sums)));
+                List<Call> calls = together.stream()
+                        .map(factor -> call(left, factor, product))
+                        .toList();
+                Together.run(
+                        calls,
+                        call -> visit(call)
+                                .ifPresent(sums -> answers.put(call.visit().factor(), sums)));
                 for (Factor factor : together) {
                     Matrix sums = product.window(new Rect(rows, factor.outer()));
                     if (answers.containsKey(factor)) {
@@ -94,7 +105,9 @@ final class Holders {
         List<List<Factor>> waves = new ArrayList<>();
         for (Factor factor : factors) {
             int wave = waves.size();
-            while (wave > 0 && waves.get(wave - 1).stream().noneMatch(other -> other.outer().overlaps(factor.outer()))) {
+            while (wave > 0
+                    && waves.get(wave - 1).stream()
+                            .noneMatch(other -> other.outer().overlaps(factor.outer()))) {
                 wave--;
             }
             if (wave == waves.size()) {
@@ -109,9 +122,15 @@ final class Holders {
         Visit visit = new Visit(factor, left.rows());
         Span rows = Span.of(left.rows());
         ByteBuffer bytes = ByteBuffer.allocate(visit.leftBytes() + (visit.carriesSums() ? visit.sumsBytes() : 0));
-        left.window(new Rect(rows, factor.inner())).copyTo(view(bytes, 0, visit.rows(), factor.inner().length()));
+        left.window(new Rect(rows, factor.inner()))
+                .copyTo(view(bytes, 0, visit.rows(), factor.inner().length()));
         if (visit.carriesSums()) {
-            product.window(new Rect(rows, factor.outer())).copyTo(view(bytes, visit.leftBytes(), visit.rows(), factor.outer().length()));
+            product.window(new Rect(rows, factor.outer()))
+                    .copyTo(view(
+                            bytes,
+                            visit.leftBytes(),
+                            visit.rows(),
+                            factor.outer().length()));
         }
         return new Call(visit, bytes);
     }
@@ -121,7 +140,8 @@ final class Holders {
         Tile tile = call.visit().factor().tile();
         long tileHash = Hashes.combine(tile.file().id().serial(), tile.offset());
         List<Member> holders = store.holders(tile.file()).stream()
-                .sorted(Comparator.comparingLong(holder -> Hashes.combine(tileHash, holder.id().hashCode())))
+                .sorted(Comparator.comparingLong(
+                        holder -> Hashes.combine(tileHash, holder.id().hashCode())))
                 .toList();
         for (Member holder : holders) {
             try {
@@ -137,7 +157,8 @@ final class Holders {
         AtomicReference<ByteBuffer> answer = new AtomicReference<>();
         Together.run(
                 List.of(new Parcel<>(call.visit(), call.bytes())),
-                request -> answer.set(node.rpc().exchange(holder, MULTIPLY, request, TIMEOUT).data()),
+                request -> answer.set(
+                        node.rpc().exchange(holder, MULTIPLY, request, TIMEOUT).data()),
                 () -> {
                     if (!node.membership().isAlive(holder.id())) {
                         throw new HolderLost();
@@ -148,8 +169,10 @@ final class Holders {
 
     private ByteBuffer serve(Visit visit, ByteBuffer bytes) {
         try (Arena arena = Arena.ofConfined()) {
-            Matrix left = Matrix.allocate(arena, visit.rows(), visit.factor().inner().length());
-            Matrix sums = Matrix.allocate(arena, visit.rows(), visit.factor().outer().length());
+            Matrix left =
+                    Matrix.allocate(arena, visit.rows(), visit.factor().inner().length());
+            Matrix sums =
+                    Matrix.allocate(arena, visit.rows(), visit.factor().outer().length());
             view(bytes, 0, left.rows(), left.cols()).copyTo(left);
             if (visit.carriesSums()) {
                 view(bytes, visit.leftBytes(), sums.rows(), sums.cols()).copyTo(sums);

@@ -62,11 +62,18 @@ final class Panels {
         Span rows = Span.of(left.rows());
         for (Span inner : cut(factor.inner())) {
             try (Arena arena = Arena.ofConfined()) {
-                Matrix slice = left.window(new Rect(rows, inner.shift(-factor.inner().from())));
-                Packed packedLeft = Products.packLeft(slice, false, arena.allocate(Products.leftBytes(slice.rows(), slice.cols()), Matrix.ALIGNMENT));
+                Matrix slice =
+                        left.window(new Rect(rows, inner.shift(-factor.inner().from())));
+                Packed packedLeft = Products.packLeft(
+                        slice, false, arena.allocate(Products.leftBytes(slice.rows(), slice.cols()), Matrix.ALIGNMENT));
                 for (Span outer : cut(factor.outer())) {
                     Rect rect = factor.transposed() ? new Rect(outer, inner) : new Rect(inner, outer);
-                    multiply(packedLeft, factor, rect, sums.window(new Rect(rows, outer.shift(-factor.outer().from()))));
+                    multiply(
+                            packedLeft,
+                            factor,
+                            rect,
+                            sums.window(
+                                    new Rect(rows, outer.shift(-factor.outer().from()))));
                 }
             }
         }
@@ -106,7 +113,8 @@ final class Panels {
 
     private Packed load(Key key, Tile tile, long bytes, Arena arena) {
         try (Arena temporary = Arena.ofConfined()) {
-            Matrix weights = Matrix.allocate(temporary, key.rect().rows().length(), key.rect().cols().length());
+            Matrix weights = Matrix.allocate(
+                    temporary, key.rect().rows().length(), key.rect().cols().length());
             tile.read(store, key.rect(), weights);
             return Products.packRight(weights, key.transposed(), arena.allocate(bytes, Matrix.ALIGNMENT));
         }

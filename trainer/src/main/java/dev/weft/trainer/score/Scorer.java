@@ -3,12 +3,12 @@ package dev.weft.trainer.score;
 import dev.weft.algebra.Program;
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Span;
-import dev.weft.trainer.score.metrics.Probabilities;
 import dev.weft.trainer.feed.encoding.Encoding;
 import dev.weft.trainer.feed.encoding.FeatureEncoder;
 import dev.weft.trainer.feed.encoding.Rows;
 import dev.weft.trainer.feed.encoding.Target;
 import dev.weft.trainer.model.ModelException;
+import dev.weft.trainer.score.metrics.Probabilities;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.Map;
@@ -42,7 +42,8 @@ public final class Scorer {
         this.encoding = encoding;
         Forward smallest = forward(CHUNK_ROWS_MIN);
         this.weights = weights.apply(smallest);
-        chunkRows = Integer.highestOneBit(Math.clamp(ACTIVATION_BYTES_MAX / Float.BYTES / smallest.widthMax(), CHUNK_ROWS_MIN, CHUNK_ROWS_MAX));
+        chunkRows = Integer.highestOneBit(
+                Math.clamp(ACTIVATION_BYTES_MAX / Float.BYTES / smallest.widthMax(), CHUNK_ROWS_MIN, CHUNK_ROWS_MAX));
         width = smallest.resultWidth();
     }
 
@@ -69,14 +70,20 @@ public final class Scorer {
             Span chunk = new Span(first, Math.min(rows.size(), first + chunkRows));
             // Rows do not affect each other, so padding to a few sizes saves binding the program for every size.
             int padded = Math.max(CHUNK_ROWS_MIN, Integer.highestOneBit(2 * chunk.length() - 1));
-            forward(padded).run(weights, version + 1, features -> encode(encoder, rows, chunk, features), result -> report(result, chunk, predictions));
+            forward(padded)
+                    .run(
+                            weights,
+                            version + 1,
+                            features -> encode(encoder, rows, chunk, features),
+                            result -> report(result, chunk, predictions));
         }
     }
 
     private static void encode(FeatureEncoder encoder, Rows rows, Span chunk, Matrix features) {
         for (int row = 0; row < chunk.length(); row++) {
             float[] encoded = encoder.encode(rows, chunk.from() + row);
-            MemorySegment.copy(encoded, 0, features.data(), ValueLayout.JAVA_FLOAT, features.byteOffset(row, 0), encoded.length);
+            MemorySegment.copy(
+                    encoded, 0, features.data(), ValueLayout.JAVA_FLOAT, features.byteOffset(row, 0), encoded.length);
         }
     }
 
@@ -95,7 +102,10 @@ public final class Scorer {
     }
 
     private Forward forward(int rows) {
-        return byRows.computeIfAbsent(rows, _ -> new Forward(program.scoring(version, rows)
-                .orElseThrow(() -> ModelException.invalid("The model's program has no PREDICT clause, so it cannot score"))));
+        return byRows.computeIfAbsent(
+                rows,
+                _ -> new Forward(program.scoring(version, rows)
+                        .orElseThrow(() -> ModelException.invalid(
+                                "The model's program has no PREDICT clause, so it cannot score"))));
     }
 }

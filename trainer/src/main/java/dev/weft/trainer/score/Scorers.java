@@ -42,8 +42,10 @@ public final class Scorers implements AutoCloseable {
     /** @param cacheBytes for weights, off the heap. A version that needs more is scored where it is stored */
     public Scorers(ClusterNode node, Store store, int threads, long cacheBytes) {
         this.store = store;
-        scoringThreads = Executors.newFixedThreadPool(threads + 1, Thread.ofPlatform().daemon().name("score-", 0).factory());
-        holderThreads = Executors.newScheduledThreadPool(threads, Thread.ofPlatform().daemon().name("score-holder-", 0).factory());
+        scoringThreads = Executors.newFixedThreadPool(
+                threads + 1, Thread.ofPlatform().daemon().name("score-", 0).factory());
+        holderThreads = Executors.newScheduledThreadPool(
+                threads, Thread.ofPlatform().daemon().name("score-holder-", 0).factory());
         panels = new Panels(store, node.clock(), cacheBytes);
         holders = new Holders(node, store, panels, holderThreads);
         holderThreads.scheduleWithFixedDelay(() -> panels.evict(KEPT_WHEN_IDLE, 0), 1, 1, TimeUnit.MINUTES);
@@ -66,10 +68,19 @@ public final class Scorers implements AutoCloseable {
 
     private Scorer load(Subject subject) {
         Contents contents = Contents.read(store, subject.version().manifest());
-        return new Scorer(subject.model().program(), subject.version().number(), subject.model().encoding(store), forward -> {
-            boolean fits = forward.stateBytes() <= panels.budgetBytes();
-            return new Weights(store, contents, panels, fits ? Optional.empty() : Optional.of(holders), new ConcurrentHashMap<>());
-        });
+        return new Scorer(
+                subject.model().program(),
+                subject.version().number(),
+                subject.model().encoding(store),
+                forward -> {
+                    boolean fits = forward.stateBytes() <= panels.budgetBytes();
+                    return new Weights(
+                            store,
+                            contents,
+                            panels,
+                            fits ? Optional.empty() : Optional.of(holders),
+                            new ConcurrentHashMap<>());
+                });
     }
 
     @Override

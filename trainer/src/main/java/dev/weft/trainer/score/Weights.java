@@ -8,8 +8,8 @@ import dev.weft.tensor.Span;
 import dev.weft.trainer.version.Contents;
 import java.lang.foreign.MemorySegment;
 import java.util.Comparator;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -32,11 +32,12 @@ record Weights(Store store, Contents contents, Panels panels, Optional<Holders> 
             return;
         }
         small.computeIfAbsent(slot, _ -> {
-            var heap = MemorySegment.ofArray(new float[(int) whole.elements()]);
-            Matrix copy = new Matrix(heap, into.rows(), into.cols(), into.cols());
-            contents.read(store, slot, whole, copy);
-            return copy;
-        }).copyTo(into);
+                    var heap = MemorySegment.ofArray(new float[(int) whole.elements()]);
+                    Matrix copy = new Matrix(heap, into.rows(), into.cols(), into.cols());
+                    contents.read(store, slot, whole, copy);
+                    return copy;
+                })
+                .copyTo(into);
     }
 
     /** @param product all zeros */
@@ -45,9 +46,12 @@ record Weights(Store store, Contents contents, Panels panels, Optional<Holders> 
                 .map(tile -> new Factor(tile, transposed))
                 .sorted(Comparator.comparingInt(factor -> factor.inner().from()))
                 .toList();
-        long elements = factors.stream().mapToLong(factor -> factor.tile().rect().elements()).sum();
+        long elements = factors.stream()
+                .mapToLong(factor -> factor.tile().rect().elements())
+                .sum();
         if (elements != (long) left.cols() * product.cols()) {
-            throw new IllegalStateException("This version's %s does not have the shape that the program gives it".formatted(slot));
+            throw new IllegalStateException(
+                    "This version's %s does not have the shape that the program gives it".formatted(slot));
         }
         if (holders.isPresent() && elements * Float.BYTES >= VISITED_BYTES_MIN) {
             holders.get().multiply(left, factors, product);
@@ -55,7 +59,10 @@ record Weights(Store store, Contents contents, Panels panels, Optional<Holders> 
         }
         Span rows = Span.of(left.rows());
         for (Factor factor : factors) {
-            panels.multiply(left.window(new Rect(rows, factor.inner())), factor, product.window(new Rect(rows, factor.outer())));
+            panels.multiply(
+                    left.window(new Rect(rows, factor.inner())),
+                    factor,
+                    product.window(new Rect(rows, factor.outer())));
         }
     }
 }

@@ -21,14 +21,21 @@ public final class FeatureEncoder {
     private final float[] encoded;
 
     public FeatureEncoder(Encoding encoding, List<Column> columns) {
+        check(encoding, columns);
         int offset = 0;
         for (Feature feature : encoding.features()) {
             int position = Column.positionOf(feature.column(), columns);
-            checkKind(feature, columns.get(position));
             bindings.add(new Binding(position, offset, writer(feature)));
             offset += feature.width();
         }
         encoded = new float[offset];
+    }
+
+    /** Throws unless every feature has a column of its kind. */
+    public static void check(Encoding encoding, List<Column> columns) {
+        for (Feature feature : encoding.features()) {
+            checkKind(feature, columns.get(Column.positionOf(feature.column(), columns)));
+        }
     }
 
     /** The array is overwritten by the next call. */

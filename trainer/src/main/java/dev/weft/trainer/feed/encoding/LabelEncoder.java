@@ -13,13 +13,18 @@ public final class LabelEncoder {
     private final Map<String, Integer> classes;
 
     public LabelEncoder(Target target, List<Column> columns) {
+        check(target, columns);
         column = Column.positionOf(target.column(), columns);
         regression = target instanceof Target.Quantity;
         classes = target instanceof Target.Classes all ? FeatureEncoder.positionsOf(all.values()) : Map.of();
-        Column label = columns.get(column);
+    }
+
+    /** Throws unless the label has a column that can hold it. */
+    public static void check(Target target, List<Column> columns) {
+        Column label = columns.get(Column.positionOf(target.column(), columns));
         boolean fits = switch (label.kind()) {
             case NUMBER -> true;
-            case CATEGORY, DATE -> !regression;
+            case CATEGORY, DATE -> target instanceof Target.Classes;
             case TIMESTAMP, TIME, VECTOR, BAG, UNSUPPORTED -> false;
         };
         if (!fits) {

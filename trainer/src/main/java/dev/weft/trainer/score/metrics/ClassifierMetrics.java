@@ -59,7 +59,9 @@ public final class ClassifierMetrics implements Metrics {
         int detailed = classes <= DETAILED_CLASSES_MAX ? classes : 0;
         confusion = new long[detailed][detailed];
         int ranked = detailed == 2 ? 1 : detailed;
-        rankings = Stream.generate(() -> new Ranking(RANKING_BINS_MAX / ranked)).limit(ranked).toList();
+        rankings = Stream.generate(() -> new Ranking(RANKING_BINS_MAX / ranked))
+                .limit(ranked)
+                .toList();
     }
 
     @Override
@@ -124,7 +126,10 @@ public final class ClassifierMetrics implements Metrics {
     }
 
     public double areaUnderCurve() {
-        return rankings.stream().flatMapToDouble(ranking -> ranking.area().stream()).average().orElse(Double.NaN);
+        return rankings.stream()
+                .flatMapToDouble(ranking -> ranking.area().stream())
+                .average()
+                .orElse(Double.NaN);
     }
 
     public double precision() {

@@ -55,12 +55,16 @@ final class Ranking {
             negatives += counts.negatives();
             positives += counts.positives();
         }
-        return negatives == 0 || positives == 0 ? OptionalDouble.empty() : OptionalDouble.of(pairsInOrder / negatives / positives);
+        return negatives == 0 || positives == 0
+                ? OptionalDouble.empty()
+                : OptionalDouble.of(pairsInOrder / negatives / positives);
     }
 
     /** Rises with the probability, and is as fine near one as near zero, where a good model puts most of them. */
     private static int rank(float probability) {
-        return probability <= 0.5f ? Float.floatToIntBits(probability) : 2 * HALF_BITS - Float.floatToIntBits(Math.max(0, 1 - probability));
+        return probability <= 0.5f
+                ? Float.floatToIntBits(probability)
+                : 2 * HALF_BITS - Float.floatToIntBits(Math.max(0, 1 - probability));
     }
 
     private void add(int rank, Counts counts) {
@@ -79,8 +83,11 @@ final class Ranking {
 
     @JsonValue
     byte[] toBytes() {
-        ByteBuffer bytes = ByteBuffer.allocate(2 * Integer.BYTES + bins.size() * ENTRY_BYTES).putInt(binsMax).putInt(droppedBits);
-        bins.forEach((bin, counts) -> bytes.putInt(bin).putLong(counts.negatives()).putLong(counts.positives()));
+        ByteBuffer bytes = ByteBuffer.allocate(2 * Integer.BYTES + bins.size() * ENTRY_BYTES)
+                .putInt(binsMax)
+                .putInt(droppedBits);
+        bins.forEach(
+                (bin, counts) -> bytes.putInt(bin).putLong(counts.negatives()).putLong(counts.positives()));
         return bytes.array();
     }
 
