@@ -19,6 +19,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -47,16 +48,20 @@ final class LayoutSearch {
     private final Geometry geometry;
     private final List<Machine> machines;
     private final Costs costs;
+    private final Optional<Layout> previous;
     private final List<Integer> fastestFirst;
     private long effort;
     private long neededBytes;
 
-    LayoutSearch(Workload workload, List<Frame> iteration, Geometry geometry, List<Machine> machines, Costs costs) {
+    /** @param previous a layout whose nodes are to keep their places in line, and change only their shares */
+    LayoutSearch(
+            Workload workload, List<Frame> iteration, Geometry geometry, List<Machine> machines, Costs costs, Optional<Layout> previous) {
         this.workload = workload;
         this.iteration = iteration;
         this.geometry = geometry;
         this.machines = machines;
         this.costs = costs;
+        this.previous = previous;
         this.fastestFirst = IntStream.range(0, machines.size())
                 .boxed()
                 .sorted(Comparator.comparingDouble(index -> -machines.get(index).totalFlops()))
@@ -107,12 +112,12 @@ final class LayoutSearch {
 
     private Set<Arrangement> arrangements() {
         Set<Arrangement> arrangements = new LinkedHashSet<>();
-        Strategy asked = geometry.layout();
+        Strategy asked = previous.map(Layout::strategy).orElse(geometry.layout());
         for (int nodes : nodeCounts()) {
             if (asked == Strategy.AUTO || asked == Strategy.PIPELINE) {
                 boolean wholeNodes = nodes >= 20 * workload.heavy().size();
                 for (double snap : wholeNodes ? List.of(0.5) : List.of(0.12, 0.3, 0.5)) {
-                    arrangements.add(new Arrangement(Strategy.PIPELINE, nodes, 1, snap));
+                    arrangements.add(new Arrangement(Strategy.PIPELINE, nodes, previous.map(Layout::replicas).orElse(1), snap));
                 }
             }
             boolean few = nodes <= 32 || workload.heavy().size() < 3;
@@ -138,6 +143,9 @@ final class LayoutSearch {
 
     private List<Integer> nodeCounts() {
         int all = machines.size();
+        if (previous.isPresent()) {
+            return List.of(previous.get().nodeCount());
+        }
         if (geometry.nodes() > 0) {
             return List.of(Math.min(geometry.nodes(), all));
         }
@@ -177,12 +185,27 @@ final class LayoutSearch {
                 && trial.plan().estimate().nodes().stream().allMatch(node -> node.arithmeticSeconds() > 0);
     }
 
-    /** Twins are neighbours in speed, and go at the pace of the slowest. */
-    private double[] speeds(Arrangement arrangement) {
+    /** The machines in the order of the layout's nodes. Twins are neighbours in speed. */
+    private List<Integer> line(Arrangement arrangement) {
+        if (previous.isPresent()) {
+            return previous.get().machines();
+        }
         int replicas = arrangement.replicas();
-        return IntStream.range(0, arrangement.nodes() / replicas)
-                .mapToDouble(part -> machines.get(fastestFirst.get(part * replicas + replicas - 1))
-                        .totalFlops())
+        double[] slowestTwins = IntStream.range(0, arrangement.nodes() / replicas)
+                .mapToDouble(part -> machines.get(fastestFirst.get(part * replicas + replicas - 1)).totalFlops())
+                .toArray();
+        List<Integer> parts = Stages.lineUp(workload.heavy(), slowestTwins);
+        return IntStream.range(0, replicas)
+                .boxed()
+                .flatMap(replica -> parts.stream().map(part -> fastestFirst.get(part * replicas + replica)))
+                .toList();
+    }
+
+    /** Those of the last replica, which has the slowest twins. */
+    private double[] speeds(Arrangement arrangement) {
+        return line(arrangement).stream()
+                .skip(arrangement.nodes() - arrangement.nodes() / arrangement.replicas())
+                .mapToDouble(index -> machines.get(index).totalFlops())
                 .toArray();
     }
 
@@ -237,16 +260,10 @@ final class LayoutSearch {
 
     private Layout layout(Arrangement arrangement, double[] shares, boolean frugal) {
         int replicas = arrangement.replicas();
-        List<Integer> order = new ArrayList<>();
-        for (int replica = 0; replica < replicas; replica++) {
-            for (int part = 0; part < shares.length; part++) {
-                order.add(fastestFirst.get(part * replicas + replica));
-            }
-        }
+        List<Integer> order = line(arrangement);
         int lastReplica = order.size() - shares.length;
         List<Workload.Load> loads = workload.heavy();
-        List<Share> line = Stages.lineUp(loads, speeds(arrangement)).stream()
-                .map(part -> new Share(lastReplica + part, shares[part]))
+        List<Share> line = IntStream.range(0, shares.length).mapToObj(part -> new Share(lastReplica + part, shares[part]))
                 .toList();
         List<List<Share>> stages = arrangement.strategy() == Strategy.PIPELINE
                 ? Stages.pipeline(loads, line, arrangement.snap())

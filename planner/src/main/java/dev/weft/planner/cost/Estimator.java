@@ -149,10 +149,11 @@ public final class Estimator {
         if (layout.wire() != Wire.Effort.PLAIN) {
             bytes *= (send.sparse() ? SPARSE_SIZE : 1) * (layout.wire() == Wire.Effort.TIGHT ? TIGHT_SIZE : 1);
         }
-        double hop = bytes * costs.secondsPerByte() + slices * costs.secondsPerMessage();
+        double hop = bytes * costs.flopsPerByte() + slices * costs.flopsPerMessage();
         Tally sender = tallies.get(task.node());
         sender.sent += bytes;
-        sender.network += hop / 2;
+        double senderFlops = machines.get(task.node()).flops();
+        sender.network += hop / 2 / senderFlops;
         List<Integer> route = send.route();
         double passedOn = (route.size() - 1.0) / route.size();
         Set<Integer> ahead = strides.computeIfAbsent(route.size(), Relay::strides);
@@ -160,13 +161,13 @@ public final class Estimator {
             Tally taker = tallies.get(route.get(index));
             taker.received += bytes;
             taker.sent += bytes * passedOn;
-            taker.network += hop / 2 * (1 + passedOn);
+            taker.network += hop / 2 * (1 + passedOn) / machines.get(route.get(index)).flops();
             taker.senders.set(task.node());
             for (int stride : ahead) {
                 taker.senders.set(route.get(Math.floorMod(index - stride, route.size())));
             }
         }
-        return Relay.depth(route.size()) * (hop / slices + costs.latencySeconds());
+        return Relay.depth(route.size()) * (hop / slices / senderFlops + costs.latencySeconds());
     }
 
     /** Memory that a task's result occupies for much of the iteration. Most micro-batches' results are gone at once. */

@@ -3,24 +3,27 @@ package dev.weft.planner.layout;
 import dev.weft.tensor.Wire;
 
 /**
- * What a cluster's links cost. Processor time is the sum over both ends.
+ * What a cluster's links cost. Sending and receiving take processor time, which is given as the arithmetic that both
+ * ends together could have done instead. So a node that is half as fast also sends half as fast.
  *
- * @param secondsPerByte processor time to send and receive a byte
- * @param secondsPerMessage processor time for a message of no size
  * @param latencySeconds from one busy node to another
  */
-public record Costs(double secondsPerByte, double secondsPerMessage, double latencySeconds) {
-    /** Processes on one machine. */
-    public static final Costs LOOPBACK = new Costs(0.35e-9, 40e-6, 0.5e-3);
+public record Costs(double flopsPerByte, double flopsPerMessage, double latencySeconds) {
+    /** For processes on one machine, until a run has measured better. */
+    public static final Costs LOOPBACK = new Costs(50, 6e6, 0.5e-3);
 
-    /** Small virtual machines on a tunnelled network, where a byte costs 1,100 floating-point operations. */
-    public static final Costs NETWORK = new Costs(5.7e-9, 150e-6, 2e-3);
+    /** For separate machines, until a run has measured better: small virtual ones on a tunnelled network. */
+    public static final Costs NETWORK = new Costs(1100, 28e6, 2e-3);
+
+    public Costs withFlopsPerByte(double measured) {
+        return new Costs(measured, flopsPerMessage, latencySeconds);
+    }
 
     /** Squeezing a message pays only when its bytes cost more than the squeezing. */
     public Wire.Effort wireEffort() {
-        if (secondsPerByte > 1.5e-9) {
+        if (flopsPerByte > 300) {
             return Wire.Effort.TIGHT;
         }
-        return secondsPerByte > 0.2e-9 ? Wire.Effort.SPARSE : Wire.Effort.PLAIN;
+        return flopsPerByte > 25 ? Wire.Effort.SPARSE : Wire.Effort.PLAIN;
     }
 }

@@ -1,0 +1,26 @@
+package dev.weft.bench;
+
+import dev.weft.harness.Sql;
+import picocli.CommandLine;
+
+/** {@code weft bench NAME}. */
+@CommandLine.Command(
+        name = "weft bench",
+        mixinStandardHelpOptions = true,
+        scope = CommandLine.ScopeType.INHERIT,
+        subcommands = {Training.class, Peak.class})
+public final class Bench {
+    private Bench() {}
+
+    public static void main(String[] arguments) {
+        System.exit(new CommandLine(new Bench())
+                .setExecutionExceptionHandler((failure, _, _) -> {
+                    if (!(failure instanceof Sql.Failure)) {
+                        throw failure;
+                    }
+                    System.err.println("weft bench: " + failure.getMessage());
+                    return 1;
+                })
+                .execute(arguments));
+    }
+}

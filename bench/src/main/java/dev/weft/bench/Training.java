@@ -1,0 +1,169 @@
+package dev.weft.bench;
+
+import dev.weft.harness.LocalCluster;
+import dev.weft.harness.Sql;
+import java.net.URI;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.random.RandomGenerator;
+import picocli.CommandLine;
+import picocli.CommandLine.Option;
+
+/** Times the nightly job from the TRAIN statement to its last commit, as a client sees it. */
+@CommandLine.Command(
+        name = "desk",
+        aliases = {"rack", "quarter", "full"},
+        description = "Trains the main job at one of its sizes, and reports goodput as a share of native BLAS.")
+final class Training implements Callable<Integer> {
+    private static final int ROW_BYTES = 4 * Workload.INPUTS;
+
+    @CommandLine.Spec
+    CommandLine.Model.CommandSpec command;
+
+    @Option(names = "--server", description = "A gateway's URL. Without it, one-core nodes are started here.")
+    URI server;
+
+    @Option(names = "--peak", description = "With --server: the sum of `weft bench peak` over all workers.")
+    double peakGigaflops;
+
+    @Option(names = "--seconds", description = "How long to train (default: ${DEFAULT-VALUE}).")
+    int seconds = 240;
+
+    @Option(names = "--iterations", description = "Train this many iterations instead, to compare fingerprints.")
+    long iterations;
+
+    @Option(names = "--seed", description = "Of the data and the model (default: a fresh one).")
+    long seed = RandomGenerator.getDefault().nextInt(1, 1_000_000);
+
+    @Option(names = "--workers", description = "If not the workload's number.")
+    int workers;
+
+    @Option(names = "--cores-per-node", description = "For a local cluster (default: ${DEFAULT-VALUE}).")
+    int coresPerNode = 1;
+
+    @Option(names = "--megabytes", description = "Source data for each worker, before copies.")
+    int megabytes;
+
+    @Option(names = "--width", description = "Of all hidden layers, if not the workload's.")
+    int width;
+
+    @Option(names = "--hidden", split = ",", description = "The width of each hidden layer.")
+    List<Integer> hidden;
+
+    @Option(names = "--batch", description = "If not the workload's.")
+    int batch;
+
+    @Option(names = "--optimizer", description = "Default: ${DEFAULT-VALUE}.")
+    String optimizer = "sgd";
+
+    @Option(names = "--learning-rate", description = "Default: one that suits the optimizer and the width.")
+    double learningRate;
+
+    @Option(names = "--geometry", description = "Such as 'layout = grid'.")
+    String geometry = "";
+
+    @Option(names = "--commit-every", description = "Iterations between commits (default: the system's choice).")
+    int commitEvery;
+
+    @Option(names = "--model", description = "The model's name (default: ${DEFAULT-VALUE}).")
+    String model = "nightly";
+
+    @Option(names = "--prepare", description = "Only make the table, which later runs with the same seed will use.")
+    boolean prepareOnly;
+
+    private Workload workload;
+
+    @Override
+    public Integer call() {
+        String name = command.parent().commandLine().getParseResult().originalArgs().getFirst();
+        workload = Workload.valueOf(name.toUpperCase(Locale.ROOT));
+        workers = workers > 0 ? workers : workload.workers;
+        batch = batch > 0 ? batch : workload.batch;
+        hidden = hidden != null ? hidden : Workload.hidden(width > 0 ? width : workload.width);
+        if (server != null) {
+            return run("jdbc:trino://" + server.getAuthority() + "/weft/main");
+        }
+        List<Integer> cores = Peak.allowedCores();
+        if (cores.size() < workers * coresPerNode) {
+            throw new CommandLine.ParameterException(
+                    command.commandLine(), name + " needs " + workers * coresPerNode + " cores, or --server");
+        }
+        peakGigaflops = Peak.gigaflops(cores.subList(0, workers * coresPerNode));
+        try (LocalCluster cluster = LocalCluster.of(workers)
+                .coresPerNode(coresPerNode)
+                .memory(3 * coresPerNode + "G")
+                .start()) {
+            return run(cluster.jdbcUrl(0));
+        }
+    }
+
+    private int run(String url) {
+        try (Sql sql = Sql.connect(url, "bench")) {
+            String table = "examples_" + seed;
+            long rows = 1_000_000L * (megabytes > 0 ? megabytes : workload.megabytesPerWorker) * workers / ROW_BYTES;
+            timed("table of " + rows + " rows", () -> sql.execute(
+                    "CREATE TABLE IF NOT EXISTS %s AS SELECT * FROM TABLE(generate_examples(rows => %d, seed => %d))"
+                            .formatted(table, rows, seed)));
+            if (prepareOnly) {
+                return 0;
+            }
+            timed("CREATE MODEL", () -> sql.execute(createModel(table)));
+            String goal = iterations > 0 ? iterations + " ITERATIONS" : "INTERVAL '" + seconds + "' SECOND";
+            String options = commitEvery > 0 ? " WITH (commit_every = " + commitEvery + ")" : "";
+            double elapsed = timed("TRAIN", () -> sql.column("EXPLAIN ANALYZE TRAIN MODEL " + model + " FOR " + goal + options)
+                    .forEach(System.out::println));
+            return report(sql, elapsed);
+        }
+    }
+
+    private String createModel(String table) {
+        int widest = hidden.stream().max(Integer::compare).orElse(Workload.INPUTS);
+        // A step's effect on the output grows with the width.
+        double rate = learningRate > 0 ? learningRate : (optimizer.equals("adam") ? 0.1 : 10.0) / widest;
+        return String.format(
+                Locale.ROOT,
+                """
+                CREATE OR REPLACE MODEL %s WITH (label = 'label', id = 'id', hidden = ARRAY%s, optimizer = '%s',
+                    learning_rate = %.3e, batch_size = %d, seed = %d%s)
+                AS SELECT id, signal, x1, x2, x3, label FROM %s""",
+                model, hidden, optimizer, rate, batch, seed, geometry.isEmpty() ? "" : ", geometry = '" + geometry + "'", table);
+    }
+
+    private int report(Sql sql, double elapsed) {
+        List<Object> last = sql.rows("SELECT version, fingerprint FROM " + model + ".versions ORDER BY version DESC LIMIT 1")
+                .getFirst();
+        long done = ((Number) last.getFirst()).longValue();
+        String history = " FROM " + model + ".history WHERE iteration ";
+        double firstLoss = sql.doubleValue("SELECT loss" + history + "= 1");
+        double lastLoss = sql.doubleValue("SELECT loss" + history + "= " + done);
+        double steadySeconds = sql.doubleValue("SELECT avg(seconds)" + history + "> " + done / 4);
+        long parameters = Workload.parameters(hidden);
+        System.out.printf(
+                Locale.ROOT,
+                "%,d parameters on %d workers, batch %d, %s, seed %d, peak %.0f GFLOP/s%n"
+                        + "version %d, fingerprint %s, loss %.4f to %.4f%n",
+                parameters, workers, batch, optimizer, seed, peakGigaflops, done, last.get(1), firstLoss, lastLoss);
+        rate("steady", batch / steadySeconds, parameters);
+        rate("whole statement", done * batch / elapsed, parameters);
+        if (!(lastLoss < firstLoss)) {
+            System.out.println("The loss did not fall, so this run does not count.");
+            return 1;
+        }
+        return 0;
+    }
+
+    private void rate(String label, double samplesPerSecond, long parameters) {
+        double gigaflops = 6e-9 * parameters * samplesPerSecond;
+        String share = peakGigaflops > 0 ? String.format(Locale.ROOT, ", %.1f%% of peak", 100 * gigaflops / peakGigaflops) : "";
+        System.out.printf(Locale.ROOT, "%s: %.1f samples/s, %.0f GFLOP/s%s%n", label, samplesPerSecond, gigaflops, share);
+    }
+
+    private static double timed(String label, Runnable action) {
+        long start = System.nanoTime();
+        action.run();
+        double elapsed = (System.nanoTime() - start) / 1e9;
+        System.out.printf(Locale.ROOT, "%s: %.1f s%n", label, elapsed);
+        return elapsed;
+    }
+}
