@@ -29,7 +29,8 @@ final class Peak implements Runnable {
                         Thread::startVirtualThread))
                 .toList();
         return probes.stream()
-                .mapToDouble(probe -> Double.parseDouble(probe.join().orThrow().out().strip()))
+                .mapToDouble(
+                        probe -> Double.parseDouble(probe.join().orThrow().out().strip()))
                 .sum();
     }
 
@@ -43,7 +44,8 @@ final class Peak implements Runnable {
                     .split("\\s+")[1];
             return List.of(list.split(",")).stream()
                     .map(range -> List.of(range.split("-")))
-                    .flatMap(ends -> IntStream.rangeClosed(Integer.parseInt(ends.getFirst()), Integer.parseInt(ends.getLast()))
+                    .flatMap(ends -> IntStream.rangeClosed(
+                                    Integer.parseInt(ends.getFirst()), Integer.parseInt(ends.getLast()))
                             .boxed())
                     .toList();
         } catch (IOException e) {

@@ -76,7 +76,8 @@ final class Training implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        String name = command.parent().commandLine().getParseResult().originalArgs().getFirst();
+        String name =
+                command.parent().commandLine().getParseResult().originalArgs().getFirst();
         workload = Workload.valueOf(name.toUpperCase(Locale.ROOT));
         workers = workers > 0 ? workers : workload.workers;
         batch = batch > 0 ? batch : workload.batch;
@@ -102,17 +103,21 @@ final class Training implements Callable<Integer> {
         try (Sql sql = Sql.connect(url, "bench")) {
             String table = "examples_" + seed;
             long rows = 1_000_000L * (megabytes > 0 ? megabytes : workload.megabytesPerWorker) * workers / ROW_BYTES;
-            timed("table of " + rows + " rows", () -> sql.execute(
-                    "CREATE TABLE IF NOT EXISTS %s AS SELECT * FROM TABLE(generate_examples(rows => %d, seed => %d))"
-                            .formatted(table, rows, seed)));
+            timed(
+                    "table of " + rows + " rows",
+                    () -> sql.execute(
+                            "CREATE TABLE IF NOT EXISTS %s AS SELECT * FROM TABLE(generate_examples(rows => %d, seed => %d))"
+                                    .formatted(table, rows, seed)));
             if (prepareOnly) {
                 return 0;
             }
             timed("CREATE MODEL", () -> sql.execute(createModel(table)));
             String goal = iterations > 0 ? iterations + " ITERATIONS" : "INTERVAL '" + seconds + "' SECOND";
             String options = commitEvery > 0 ? " WITH (commit_every = " + commitEvery + ")" : "";
-            double elapsed = timed("TRAIN", () -> sql.column("EXPLAIN ANALYZE TRAIN MODEL " + model + " FOR " + goal + options)
-                    .forEach(System.out::println));
+            double elapsed = timed(
+                    "TRAIN",
+                    () -> sql.column("EXPLAIN ANALYZE TRAIN MODEL " + model + " FOR " + goal + options)
+                            .forEach(System.out::println));
             return report(sql, elapsed);
         }
     }
@@ -127,11 +132,19 @@ final class Training implements Callable<Integer> {
                 CREATE OR REPLACE MODEL %s WITH (label = 'label', id = 'id', hidden = ARRAY%s, optimizer = '%s',
                     learning_rate = %.3e, batch_size = %d, seed = %d%s)
                 AS SELECT id, signal, x1, x2, x3, label FROM %s""",
-                model, hidden, optimizer, rate, batch, seed, geometry.isEmpty() ? "" : ", geometry = '" + geometry + "'", table);
+                model,
+                hidden,
+                optimizer,
+                rate,
+                batch,
+                seed,
+                geometry.isEmpty() ? "" : ", geometry = '" + geometry + "'",
+                table);
     }
 
     private int report(Sql sql, double elapsed) {
-        List<Object> last = sql.rows("SELECT version, fingerprint FROM " + model + ".versions ORDER BY version DESC LIMIT 1")
+        List<Object> last = sql.rows(
+                        "SELECT version, fingerprint FROM " + model + ".versions ORDER BY version DESC LIMIT 1")
                 .getFirst();
         long done = ((Number) last.getFirst()).longValue();
         String history = " FROM " + model + ".history WHERE iteration ";
@@ -143,7 +156,16 @@ final class Training implements Callable<Integer> {
                 Locale.ROOT,
                 "%,d parameters on %d workers, batch %d, %s, seed %d, peak %.0f GFLOP/s%n"
                         + "version %d, fingerprint %s, loss %.4f to %.4f%n",
-                parameters, workers, batch, optimizer, seed, peakGigaflops, done, last.get(1), firstLoss, lastLoss);
+                parameters,
+                workers,
+                batch,
+                optimizer,
+                seed,
+                peakGigaflops,
+                done,
+                last.get(1),
+                firstLoss,
+                lastLoss);
         rate("steady", batch / steadySeconds, parameters);
         rate("whole statement", done * batch / elapsed, parameters);
         if (!(lastLoss < firstLoss)) {
@@ -155,8 +177,11 @@ final class Training implements Callable<Integer> {
 
     private void rate(String label, double samplesPerSecond, long parameters) {
         double gigaflops = 6e-9 * parameters * samplesPerSecond;
-        String share = peakGigaflops > 0 ? String.format(Locale.ROOT, ", %.1f%% of peak", 100 * gigaflops / peakGigaflops) : "";
-        System.out.printf(Locale.ROOT, "%s: %.1f samples/s, %.0f GFLOP/s%s%n", label, samplesPerSecond, gigaflops, share);
+        String share = peakGigaflops > 0
+                ? String.format(Locale.ROOT, ", %.1f%% of peak", 100 * gigaflops / peakGigaflops)
+                : "";
+        System.out.printf(
+                Locale.ROOT, "%s: %.1f samples/s, %.0f GFLOP/s%s%n", label, samplesPerSecond, gigaflops, share);
     }
 
     private static double timed(String label, Runnable action) {

@@ -55,7 +55,12 @@ final class LayoutSearch {
 
     /** @param previous a layout whose nodes are to keep their places in line, and change only their shares */
     LayoutSearch(
-            Workload workload, List<Frame> iteration, Geometry geometry, List<Machine> machines, Costs costs, Optional<Layout> previous) {
+            Workload workload,
+            List<Frame> iteration,
+            Geometry geometry,
+            List<Machine> machines,
+            Costs costs,
+            Optional<Layout> previous) {
         this.workload = workload;
         this.iteration = iteration;
         this.geometry = geometry;
@@ -117,7 +122,11 @@ final class LayoutSearch {
             if (asked == Strategy.AUTO || asked == Strategy.PIPELINE) {
                 boolean wholeNodes = nodes >= 20 * workload.heavy().size();
                 for (double snap : wholeNodes ? List.of(0.5) : List.of(0.12, 0.3, 0.5)) {
-                    arrangements.add(new Arrangement(Strategy.PIPELINE, nodes, previous.map(Layout::replicas).orElse(1), snap));
+                    arrangements.add(new Arrangement(
+                            Strategy.PIPELINE,
+                            nodes,
+                            previous.map(Layout::replicas).orElse(1),
+                            snap));
                 }
             }
             boolean few = nodes <= 32 || workload.heavy().size() < 3;
@@ -192,7 +201,8 @@ final class LayoutSearch {
         }
         int replicas = arrangement.replicas();
         double[] slowestTwins = IntStream.range(0, arrangement.nodes() / replicas)
-                .mapToDouble(part -> machines.get(fastestFirst.get(part * replicas + replicas - 1)).totalFlops())
+                .mapToDouble(part -> machines.get(fastestFirst.get(part * replicas + replicas - 1))
+                        .totalFlops())
                 .toArray();
         List<Integer> parts = Stages.lineUp(workload.heavy(), slowestTwins);
         return IntStream.range(0, replicas)
@@ -263,7 +273,8 @@ final class LayoutSearch {
         List<Integer> order = line(arrangement);
         int lastReplica = order.size() - shares.length;
         List<Workload.Load> loads = workload.heavy();
-        List<Share> line = IntStream.range(0, shares.length).mapToObj(part -> new Share(lastReplica + part, shares[part]))
+        List<Share> line = IntStream.range(0, shares.length)
+                .mapToObj(part -> new Share(lastReplica + part, shares[part]))
                 .toList();
         List<List<Share>> stages = arrangement.strategy() == Strategy.PIPELINE
                 ? Stages.pipeline(loads, line, arrangement.snap())

@@ -31,7 +31,8 @@ public final class Planner {
      *
      * @param machines the same as before, with the speeds that they have shown
      */
-    public static Plan rebalance(Program program, Geometry geometry, List<Machine> machines, Costs costs, Layout layout) {
+    public static Plan rebalance(
+            Program program, Geometry geometry, List<Machine> machines, Costs costs, Layout layout) {
         return search(program, geometry, machines, costs, Optional.of(layout));
     }
 

@@ -161,7 +161,8 @@ public final class Estimator {
             Tally taker = tallies.get(route.get(index));
             taker.received += bytes;
             taker.sent += bytes * passedOn;
-            taker.network += hop / 2 * (1 + passedOn) / machines.get(route.get(index)).flops();
+            taker.network +=
+                    hop / 2 * (1 + passedOn) / machines.get(route.get(index)).flops();
             taker.senders.set(task.node());
             for (int stride : ahead) {
                 taker.senders.set(route.get(Math.floorMod(index - stride, route.size())));

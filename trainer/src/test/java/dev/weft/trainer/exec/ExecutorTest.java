@@ -57,8 +57,8 @@ final class ExecutorTest {
                 pick(random, 0.0, 0.2),
                 classes && random.nextBoolean());
         int batch = pick(random, 1, 5, 64, 300, 1100);
-        Program program = bind(
-                StandardNetwork.text(options), batch, pick(random, 1, 13, 70), classes ? pick(random, 2, 19) : 1);
+        Program program =
+                bind(StandardNetwork.text(options), batch, pick(random, 1, 13, 70), classes ? pick(random, 2, 19) : 1);
         check(program, random);
     }
 
@@ -91,7 +91,7 @@ final class ExecutorTest {
                 Task.CLASSIFICATION, Collections.nCopies(4, 512), Activation.RELU, Optimizer.SGD, 0, 0, false);
         Program program = bind(StandardNetwork.text(options), 512, 64, 10);
         List<Machine> machines = Collections.nCopies(12, new Machine(1e11, 1, 1L << 30));
-        Plan plan = Planner.plan(program, Geometry.parse("nodes = 12, layout = pipeline"), machines, Costs.NETWORK);
+        Plan plan = Planner.plan(program, Geometry.parse("nodes = 12, layout = pipeline"), machines, Costs.LOOPBACK);
         Rehearsal rehearsal = new Rehearsal(program, 3);
         assertThat(rehearsal.run(plan.layout(), 0, 1)).isEqualTo(rehearsal.expected(0));
         assertThat(rehearsal.bytesSent() / 3).isCloseTo(plan.estimate().networkBytes(), withinPercentage(10));
@@ -114,7 +114,8 @@ final class ExecutorTest {
                 .toList();
         Geometry geometry = new Geometry(
                 pick(random, 4, 7, 16, 128), nodes, pick(random, Geometry.Strategy.values()), pick(random, 0, 16, 50));
-        Layout planned = Planner.plan(program, geometry, machines, Costs.LOOPBACK).layout();
+        Layout planned =
+                Planner.plan(program, geometry, machines, Costs.LOOPBACK).layout();
         return new Layout(
                 planned.strategy(),
                 planned.machines(),

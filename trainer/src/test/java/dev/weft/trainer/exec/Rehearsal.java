@@ -77,7 +77,8 @@ final class Rehearsal {
         InetAddress loopback = InetAddress.getLoopbackAddress();
         for (int node = 0; node < layout.nodeCount(); node++) {
             executors.add(new Executor(new InetSocketAddress(loopback, 0), new Handshake(Secret.NONE, "n" + node)));
-            peers.add(new RunSpec.Peer("n" + node, loopback.getHostAddress(), executors.getLast().port()));
+            peers.add(new RunSpec.Peer(
+                    "n" + node, loopback.getHostAddress(), executors.getLast().port()));
         }
         Recorder recorder = new Recorder(layout, fromVersion, last);
         String id = UUID.randomUUID().toString();
@@ -86,10 +87,13 @@ final class Rehearsal {
             for (int node = 0; node < layout.nodeCount(); node++) {
                 RunSpec spec = new RunSpec(id, program, layout, node, peers, fromVersion, threads, MEMORY_BYTES);
                 runs.add(executors.get(node).start(spec, recorder));
-                runs.getLast().allow(last, LongStream.rangeClosed(0, last).boxed().toList());
+                runs.getLast()
+                        .allow(last, LongStream.rangeClosed(0, last).boxed().toList());
             }
             recorder.done.join();
-            bytesSent = runs.stream().mapToLong(run -> run.profile().bytesReceived()).sum();
+            bytesSent = runs.stream()
+                    .mapToLong(run -> run.profile().bytesReceived())
+                    .sum();
             return recorder.outcome;
         } finally {
             for (Executor executor : executors) {
