@@ -19,4 +19,8 @@ public record Version(
         long bytes,
         Optional<Float> loss,
         long job,
-        FileRef manifest) {}
+        FileRef manifest) {
+    public Version withManifest(FileRef other) {
+        return new Version(number, committedAt, fingerprint, minCopies, bytes, loss, job, other);
+    }
+}

@@ -95,6 +95,10 @@ public final class Versions {
                 .put(key(model, version.number()), version, FileRef.names(List.of(version.manifest())));
     }
 
+    public static void requireUnchanged(Transaction.Builder transaction, Model model) {
+        transaction.requireUnchangedUnder(prefix(model));
+    }
+
     public static void deleteAll(Transaction.Builder transaction, Model model) {
         for (String prefix : List.of(prefix(model), recipePrefix(model))) {
             transaction.requireUnchangedUnder(prefix);

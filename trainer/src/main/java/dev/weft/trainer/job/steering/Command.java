@@ -35,7 +35,7 @@ public sealed interface Command {
     record Reconsider(long epoch, List<Worker> trusted) implements Command {}
 
     /** Stop the epoch's nodes, and give up what they wrote and nobody committed. */
-    record Close(long epoch) implements Command {}
+    record Close(long epoch, String reason) implements Command {}
 
     /** Record that the job is over. Nothing follows. */
     record End(Optional<String> error) implements Command {}

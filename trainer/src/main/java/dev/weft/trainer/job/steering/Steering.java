@@ -41,7 +41,7 @@ public final class Steering {
     private Optional<String> setback = Optional.empty();
     private long tickedAt;
     private boolean stopping;
-    private boolean changingLayout;
+    private Optional<String> layoutOutdated = Optional.empty();
     private int failuresInARow;
     private int unexpectedInARow;
 
@@ -78,7 +78,8 @@ public final class Steering {
                 tickedAt = now;
             }
             case Event.StopRequested _ -> stopping = true;
-            case Event.LayoutOutdated _ -> changingLayout = phase instanceof Running;
+            case Event.LayoutOutdated(var reason) ->
+ layoutOutdated = Optional.of(reason).filter(_ -> phase instanceof Running);
             case Event.Opened(var opening) -> {
                 considered = ((Awaiting) phase).offered();
                 Epoch epoch = new Epoch(opening, goal, 1 << Math.min(failuresInARow, PATIENCE_DOUBLINGS_MAX), now);
@@ -106,7 +107,7 @@ public final class Steering {
             end(Optional.empty(), commands);
             return;
         }
-        if ((stopping || changingLayout) && !epoch.isRestoring()) {
+        if ((stopping || layoutOutdated.isPresent()) && !epoch.isRestoring()) {
             epoch.endSoon();
         }
         epoch.act(now, commands);
@@ -116,10 +117,10 @@ public final class Steering {
         }
         if (epoch.isOver()) {
             boolean arrived = stopping || epoch.committed() >= goal.version() || now >= goal.deadline();
-            if (!epoch.isRestoring() && (arrived || !changingLayout)) {
+            if (!epoch.isRestoring() && (arrived || layoutOutdated.isEmpty())) {
                 end(Optional.empty(), commands);
             } else {
-                close(epoch, now, commands);
+                close(epoch, layoutOutdated.orElse("a lost version is restored"), now, commands);
             }
             return;
         }
@@ -134,7 +135,7 @@ public final class Steering {
         }
         breakdown.culprits().forEach(worker -> suspects.ban(worker, now));
         setback = Optional.of("Recovering: " + breakdown.reason());
-        close(epoch, now + Math.min(RETRY_MILLIS * failuresInARow++, RETRY_MILLIS_MAX), commands);
+        close(epoch, breakdown.reason(), now + Math.min(RETRY_MILLIS * failuresInARow++, RETRY_MILLIS_MAX), commands);
         if (breakdown.kind() == Kind.SPOOL) {
             commands.add(new Command.DiscardSpools(epoch.spools()));
         }
@@ -169,15 +170,15 @@ public final class Steering {
                 .toList();
     }
 
-    private void close(Epoch epoch, long restUntil, List<Command> commands) {
-        commands.add(new Command.Close(epoch.number()));
-        changingLayout = false;
+    private void close(Epoch epoch, String reason, long restUntil, List<Command> commands) {
+        commands.add(new Command.Close(epoch.number(), reason));
+        layoutOutdated = Optional.empty();
         phase = new Resting(restUntil);
     }
 
     private void end(Optional<String> error, List<Command> commands) {
         if (phase instanceof Running(var epoch)) {
-            commands.add(new Command.Close(epoch.number()));
+            commands.add(new Command.Close(epoch.number(), "the job is over"));
         }
         commands.add(new Command.End(error));
         phase = new Ended();

@@ -1,0 +1,35 @@
+package dev.weft.sql.model.syntax;
+
+import dev.weft.trainer.job.ledger.Order.Extent;
+import java.util.Map;
+import java.util.Optional;
+
+/** A statement about models. Names are in lower case, and options are as {@code OptionValues} takes them. */
+public sealed interface Statement {
+    record CreateModel(
+            String model, IfExists ifExists, Map<String, Object> options, String query, Optional<Excerpt> program)
+            implements Statement {}
+
+    record AlterModel(String model, Map<String, Object> options) implements Statement {}
+
+    record DropModel(String model, boolean ifExists) implements Statement {}
+
+    record Train(String model, Extent extent, Map<String, Object> options) implements Statement {}
+
+    record Explain(Train train, boolean analyze, boolean logical, boolean json) implements Statement {}
+
+    record StopTraining(String model) implements Statement {}
+
+    record ShowModels() implements Statement {}
+
+    record ShowCreateModel(String model) implements Statement {}
+
+    enum IfExists {
+        FAIL,
+        REPLACE,
+        KEEP
+    }
+
+    /** A part of the statement, and where in the statement it begins. */
+    record Excerpt(String text, int line, int column) {}
+}

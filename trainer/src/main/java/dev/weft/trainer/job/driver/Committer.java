@@ -1,0 +1,93 @@
+package dev.weft.trainer.job.driver;
+
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.catalog.Transaction;
+import dev.weft.store.Lease;
+import dev.weft.store.Placement;
+import dev.weft.store.Store;
+import dev.weft.store.StoredFile;
+import dev.weft.trainer.job.ledger.Jobs;
+import dev.weft.trainer.job.protocol.RunId;
+import dev.weft.trainer.job.steering.Command.Commit;
+import dev.weft.trainer.version.Contents;
+import dev.weft.trainer.version.Coverage;
+import dev.weft.trainer.version.History;
+import dev.weft.trainer.version.Part;
+import dev.weft.trainer.version.Tile;
+import dev.weft.trainer.version.Version;
+import java.time.Instant;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Commits an epoch's versions, one at a time, from parts that are already synced. */
+final class Committer {
+    /** The manifest and the history are small, and all of the version hangs on them. */
+    private static final Placement SMALL_FILES = new Placement(3, Jobs.MACHINES_PER_BLOCK_MIN, OptionalLong.empty());
+
+    private static final int ATTEMPTS_MAX = 5;
+
+    private final ClusterNode cluster;
+    private final Store store;
+    private final RunId run;
+    private final Footing footing;
+    private volatile History history;
+
+    Committer(ClusterNode cluster, Store store, RunId run, Footing footing) {
+        this.cluster = cluster;
+        this.store = store;
+        this.run = run;
+        this.footing = footing;
+        this.history = footing.from()
+                .map(version -> Contents.read(store, version.manifest()).history())
+                .orElse(History.EMPTY);
+    }
+
+    /** If this throws, the version may or may not be committed, and the epoch must end. */
+    void commit(Commit commit, Lease lease) {
+        if (footing.restoring().filter(lost -> lost.number() != commit.version()).isPresent()) {
+            // A replay from nothing passes through version 0, which needs no second record.
+            return;
+        }
+        List<Tile> tiles = commit.parts().stream().flatMap(part -> part.tiles().stream()).toList();
+        Coverage.check(footing.recipe().model().program().step(commit.version()), tiles);
+        history = history.append(commit.losses(), store, lease, SMALL_FILES);
+        StoredFile manifest = store.writeManifest(lease, SMALL_FILES, Contents.of(tiles, history).toManifest());
+
+        // The conditions make up for a stale snapshot, so the first attempt can do without a round trip.
+        Snapshot snapshot = cluster.catalog().latest();
+        for (int attempt = 1; attempt <= ATTEMPTS_MAX; attempt++) {
+            cluster.membership().probeMajority(snapshot);
+            Version version = record(commit, tiles, manifest);
+            Transaction transaction = footing.restoring().isPresent()
+                    ? Jobs.restore(snapshot, run, version, lease)
+                    : Jobs.commit(snapshot, run, commit.parent(), version, lease);
+            if (cluster.catalog().commit(transaction).committed()) {
+                return;
+            }
+            snapshot = cluster.catalog().snapshot();
+        }
+        throw new ClusterException("The catalog kept changing while version %d was committed".formatted(commit.version()));
+    }
+
+    private Version record(Commit commit, List<Tile> tiles, StoredFile manifest) {
+        int minCopies = Stream.concat(commit.parts().stream().map(Part::stored), Stream.of(manifest))
+                .mapToInt(file -> Set.copyOf(file.machines()).size())
+                .min()
+                .orElseThrow();
+        return new Version(
+                commit.version(),
+                Instant.now(),
+                HexFormat.of().toHexDigits(commit.parts().stream().mapToLong(Part::fingerprint).sum()),
+                minCopies,
+                tiles.stream().mapToLong(tile -> tile.rect().bytes()).sum(),
+                commit.losses().isEmpty() ? Optional.empty() : Optional.of(commit.losses().getLast().value()),
+                run.job(),
+                manifest.ref());
+    }
+}

@@ -1,0 +1,243 @@
+package dev.weft.trainer.job.driver;
+
+import dev.weft.algebra.ProgramException;
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.rpc.Peer;
+import dev.weft.store.Store;
+import dev.weft.store.StoreException;
+import dev.weft.trainer.feed.FeedException;
+import dev.weft.trainer.feed.Feeds;
+import dev.weft.trainer.feed.encoding.EncodingException;
+import dev.weft.trainer.job.ledger.Fenced;
+import dev.weft.trainer.job.ledger.Job;
+import dev.weft.trainer.job.ledger.Jobs;
+import dev.weft.trainer.job.protocol.Assignment;
+import dev.weft.trainer.job.protocol.Report;
+import dev.weft.trainer.job.protocol.RunId;
+import dev.weft.trainer.job.steering.Command;
+import dev.weft.trainer.job.steering.Event;
+import dev.weft.trainer.job.steering.Goal;
+import dev.weft.trainer.job.steering.Opening;
+import dev.weft.trainer.job.steering.Status;
+import dev.weft.trainer.job.steering.Steering;
+import dev.weft.trainer.model.Model;
+import dev.weft.trainer.model.ModelException;
+import dev.weft.trainer.version.Version;
+import io.airlift.log.Logger;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * Drives one job. Events are handled one at a time under this object's lock, and nothing blocks there: each command that
+ * needs the network runs on a thread of its own, and comes back as an event.
+ */
+final class Driver implements AutoCloseable {
+    private static final Logger LOG = Logger.get(Driver.class);
+    private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+
+    /** An epoch's means of acting. */
+    private record Attempt(RunId run, Footing footing, Plan plan, Leases leases, Crew crew, Committer committer) {}
+
+    private final ClusterNode cluster;
+    private final Store store;
+    private final Layouts layouts;
+    private final Job job;
+    private final Sampler sampler;
+    private final Steering steering;
+    private final ExecutorService errands = Executors.newVirtualThreadPerTaskExecutor();
+
+    private Attempt attempt;
+    private volatile long epoch;
+    private volatile boolean closed;
+
+    Driver(ClusterNode cluster, Store store, Feeds feeds, Layouts layouts, Job job) {
+        this.cluster = cluster;
+        this.store = store;
+        this.layouts = layouts;
+        this.job = job;
+        this.epoch = job.epoch();
+        this.sampler = new Sampler(feeds, store);
+        // The wall clock is consulted this once, so its later jumps do not matter.
+        long deadline = job.terms()
+                .deadline()
+                .map(at -> now() + Duration.between(Instant.now(), at).toMillis())
+                .orElse(Goal.NONE);
+        this.steering = new Steering(
+                new Goal(job.terms().target().orElse(Goal.NONE), deadline, job.terms().commitEvery()));
+    }
+
+    synchronized void handle(Event event) {
+        if (!closed) {
+            steering.handle(event, now()).forEach(this::carryOut);
+        }
+    }
+
+    /** Returns whether the report's epoch goes on. */
+    synchronized boolean hear(Report report) {
+        handle(new Event.Reported(report));
+        return attempt != null && attempt.run.equals(report.run());
+    }
+
+    synchronized Status status() {
+        return steering.status(now());
+    }
+
+    private void carryOut(Command command) {
+        Attempt current = attempt;
+        switch (command) {
+            case Command.Open open -> errands.execute(() -> open(open));
+            case Command.Steer steer -> current.crew.steer(steer.grant());
+            case Command.Sample sample ->
+                ask(() -> sample(current, sample), reason -> new Event.NotFed(sample.epoch(), reason));
+            case Command.Commit commit ->
+                ask(() -> commit(current, commit), reason -> new Event.NotCommitted(commit.epoch(), reason));
+            case Command.ReleaseSpools(long before) ->
+                errands.execute(() -> sampler.forEachFeed(feed -> feed.releaseBefore(before)));
+            case Command.DiscardSpools(var spools) ->
+                errands.execute(() -> sampler.forEachFeed(feed -> spools.forEach(feed::discard)));
+            case Command.Reconsider reconsider -> errands.execute(() -> reconsider(current, reconsider));
+            case Command.Close(var _, var reason) -> {
+                LOG.info("Job %d closes epoch %d: %s", job.id(), epoch, reason);
+                closeAttempt();
+            }
+            case Command.End(var error) -> errands.execute(() -> end(error));
+        }
+    }
+
+    private void ask(Supplier<Event> errand, Function<String, Event> setback) {
+        errands.execute(() -> handle(outcomeOf(errand, setback)));
+    }
+
+    /** Tells failures that the cluster may get over from those that it never will. */
+    private Event outcomeOf(Supplier<Event> errand, Function<String, Event> setback) {
+        try {
+            return errand.get();
+        } catch (ModelException | FeedException | EncodingException | ProgramException e) {
+            return new Event.Doomed(e.getMessage());
+        } catch (ClusterException | StoreException | Fenced e) {
+            return setback.apply(e.getMessage());
+        } catch (RuntimeException e) {
+            if (!closed) {
+                LOG.warn(e, "Job %d met an unexpected failure", job.id());
+            }
+            return setback.apply(e.getMessage() == null ? e.toString() : e.getMessage());
+        }
+    }
+
+    private void open(Command.Open open) {
+        handle(outcomeOf(() -> openEpoch(open), Event.NotOpened::new));
+    }
+
+    /** All that may refuse comes before the transaction, so that a stalled job does not fill the log with epochs. */
+    private Event openEpoch(Command.Open open) {
+        Snapshot snapshot = cluster.catalog().snapshot();
+        Job recorded = Jobs.find(snapshot, job.id())
+                .filter(Job::isActive)
+                .orElseThrow(() -> new ClusterException("The job has ended"));
+        cluster.membership().probeMajority(snapshot);
+        layouts.checkTwoMachinesAreUp();
+        Footing footing = Footing.find(snapshot, recorded.recipe().orElseThrow(), store);
+        Model model = footing.recipe().model();
+        Plan plan = layouts.plan(job, model, open.trusted(), open.suspects());
+        RunId run = new RunId(job.id(), recorded.epoch() + 1);
+        Committer committer = new Committer(cluster, store, run, footing);
+        if (!cluster.catalog().commit(Jobs.openNextEpoch(snapshot, recorded)).committed()) {
+            throw new ClusterException("The job's record changed while an epoch was being opened");
+        }
+
+        var self = new Peer.Named(cluster.self().id(), cluster.self().address());
+        Assignment assignment = new Assignment(run, self, model, plan.layout(), plan.peers(), footing.from());
+        Leases leases = new Leases(store, cluster.clock(), "TRAIN MODEL " + model.name());
+        synchronized (this) {
+            epoch = run.epoch();
+            attempt = new Attempt(
+                    run, footing, plan, leases, new Crew(cluster, assignment, leases, this::handle), committer);
+        }
+        LOG.info(
+                "Job %d opens epoch %d from version %d, as a %s layout on %d nodes",
+                job.id(), run.epoch(), assignment.fromVersion(), plan.layout().strategy(), plan.workers().size());
+        return new Event.Opened(new Opening(
+                run.epoch(),
+                assignment.fromVersion(),
+                footing.restoring().map(Version::number).map(OptionalLong::of).orElse(OptionalLong.empty()),
+                plan.workers(),
+                plan.stateBytesPerNode(),
+                plan.iterationMillis()));
+    }
+
+    private Event sample(Attempt current, Command.Sample sample) {
+        return new Event.Fed(
+                sample.epoch(), sampler.feedOf(current.footing.recipe()).spool(sample.from(), sample.until()));
+    }
+
+    private Event commit(Attempt current, Command.Commit commit) {
+        current.committer.commit(commit, current.leases.of(commit.version()));
+        current.leases.release(commit.version());
+        return new Event.Committed(commit.epoch(), commit.version());
+    }
+
+    private void reconsider(Attempt current, Command.Reconsider reconsider) {
+        if (layouts.isWorthChanging(job, current.footing.recipe().model(), current.plan, reconsider.trusted())) {
+            handle(new Event.LayoutOutdated("more nodes are up"));
+        }
+    }
+
+    private void end(Optional<String> error) {
+        try {
+            while (!closed && !recordEnd(error)) {
+                cluster.clock().sleep(RETRY_DELAY);
+            }
+        } catch (Fenced | InterruptedException _) {
+            // The job has ended or moved on. If it is still to be driven from here, a new driver will do it.
+        }
+        close();
+    }
+
+    private boolean recordEnd(Optional<String> error) {
+        try {
+            var transaction = Jobs.end(cluster.catalog().snapshot(), new RunId(job.id(), epoch), error, Instant.now());
+            boolean ended = cluster.catalog().commit(transaction).committed();
+            if (ended) {
+                LOG.info("Job %d has ended%s", job.id(), error.map(reason -> ": " + reason).orElse(""));
+            }
+            return ended;
+        } catch (ClusterException _) {
+            return false;
+        }
+    }
+
+    private void closeAttempt() {
+        if (attempt != null) {
+            attempt.crew.close();
+            attempt.leases.close();
+            attempt = null;
+        }
+    }
+
+    private long now() {
+        return cluster.clock().nanos() / 1_000_000;
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    /** Leaves the job in the catalog, for another driver to take over. */
+    @Override
+    public synchronized void close() {
+        if (!closed) {
+            closed = true;
+            closeAttempt();
+            errands.shutdownNow();
+            Thread.startVirtualThread(sampler::close);
+        }
+    }
+}

@@ -1,0 +1,128 @@
+package dev.weft.trainer.job.driver;
+
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.Registration;
+import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.rpc.Endpoint;
+import dev.weft.cluster.rpc.RpcException;
+import dev.weft.store.Store;
+import dev.weft.trainer.feed.Feeds;
+import dev.weft.trainer.job.ledger.Job;
+import dev.weft.trainer.job.ledger.Jobs;
+import dev.weft.trainer.job.protocol.Calls;
+import dev.weft.trainer.job.protocol.Report;
+import dev.weft.trainer.job.steering.Event;
+import dev.weft.trainer.job.steering.Status;
+import io.airlift.log.Logger;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
+
+/**
+ * Keeps a driver for every active job while this gateway leads. Leadership is only a hint: should two gateways drive a
+ * job for a moment, epochs keep them apart.
+ */
+public final class Drivers implements AutoCloseable {
+    private static final Logger LOG = Logger.get(Drivers.class);
+    private static final long TICK_MILLIS = 100;
+    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
+    private static final Endpoint<Void, Statuses> STATUS = new Endpoint<>("job.status", Void.class, Statuses.class);
+
+    record Statuses(Map<Long, Status> byJob) {}
+
+    private final ClusterNode cluster;
+    private final Store store;
+    private final Feeds feeds;
+    private final Layouts layouts;
+    private final Map<Long, Driver> drivers = new ConcurrentHashMap<>();
+    private final Semaphore changes = new Semaphore(0);
+    private final Registration listening;
+    private final Thread ticker;
+
+    public Drivers(ClusterNode cluster, Store store, Feeds feeds, Layouts layouts) {
+        this.cluster = cluster;
+        this.store = store;
+        this.feeds = feeds;
+        this.layouts = layouts;
+        cluster.rpc().handle(Calls.REPORT, this::hear);
+        cluster.rpc().handle(STATUS, _ -> localStatuses());
+        listening = cluster.catalog().onChange(_ -> changes.release());
+        ticker = Thread.ofPlatform().name("job-drivers").daemon().start(this::tickForever);
+    }
+
+    /** Asks the leading gateway how its jobs are doing. If it cannot be asked, that is why they are stalled. */
+    public LongFunction<Status> statuses() {
+        Optional<Member> leader = cluster.membership().leader();
+        if (leader.isEmpty()) {
+            return _ -> Status.stalled("The gateways have no leader: a majority of them must be up and in touch");
+        }
+        try {
+            Statuses statuses = cluster.rpc().call(leader.get(), STATUS, null, STATUS_TIMEOUT);
+            return job -> statuses.byJob.getOrDefault(job, Status.busy("starting"));
+        } catch (RpcException e) {
+            return _ -> Status.stalled("The gateway that drives the job does not answer. " + e.getMessage());
+        }
+    }
+
+    private Statuses localStatuses() {
+        Map<Long, Status> statuses = new HashMap<>();
+        drivers.forEach((job, driver) -> statuses.put(job, driver.status()));
+        return new Statuses(statuses);
+    }
+
+    private boolean hear(Report report) {
+        Driver driver = drivers.get(report.run().job());
+        return driver != null && driver.hear(report);
+    }
+
+    private void tickForever() {
+        try {
+            while (true) {
+                changes.tryAcquire(TICK_MILLIS, TimeUnit.MILLISECONDS);
+                changes.drainPermits();
+                try {
+                    tick();
+                } catch (RuntimeException e) {
+                    LOG.error(e, "The drivers failed, and start afresh");
+                    drivers.values().forEach(Driver::close);
+                }
+            }
+        } catch (InterruptedException _) {
+            drivers.values().forEach(Driver::close);
+        }
+    }
+
+    private void tick() {
+        List<Job> active = cluster.catalog().isLeader()
+                ? Jobs.all(cluster.catalog().latest()).stream().filter(Job::isActive).toList()
+                : List.of();
+        drivers.forEach((id, driver) -> {
+            if (driver.isClosed() || active.stream().noneMatch(job -> job.id() == id)) {
+                drivers.remove(id).close();
+            }
+        });
+        if (active.isEmpty()) {
+            return;
+        }
+        Event tick = new Event.Tick(layouts.workers());
+        for (Job job : active) {
+            Driver driver = drivers.computeIfAbsent(job.id(), _ -> new Driver(cluster, store, feeds, layouts, job));
+            if (job.stopping()) {
+                driver.handle(new Event.StopRequested());
+            }
+            driver.handle(tick);
+        }
+    }
+
+    @Override
+    public void close() {
+        listening.close();
+        ticker.interrupt();
+    }
+}

@@ -1,0 +1,83 @@
+package dev.weft.trainer.job.driver;
+
+import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.store.FileRef;
+import dev.weft.store.Store;
+import dev.weft.store.UnreadableFileException;
+import dev.weft.trainer.model.Model;
+import dev.weft.trainer.model.ModelException;
+import dev.weft.trainer.version.Contents;
+import dev.weft.trainer.version.Recipe;
+import dev.weft.trainer.version.Version;
+import dev.weft.trainer.version.Versions;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Where an epoch starts. That is the model's latest version, unless its files are lost: then the epoch computes the
+ * oldest of the lost versions again, by the recipe that made it, and the next epoch goes on from there.
+ *
+ * @param from empty to start from nothing
+ */
+record Footing(Recipe recipe, Optional<Version> from, Optional<Version> restoring) {
+    /**
+     * @throws ClusterException if some file cannot be reached, but may yet be
+     * @throws ModelException if the latest version is lost for good
+     */
+    static Footing find(Snapshot snapshot, Recipe ofTheJob, Store store) {
+        Model model = ofTheJob.model();
+        Optional<Version> lost = Optional.empty();
+        Optional<String> firstLoss = Optional.empty();
+        for (Version version : Versions.all(snapshot, model).reversed()) {
+            Optional<String> loss = whatIsLost(version, store);
+            if (loss.isEmpty()) {
+                Recipe recipe = lost.map(next -> recipeOf(snapshot, model, next)).orElse(ofTheJob);
+                return new Footing(recipe, Optional.of(version), lost);
+            }
+            lost = Optional.of(version);
+            firstLoss = firstLoss.or(() -> loss);
+        }
+        Recipe recipe = lost.map(oldest -> recipeOf(snapshot, model, oldest)).orElse(ofTheJob);
+        if (recipe.after() >= 0) {
+            throw new ModelException(
+                    ModelException.Reason.LOST,
+                    "%s, and no earlier version is left to compute it from".formatted(firstLoss.orElseThrow()));
+        }
+        return new Footing(recipe, Optional.empty(), lost);
+    }
+
+    private static Recipe recipeOf(Snapshot snapshot, Model model, Version version) {
+        return Versions.recipe(snapshot, model, version.number()).orElseThrow();
+    }
+
+    private static Optional<String> whatIsLost(Version version, Store store) {
+        String part = "the manifest";
+        try {
+            Contents contents = Contents.read(store, version.manifest());
+            for (var located : store.locate(contents.tileFiles()).entrySet()) {
+                if (located.getValue().isEmpty()) {
+                    part = describe(contents, located.getKey());
+                    // Only a read tells holders that are silent from holders that say no.
+                    store.read(located.getKey(), 0, ByteBuffer.allocate(1));
+                }
+            }
+            return Optional.empty();
+        } catch (UnreadableFileException e) {
+            if (!e.lost()) {
+                throw new ClusterException("Version %d cannot be read until one of %s is back: they hold %s"
+                        .formatted(version.number(), e.machines(), part));
+            }
+            return Optional.of("Version %d has lost every copy of %s (file %s)".formatted(version.number(), part, e.file()));
+        }
+    }
+
+    private static String describe(Contents contents, FileRef file) {
+        List<String> tiles = contents.tiles().stream()
+                .filter(tile -> tile.file().equals(file))
+                .map(tile -> tile.slot() + " " + tile.rect())
+                .toList();
+        return tiles.getFirst() + (tiles.size() > 1 ? " and %d more tiles".formatted(tiles.size() - 1) : "");
+    }
+}

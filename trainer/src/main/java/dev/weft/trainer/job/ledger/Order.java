@@ -1,0 +1,20 @@
+package dev.weft.trainer.job.ledger;
+
+import java.time.Duration;
+import java.time.Instant;
+
+/**
+ * What a {@code TRAIN} statement asks for.
+ *
+ * @param commitEvery 0 to commit as often as is cheap
+ * @param nodes 0 to leave it to the geometry
+ */
+public record Order(Extent extent, int commitEvery, int nodes, String user, String queryId, Instant receivedAt) {
+    public sealed interface Extent {}
+
+    public record Iterations(long count) implements Extent {}
+
+    public record ToVersion(long version) implements Extent {}
+
+    public record For(Duration time) implements Extent {}
+}

@@ -1,0 +1,21 @@
+package dev.weft.trainer.job.protocol;
+
+import dev.weft.cluster.rpc.Peer;
+import dev.weft.planner.layout.Layout;
+import dev.weft.trainer.model.Model;
+import dev.weft.trainer.version.Version;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * All that a node needs to take part in an epoch. Every node gets the same.
+ *
+ * @param nodes in the layout's order
+ * @param from empty if the epoch begins by making version 0
+ */
+public record Assignment(
+        RunId run, Peer.Named driver, Model model, Layout layout, List<Peer.Named> nodes, Optional<Version> from) {
+    public long fromVersion() {
+        return from.map(Version::number).orElse(-1L);
+    }
+}

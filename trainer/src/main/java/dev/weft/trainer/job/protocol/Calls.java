@@ -1,0 +1,19 @@
+package dev.weft.trainer.job.protocol;
+
+import dev.weft.cluster.rpc.Endpoint;
+
+public final class Calls {
+    /** Driver to agent. Answers false if the agent has seen a later epoch, or the end of this one. */
+    public static final Endpoint<Assignment, Boolean> START = new Endpoint<>("job.start", Assignment.class, Boolean.class);
+
+    /** Driver to agent. Answers false if the agent does not have the run. */
+    public static final Endpoint<Permit, Boolean> PERMIT = new Endpoint<>("job.permit", Permit.class, Boolean.class);
+
+    /** Driver to agent. */
+    public static final Endpoint<RunId, Void> CLOSE = new Endpoint<>("job.close", RunId.class, Void.class);
+
+    /** Agent to driver. Answers false if the run is over. */
+    public static final Endpoint<Report, Boolean> REPORT = new Endpoint<>("job.report", Report.class, Boolean.class);
+
+    private Calls() {}
+}
