@@ -9,9 +9,11 @@ import dev.weft.sql.engine.EngineSettings;
 import dev.weft.sql.extension.Extension;
 import dev.weft.sql.feed.FeedExtension;
 import dev.weft.sql.matrix.MatrixExtension;
+import dev.weft.sql.model.ModelExtension;
 import dev.weft.sql.score.ScoreExtension;
 import dev.weft.store.Store;
 import dev.weft.store.node.StoreNode;
+import dev.weft.trainer.job.Training;
 import dev.weft.trainer.score.Scorers;
 import io.airlift.log.Logger;
 import java.lang.management.ManagementFactory;
@@ -36,6 +38,8 @@ final class Node implements AutoCloseable {
         extensions.add(feed);
         extensions.add(
                 new ScoreExtension(own(new Scorers(cluster, store, resources.threads(), resources.scoringBytes()))));
+        var training = own(new Training(cluster, store, feed.feeds(), resources.threads(), resources.trainingBytes()));
+        extensions.add(new ModelExtension(cluster, store, feed.feeds(), training));
         extensions.add(new MatrixExtension());
         own(Engine.start(cluster, store, EngineSettings.of(settings.directory()), extensions));
     }

@@ -7,6 +7,7 @@ import dev.weft.algebra.language.StandardNetwork;
 import dev.weft.algebra.language.StandardNetwork.Activation;
 import dev.weft.algebra.language.StandardNetwork.Optimizer;
 import dev.weft.algebra.language.StandardNetwork.Task;
+import dev.weft.planner.layout.Geometry;
 import dev.weft.trainer.feed.encoding.EncodingOptions;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,7 +21,7 @@ import java.util.SortedMap;
  * changing a default.
  *
  * @param network empty if the model brings its own program
- * @param geometry the parts that the user gave, as text
+ * @param geometry as {@link Geometry} reads it
  */
 public record ModelOptions(
         Optional<String> label,
@@ -79,7 +80,7 @@ public record ModelOptions(
                 values.weights("class_weights"),
                 values.flag("standardize").orElse(true),
                 values.count("keep_versions", KEEP_VERSIONS_MAX).orElse(3),
-                values.text("geometry").orElse(""));
+                geometry(values.text("geometry").orElse("")));
         for (String name : OF_THE_NETWORK) {
             if (ownProgram && values.has(name)) {
                 throw invalid("Option '%s' describes the standard network, which USING RECURSIVE replaces", name);
@@ -92,6 +93,14 @@ public record ModelOptions(
             throw invalid("Option 'class_weights' needs a classification with a label");
         }
         return options;
+    }
+
+    private static String geometry(String text) {
+        try {
+            return Geometry.parse(text).toString();
+        } catch (IllegalArgumentException e) {
+            throw invalid("Option %s", e.getMessage());
+        }
     }
 
     private static Network network(OptionValues values) {

@@ -77,9 +77,8 @@ public final class Parser {
         Map<String, Object> options = tokens.accept("WITH") ? options() : Map.of();
         tokens.expect("AS");
         String query = tokens.excerpt("a query", "USING", "RECURSIVE").text();
-        Optional<Excerpt> program = tokens.accept("USING", "RECURSIVE")
-                ? Optional.of(tokens.excerpt("a definition"))
-                : Optional.empty();
+        Optional<Excerpt> program =
+                tokens.accept("USING", "RECURSIVE") ? Optional.of(tokens.excerpt("a definition")) : Optional.empty();
         return new Statement.CreateModel(model, ifExists, options, query, program);
     }
 
@@ -143,8 +142,10 @@ public final class Parser {
             throw tokens.error(amount, "The interval must be a positive number, as in INTERVAL '8' HOUR");
         }
         for (ChronoUnit unit : List.of(ChronoUnit.SECONDS, ChronoUnit.MINUTES, ChronoUnit.HOURS, ChronoUnit.DAYS)) {
-            if (tokens.accept(unit.name()) || tokens.accept(unit.name().substring(0, unit.name().length() - 1))) {
-                return Duration.ofMillis(Math.round(Double.parseDouble(amount.text()) * unit.getDuration().toMillis()));
+            if (tokens.accept(unit.name())
+                    || tokens.accept(unit.name().substring(0, unit.name().length() - 1))) {
+                return Duration.ofMillis(Math.round(
+                        Double.parseDouble(amount.text()) * unit.getDuration().toMillis()));
             }
         }
         throw tokens.expected("SECOND, MINUTE, HOUR or DAY");

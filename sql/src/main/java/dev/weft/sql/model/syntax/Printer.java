@@ -29,7 +29,8 @@ public final class Printer {
     private static String literal(Object value) {
         return switch (value) {
             case String text -> "'" + text.replace("'", "''") + "'";
-            case Double number -> BigDecimal.valueOf(number).stripTrailingZeros().toString();
+            case Double number ->
+                BigDecimal.valueOf(number).stripTrailingZeros().toString();
             case Collection<?> items -> items.stream().map(Printer::literal).collect(joining(", ", "ARRAY[", "]"));
             case Map<?, ?> map -> "MAP(%s, %s)".formatted(literal(map.keySet()), literal(map.values()));
             default -> value.toString();

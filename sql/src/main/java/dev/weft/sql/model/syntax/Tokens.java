@@ -62,7 +62,8 @@ final class Tokens {
 
     void expect(String keywordOrSymbol) {
         if (!accept(keywordOrSymbol)) {
-            throw expected(Character.isLetter(keywordOrSymbol.charAt(0)) ? keywordOrSymbol : "'" + keywordOrSymbol + "'");
+            throw expected(
+                    Character.isLetter(keywordOrSymbol.charAt(0)) ? keywordOrSymbol : "'" + keywordOrSymbol + "'");
         }
     }
 
@@ -74,7 +75,8 @@ final class Tokens {
     }
 
     String name(String what) {
-        if ((peek().kind != Kind.WORD && peek().kind != Kind.QUOTED_NAME) || peek().text.isEmpty()) {
+        if ((peek().kind != Kind.WORD && peek().kind != Kind.QUOTED_NAME)
+                || peek().text.isEmpty()) {
             throw expected(what);
         }
         return next().text.toLowerCase(Locale.ROOT);
@@ -115,7 +117,11 @@ final class Tokens {
     }
 
     private Location locate(int offset) {
-        int line = 1 + (int) sql.chars().limit(offset).filter(character -> character == '\n').count();
+        int line = 1
+                + (int) sql.chars()
+                        .limit(offset)
+                        .filter(character -> character == '\n')
+                        .count();
         return new Location(line, offset - sql.lastIndexOf('\n', offset - 1));
     }
 
@@ -135,7 +141,9 @@ final class Tokens {
 
     private Optional<Token> match(Pattern pattern, Kind kind, int start) {
         Matcher matcher = pattern.matcher(sql).region(start, sql.length());
-        return matcher.lookingAt() ? Optional.of(new Token(kind, matcher.group(), start, matcher.end())) : Optional.empty();
+        return matcher.lookingAt()
+                ? Optional.of(new Token(kind, matcher.group(), start, matcher.end()))
+                : Optional.empty();
     }
 
     private Token quoted(Kind kind, int start) {

@@ -50,14 +50,18 @@ final class Committer {
 
     /** If this throws, the version may or may not be committed, and the epoch must end. */
     void commit(Commit commit, Lease lease) {
-        if (footing.restoring().filter(lost -> lost.number() != commit.version()).isPresent()) {
+        if (footing.restoring()
+                .filter(lost -> lost.number() != commit.version())
+                .isPresent()) {
             // A replay from nothing passes through version 0, which needs no second record.
             return;
         }
-        List<Tile> tiles = commit.parts().stream().flatMap(part -> part.tiles().stream()).toList();
+        List<Tile> tiles =
+                commit.parts().stream().flatMap(part -> part.tiles().stream()).toList();
         Coverage.check(footing.recipe().model().program().step(commit.version()), tiles);
         history = history.append(commit.losses(), store, lease, SMALL_FILES);
-        StoredFile manifest = store.writeManifest(lease, SMALL_FILES, Contents.of(tiles, history).toManifest());
+        StoredFile manifest = store.writeManifest(
+                lease, SMALL_FILES, Contents.of(tiles, history).toManifest());
 
         // The conditions make up for a stale snapshot, so the first attempt can do without a round trip.
         Snapshot snapshot = cluster.catalog().latest();
@@ -72,7 +76,8 @@ final class Committer {
             }
             snapshot = cluster.catalog().snapshot();
         }
-        throw new ClusterException("The catalog kept changing while version %d was committed".formatted(commit.version()));
+        throw new ClusterException(
+                "The catalog kept changing while version %d was committed".formatted(commit.version()));
     }
 
     private Version record(Commit commit, List<Tile> tiles, StoredFile manifest) {
@@ -83,10 +88,15 @@ final class Committer {
         return new Version(
                 commit.version(),
                 Instant.now(),
-                HexFormat.of().toHexDigits(commit.parts().stream().mapToLong(Part::fingerprint).sum()),
+                HexFormat.of()
+                        .toHexDigits(commit.parts().stream()
+                                .mapToLong(Part::fingerprint)
+                                .sum()),
                 minCopies,
                 tiles.stream().mapToLong(tile -> tile.rect().bytes()).sum(),
-                commit.losses().isEmpty() ? Optional.empty() : Optional.of(commit.losses().getLast().value()),
+                commit.losses().isEmpty()
+                        ? Optional.empty()
+                        : Optional.of(commit.losses().getLast().value()),
                 run.job(),
                 manifest.ref());
     }

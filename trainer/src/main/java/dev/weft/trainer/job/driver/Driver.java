@@ -6,7 +6,7 @@ import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.rpc.Peer;
 import dev.weft.store.Store;
-import dev.weft.store.StoreException;
+import dev.weft.trainer.exec.Profile;
 import dev.weft.trainer.feed.FeedException;
 import dev.weft.trainer.feed.Feeds;
 import dev.weft.trainer.feed.encoding.EncodingException;
@@ -28,6 +28,9 @@ import dev.weft.trainer.version.Version;
 import io.airlift.log.Logger;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ExecutorService;
@@ -44,7 +47,8 @@ final class Driver implements AutoCloseable {
     private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
     /** An epoch's means of acting. */
-    private record Attempt(RunId run, Footing footing, Plan plan, Leases leases, Crew crew, Committer committer) {}
+    private record Attempt(
+            RunId run, Footing footing, Seating seating, Leases leases, Crew crew, Committer committer) {}
 
     private final ClusterNode cluster;
     private final Store store;
@@ -54,6 +58,9 @@ final class Driver implements AutoCloseable {
     private final Steering steering;
     private final ExecutorService errands = Executors.newVirtualThreadPerTaskExecutor();
 
+    private final Map<String, Profile> profiles = new HashMap<>();
+
+    private List<Peer.Named> profiled = List.of();
     private Attempt attempt;
     private volatile long epoch;
     private volatile boolean closed;
@@ -70,8 +77,8 @@ final class Driver implements AutoCloseable {
                 .deadline()
                 .map(at -> now() + Duration.between(Instant.now(), at).toMillis())
                 .orElse(Goal.NONE);
-        this.steering = new Steering(
-                new Goal(job.terms().target().orElse(Goal.NONE), deadline, job.terms().commitEvery()));
+        this.steering = new Steering(new Goal(
+                job.terms().target().orElse(Goal.NONE), deadline, job.terms().commitEvery()));
     }
 
     synchronized void handle(Event event) {
@@ -82,6 +89,9 @@ final class Driver implements AutoCloseable {
 
     /** Returns whether the report's epoch goes on. */
     synchronized boolean hear(Report report) {
+        if (attempt != null && attempt.run.equals(report.run())) {
+            report.profile().ifPresent(profile -> profiles.put(report.node(), profile));
+        }
         handle(new Event.Reported(report));
         return attempt != null && attempt.run.equals(report.run());
     }
@@ -90,10 +100,17 @@ final class Driver implements AutoCloseable {
         return steering.status(now());
     }
 
+    synchronized List<NodeProfile> profiles() {
+        return profiled.stream()
+                .filter(node -> profiles.containsKey(node.id()))
+                .map(node -> new NodeProfile(node.address(), profiles.get(node.id())))
+                .toList();
+    }
+
     private void carryOut(Command command) {
         Attempt current = attempt;
         switch (command) {
-            case Command.Open open -> errands.execute(() -> open(open));
+            case Command.Open open -> ask(() -> openEpoch(open), Event.NotOpened::new);
             case Command.Steer steer -> current.crew.steer(steer.grant());
             case Command.Sample sample ->
                 ask(() -> sample(current, sample), reason -> new Event.NotFed(sample.epoch(), reason));
@@ -122,7 +139,7 @@ final class Driver implements AutoCloseable {
             return errand.get();
         } catch (ModelException | FeedException | EncodingException | ProgramException e) {
             return new Event.Doomed(e.getMessage());
-        } catch (ClusterException | StoreException | Fenced e) {
+        } catch (ClusterException | Fenced e) {
             return setback.apply(e.getMessage());
         } catch (RuntimeException e) {
             if (!closed) {
@@ -132,10 +149,6 @@ final class Driver implements AutoCloseable {
         }
     }
 
-    private void open(Command.Open open) {
-        handle(outcomeOf(() -> openEpoch(open), Event.NotOpened::new));
-    }
-
     /** All that may refuse comes before the transaction, so that a stalled job does not fill the log with epochs. */
     private Event openEpoch(Command.Open open) {
         Snapshot snapshot = cluster.catalog().snapshot();
@@ -143,10 +156,9 @@ final class Driver implements AutoCloseable {
                 .filter(Job::isActive)
                 .orElseThrow(() -> new ClusterException("The job has ended"));
         cluster.membership().probeMajority(snapshot);
-        layouts.checkTwoMachinesAreUp();
         Footing footing = Footing.find(snapshot, recorded.recipe().orElseThrow(), store);
         Model model = footing.recipe().model();
-        Plan plan = layouts.plan(job, model, open.trusted(), open.suspects());
+        Seating seating = layouts.seat(job, model, open.trusted(), open.suspects());
         RunId run = new RunId(job.id(), recorded.epoch() + 1);
         Committer committer = new Committer(cluster, store, run, footing);
         if (!cluster.catalog().commit(Jobs.openNextEpoch(snapshot, recorded)).committed()) {
@@ -154,23 +166,30 @@ final class Driver implements AutoCloseable {
         }
 
         var self = new Peer.Named(cluster.self().id(), cluster.self().address());
-        Assignment assignment = new Assignment(run, self, model, plan.layout(), plan.peers(), footing.from());
+        Assignment assignment =
+                new Assignment(run, self, model, seating.plan().layout(), seating.seats(), footing.from());
         Leases leases = new Leases(store, cluster.clock(), "TRAIN MODEL " + model.name());
         synchronized (this) {
             epoch = run.epoch();
+            profiles.clear();
+            profiled = assignment.nodes();
             attempt = new Attempt(
-                    run, footing, plan, leases, new Crew(cluster, assignment, leases, this::handle), committer);
+                    run, footing, seating, leases, new Crew(cluster, assignment, leases, this::handle), committer);
         }
         LOG.info(
                 "Job %d opens epoch %d from version %d, as a %s layout on %d nodes",
-                job.id(), run.epoch(), assignment.fromVersion(), plan.layout().strategy(), plan.workers().size());
+                job.id(),
+                run.epoch(),
+                assignment.fromVersion(),
+                assignment.layout().strategy(),
+                seating.workers().size());
         return new Event.Opened(new Opening(
                 run.epoch(),
                 assignment.fromVersion(),
                 footing.restoring().map(Version::number).map(OptionalLong::of).orElse(OptionalLong.empty()),
-                plan.workers(),
-                plan.stateBytesPerNode(),
-                plan.iterationMillis()));
+                seating.workers(),
+                seating.stateBytesPerNode(),
+                seating.iterationMillis()));
     }
 
     private Event sample(Attempt current, Command.Sample sample) {
@@ -185,7 +204,7 @@ final class Driver implements AutoCloseable {
     }
 
     private void reconsider(Attempt current, Command.Reconsider reconsider) {
-        if (layouts.isWorthChanging(job, current.footing.recipe().model(), current.plan, reconsider.trusted())) {
+        if (layouts.isWorthChanging(job, current.footing.recipe().model(), current.seating, reconsider.trusted())) {
             handle(new Event.LayoutOutdated("more nodes are up"));
         }
     }
@@ -206,7 +225,9 @@ final class Driver implements AutoCloseable {
             var transaction = Jobs.end(cluster.catalog().snapshot(), new RunId(job.id(), epoch), error, Instant.now());
             boolean ended = cluster.catalog().commit(transaction).committed();
             if (ended) {
-                LOG.info("Job %d has ended%s", job.id(), error.map(reason -> ": " + reason).orElse(""));
+                LOG.info(
+                        "Job %d has ended%s",
+                        job.id(), error.map(reason -> ": " + reason).orElse(""));
             }
             return ended;
         } catch (ClusterException _) {

@@ -1,5 +1,7 @@
 package dev.weft.trainer.job.driver;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.Registration;
 import dev.weft.cluster.membership.Member;
@@ -34,13 +36,20 @@ public final class Drivers implements AutoCloseable {
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
     private static final Endpoint<Void, Statuses> STATUS = new Endpoint<>("job.status", Void.class, Statuses.class);
 
+    private static final Endpoint<Long, Profiles> PROFILES = new Endpoint<>("job.profiles", Long.class, Profiles.class);
+    private static final int RETIRED_MAX = 16;
+
     record Statuses(Map<Long, Status> byJob) {}
+
+    record Profiles(List<NodeProfile> nodes) {}
 
     private final ClusterNode cluster;
     private final Store store;
     private final Feeds feeds;
     private final Layouts layouts;
     private final Map<Long, Driver> drivers = new ConcurrentHashMap<>();
+    private final Cache<Long, List<NodeProfile>> retired =
+            CacheBuilder.newBuilder().maximumSize(RETIRED_MAX).build();
     private final Semaphore changes = new Semaphore(0);
     private final Registration listening;
     private final Thread ticker;
@@ -52,6 +61,7 @@ public final class Drivers implements AutoCloseable {
         this.layouts = layouts;
         cluster.rpc().handle(Calls.REPORT, this::hear);
         cluster.rpc().handle(STATUS, _ -> localStatuses());
+        cluster.rpc().handle(PROFILES, this::localProfiles);
         listening = cluster.catalog().onChange(_ -> changes.release());
         ticker = Thread.ofPlatform().name("job-drivers").daemon().start(this::tickForever);
     }
@@ -68,6 +78,18 @@ public final class Drivers implements AutoCloseable {
         } catch (RpcException e) {
             return _ -> Status.stalled("The gateway that drives the job does not answer. " + e.getMessage());
         }
+    }
+
+    public List<NodeProfile> profiles(long job) {
+        return cluster.membership()
+                .leader()
+                .map(leader -> cluster.rpc().call(leader, PROFILES, job, STATUS_TIMEOUT).nodes)
+                .orElse(List.of());
+    }
+
+    private Profiles localProfiles(long job) {
+        Driver driver = drivers.get(job);
+        return new Profiles(driver != null ? driver.profiles() : retired.asMap().getOrDefault(job, List.of()));
     }
 
     private Statuses localStatuses() {
@@ -100,10 +122,13 @@ public final class Drivers implements AutoCloseable {
 
     private void tick() {
         List<Job> active = cluster.catalog().isLeader()
-                ? Jobs.all(cluster.catalog().latest()).stream().filter(Job::isActive).toList()
+                ? Jobs.all(cluster.catalog().latest()).stream()
+                        .filter(Job::isActive)
+                        .toList()
                 : List.of();
         drivers.forEach((id, driver) -> {
             if (driver.isClosed() || active.stream().noneMatch(job -> job.id() == id)) {
+                retired.put(id, driver.profiles());
                 drivers.remove(id).close();
             }
         });

@@ -33,7 +33,8 @@ record Footing(Recipe recipe, Optional<Version> from, Optional<Version> restorin
         for (Version version : Versions.all(snapshot, model).reversed()) {
             Optional<String> loss = whatIsLost(version, store);
             if (loss.isEmpty()) {
-                Recipe recipe = lost.map(next -> recipeOf(snapshot, model, next)).orElse(ofTheJob);
+                Recipe recipe =
+                        lost.map(next -> recipeOf(snapshot, model, next)).orElse(ofTheJob);
                 return new Footing(recipe, Optional.of(version), lost);
             }
             lost = Optional.of(version);
@@ -69,7 +70,8 @@ record Footing(Recipe recipe, Optional<Version> from, Optional<Version> restorin
                 throw new ClusterException("Version %d cannot be read until one of %s is back: they hold %s"
                         .formatted(version.number(), e.machines(), part));
             }
-            return Optional.of("Version %d has lost every copy of %s (file %s)".formatted(version.number(), part, e.file()));
+            return Optional.of(
+                    "Version %d has lost every copy of %s (file %s)".formatted(version.number(), part, e.file()));
         }
     }
 

@@ -47,7 +47,8 @@ final class Leases implements AutoCloseable {
         }
         synchronized (this) {
             return byVersion.entrySet().stream()
-                    .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().lease()));
+                    .collect(Collectors.toMap(
+                            Map.Entry::getKey, entry -> entry.getValue().lease()));
         }
     }
 

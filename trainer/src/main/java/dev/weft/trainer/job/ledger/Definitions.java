@@ -3,22 +3,17 @@ package dev.weft.trainer.job.ledger;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.trainer.model.Model;
-import dev.weft.trainer.model.ModelException;
-import dev.weft.trainer.model.ModelException.Reason;
 import dev.weft.trainer.model.Models;
 import dev.weft.trainer.version.Versions;
-import java.util.Optional;
 
 /** How models are created, altered and dropped. None of it may happen to a model that is being trained. */
 public final class Definitions {
     private Definitions() {}
 
-    public static Transaction.Builder create(Snapshot snapshot, Model model, boolean replace) {
-        Optional<Model> old = Models.find(snapshot, model.name());
-        if (old.isPresent() && !replace) {
-            throw exists(model.name());
-        }
-        Transaction.Builder transaction = old.map(replaced -> drop(snapshot, replaced))
+    /** Replaces any model of the same name, and drops its versions. */
+    public static Transaction.Builder create(Snapshot snapshot, Model model) {
+        Transaction.Builder transaction = Models.find(snapshot, model.name())
+                .map(replaced -> drop(snapshot, replaced))
                 .orElseGet(() -> Transaction.on(snapshot).requireAbsent(Models.key(model.name())));
         return Models.put(transaction, model);
     }
@@ -31,9 +26,5 @@ public final class Definitions {
         Transaction.Builder transaction = Jobs.requireIdle(Transaction.on(snapshot), model);
         Versions.deleteAll(transaction, model);
         return transaction.delete(Models.key(model.name()));
-    }
-
-    public static ModelException exists(String name) {
-        return new ModelException(Reason.ALREADY_EXISTS, "Model '%s' already exists".formatted(name));
     }
 }

@@ -39,6 +39,11 @@ public record Job(
         return ending.isEmpty();
     }
 
+    /** Making version 0 does not count as one. */
+    public long iterationsUpTo(long version) {
+        return Math.max(0, version - Math.max(0, terms.startVersion));
+    }
+
     Job inNextEpoch() {
         return new Job(id, terms, epoch + 1, stopping, recipe, ending);
     }

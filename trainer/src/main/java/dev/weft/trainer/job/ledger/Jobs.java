@@ -68,7 +68,12 @@ public final class Jobs {
                 order.queryId(),
                 order.receivedAt());
         return new Job(
-                snapshot.revision() + 1, terms, 0, false, Optional.of(new Recipe(start, model, source)), Optional.empty());
+                snapshot.revision() + 1,
+                terms,
+                0,
+                false,
+                Optional.of(new Recipe(start, model, source)),
+                Optional.empty());
     }
 
     /**
@@ -155,9 +160,11 @@ public final class Jobs {
         Versions.requireUnchanged(transaction, model);
         put(transaction, job.ended(new Job.Ending(now, Versions.latest(snapshot, model), error)));
 
-        List<Job> ended = all(snapshot).stream().filter(other -> !other.isActive()).toList();
+        List<Job> ended =
+                all(snapshot).stream().filter(other -> !other.isActive()).toList();
         ended.stream()
-                .sorted(Comparator.comparingLong(other -> snapshot.get(key(other.id())).orElseThrow().revision()))
+                .sorted(Comparator.comparingLong(
+                        other -> snapshot.get(key(other.id())).orElseThrow().revision()))
                 .limit(Math.max(0, ended.size() + 1 - ENDED_JOBS_KEPT))
                 .forEach(old -> transaction.delete(key(old.id())));
         return transaction.build();
@@ -171,7 +178,9 @@ public final class Jobs {
 
     private static Transaction.Builder put(Transaction.Builder transaction, Job job) {
         return transaction.put(
-                key(job.id()), job, job.recipe().map(recipe -> recipe.source().files()).orElse(List.of()));
+                key(job.id()),
+                job,
+                job.recipe().map(recipe -> recipe.source().files()).orElse(List.of()));
     }
 
     private static String key(long id) {

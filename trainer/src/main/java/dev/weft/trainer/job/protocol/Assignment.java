@@ -10,11 +10,18 @@ import java.util.Optional;
 /**
  * All that a node needs to take part in an epoch. Every node gets the same.
  *
- * @param nodes in the layout's order
+ * @param seats in the layout's order
  * @param from empty if the epoch begins by making version 0
  */
 public record Assignment(
-        RunId run, Peer.Named driver, Model model, Layout layout, List<Peer.Named> nodes, Optional<Version> from) {
+        RunId run, Peer.Named driver, Model model, Layout layout, List<Seat> seats, Optional<Version> from) {
+    /** @param memoryBytes what the planner expects the node to need */
+    public record Seat(Peer.Named node, long memoryBytes) {}
+
+    public List<Peer.Named> nodes() {
+        return seats.stream().map(Seat::node).toList();
+    }
+
     public long fromVersion() {
         return from.map(Version::number).orElse(-1L);
     }

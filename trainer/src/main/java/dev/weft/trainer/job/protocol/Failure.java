@@ -9,10 +9,8 @@ import java.util.Optional;
  */
 public record Failure(Kind kind, String message, Optional<String> blamed) {
     public enum Kind {
-        /** A link or a disk failed, or too few machines are up. */
+        /** A link or a disk failed, a file is out of reach, or too few machines are up. */
         CLUSTER,
-        /** A file of the starting version could not be read. */
-        VERSION,
         /** A file of the spool could not be read. */
         SPOOL,
         /** A weight is NaN or infinite. Replay would make it so again. */

@@ -1,5 +1,6 @@
 package dev.weft.trainer.job.protocol;
 
+import dev.weft.trainer.exec.Profile;
 import dev.weft.trainer.version.Loss;
 import dev.weft.trainer.version.Part;
 import java.util.List;
@@ -11,7 +12,13 @@ import java.util.Optional;
  * @param finished the last iteration of which this node has done its share
  */
 public record Report(
-        RunId run, String node, long finished, List<Loss> losses, List<Saved> saved, Optional<Failure> failure) {
+        RunId run,
+        String node,
+        long finished,
+        List<Loss> losses,
+        List<Saved> saved,
+        Optional<Failure> failure,
+        Optional<Profile> profile) {
     public Report {
         losses = List.copyOf(losses);
         saved = List.copyOf(saved);

@@ -79,7 +79,7 @@ public final class Steering {
             }
             case Event.StopRequested _ -> stopping = true;
             case Event.LayoutOutdated(var reason) ->
- layoutOutdated = Optional.of(reason).filter(_ -> phase instanceof Running);
+                layoutOutdated = Optional.of(reason).filter(_ -> phase instanceof Running);
             case Event.Opened(var opening) -> {
                 considered = ((Awaiting) phase).offered();
                 Epoch epoch = new Epoch(opening, goal, 1 << Math.min(failuresInARow, PATIENCE_DOUBLINGS_MAX), now);

@@ -1,0 +1,187 @@
+package dev.weft.sql.model;
+
+import static dev.weft.trainer.job.ledger.Decisions.decide;
+import static io.trino.spi.StandardErrorCode.GENERIC_USER_ERROR;
+import static io.trino.spi.type.BigintType.BIGINT;
+import static io.trino.spi.type.DoubleType.DOUBLE;
+import static io.trino.spi.type.TimestampWithTimeZoneType.TIMESTAMP_TZ_MILLIS;
+import static io.trino.spi.type.VarcharType.VARCHAR;
+
+import dev.weft.algebra.ProgramException;
+import dev.weft.cluster.base.Json;
+import dev.weft.cluster.catalog.Catalog;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.catalog.Transaction;
+import dev.weft.sql.extension.Command.Context;
+import dev.weft.sql.model.syntax.Printer;
+import dev.weft.sql.model.syntax.Statement;
+import dev.weft.sql.model.syntax.Statement.Excerpt;
+import dev.weft.sql.model.syntax.Statement.IfExists;
+import dev.weft.store.FileRef;
+import dev.weft.store.OpenLease;
+import dev.weft.store.Placement;
+import dev.weft.store.Store;
+import dev.weft.trainer.feed.Feeds;
+import dev.weft.trainer.feed.SourceQuery;
+import dev.weft.trainer.feed.encoding.Encoding;
+import dev.weft.trainer.job.ledger.Definitions;
+import dev.weft.trainer.job.ledger.Jobs;
+import dev.weft.trainer.model.Definition;
+import dev.weft.trainer.model.Model;
+import dev.weft.trainer.model.ModelException;
+import dev.weft.trainer.model.Models;
+import dev.weft.trainer.version.Version;
+import dev.weft.trainer.version.Versions;
+import io.trino.spi.Location;
+import io.trino.spi.TrinoException;
+import io.trino.spi.connector.ColumnMetadata;
+import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+
+/** {@code CREATE}, {@code ALTER}, {@code DROP} and {@code SHOW}. */
+final class DefiningStatements {
+    static final List<ColumnMetadata> TEXT = List.of(new ColumnMetadata("create model", VARCHAR));
+    static final List<ColumnMetadata> MODELS = List.of(
+            new ColumnMetadata("model", VARCHAR),
+            new ColumnMetadata("state", VARCHAR),
+            new ColumnMetadata("version", BIGINT),
+            new ColumnMetadata("loss", DOUBLE),
+            new ColumnMetadata("label", VARCHAR),
+            new ColumnMetadata("inputs", BIGINT),
+            new ColumnMetadata("outputs", BIGINT),
+            new ColumnMetadata("rows_fitted", BIGINT),
+            new ColumnMetadata("rows_skipped", BIGINT),
+            new ColumnMetadata("created_at", TIMESTAMP_TZ_MILLIS));
+
+    private static final Set<String> BUILT_IN_SCHEMAS = Set.of("main", "system", "information_schema");
+
+    private final Catalog catalog;
+    private final Store store;
+    private final Feeds feeds;
+
+    DefiningStatements(Catalog catalog, Store store, Feeds feeds) {
+        this.catalog = catalog;
+        this.store = store;
+        this.feeds = feeds;
+    }
+
+    List<List<Object>> create(Statement.CreateModel create, Context context) {
+        SourceQuery source = new SourceQuery(
+                create.query(),
+                context.catalog(),
+                context.schema(),
+                context.session().getUser());
+        Definition definition =
+                Definition.of(create.options(), source, create.program().map(Excerpt::text));
+        // Fitting reads the whole source, so first refuse what would be refused afterwards.
+        Snapshot before = context.scope().snapshot();
+        if (!isWanted(create, before)) {
+            return List.of();
+        }
+        Encoding encoding =
+                feeds.fit(feeds.freeze(source, before), definition.options().encoding());
+        try (OpenLease open = store.openLease("CREATE MODEL " + create.model())) {
+            FileRef file = store.write(open.lease(), Placement.table(), ByteBuffer.wrap(Json.toBytes(encoding)))
+                    .ref();
+            Model.Inputs inputs = new Model.Inputs(
+                    file, encoding.featureWidth(), encoding.labelWidth(), encoding.rows(), encoding.skippedRows());
+            Model model = new Model(create.model(), UUID.randomUUID().toString(), Instant.now(), definition, inputs);
+            bind(model, create.program());
+            decide(
+                    catalog,
+                    snapshot -> isWanted(create, snapshot)
+                            ? open.lease()
+                                    .guardAndEnd(Definitions.create(snapshot, model))
+                                    .requireAbsent(schemaKey(model.name()))
+                                    .build()
+                            : Transaction.on(snapshot).build());
+        }
+        return List.of();
+    }
+
+    private static boolean isWanted(Statement.CreateModel create, Snapshot snapshot) {
+        String name = create.model();
+        if (BUILT_IN_SCHEMAS.contains(name) || snapshot.get(schemaKey(name)).isPresent()) {
+            throw new ModelException(
+                    ModelException.Reason.ALREADY_EXISTS,
+                    "A model is a schema of its own, and schema '%s' already exists".formatted(name));
+        }
+        Optional<Model> existing = Models.find(snapshot, name);
+        if (existing.isPresent() && create.ifExists() == IfExists.FAIL) {
+            throw new ModelException(ModelException.Reason.ALREADY_EXISTS, "Model '%s' already exists".formatted(name));
+        }
+        if (existing.isPresent() && create.ifExists() == IfExists.REPLACE) {
+            Jobs.requireIdle(Transaction.on(snapshot), existing.get());
+        }
+        return existing.isEmpty() || create.ifExists() == IfExists.REPLACE;
+    }
+
+    private static String schemaKey(String name) {
+        return "schema/" + name;
+    }
+
+    /** Reports a mistake at its place in the statement, rather than in the program. */
+    private static void bind(Model model, Optional<Excerpt> written) {
+        try {
+            model.program();
+        } catch (ProgramException e) {
+            Optional<Location> location = written.map(program -> new Location(
+                    program.line() + e.line() - 1, e.line() == 1 ? program.column() + e.column() - 1 : e.column()));
+            throw new TrinoException(GENERIC_USER_ERROR, location, e.problem(), e);
+        }
+    }
+
+    List<List<Object>> alter(Statement.AlterModel alter) {
+        decide(catalog, snapshot -> {
+            Model model = Models.get(snapshot, alter.model());
+            Model altered = model.withDefinition(model.definition().altered(alter.options()));
+            bind(altered, Optional.empty());
+            return Definitions.alter(snapshot, altered).build();
+        });
+        return List.of();
+    }
+
+    List<List<Object>> drop(Statement.DropModel drop) {
+        decide(
+                catalog,
+                snapshot ->
+                        drop.ifExists() && Models.find(snapshot, drop.model()).isEmpty()
+                                ? Transaction.on(snapshot).build()
+                                : Definitions.drop(snapshot, Models.get(snapshot, drop.model()))
+                                        .build());
+        return List.of();
+    }
+
+    List<List<Object>> showCreate(Statement.ShowCreateModel show, Context context) {
+        Model model = Models.get(context.scope().snapshot(), show.model());
+        return List.of(List.of(Printer.createModel(model.name(), model.definition())));
+    }
+
+    List<List<Object>> showModels(Context context) {
+        Snapshot snapshot = context.scope().snapshot();
+        return Models.all(snapshot).stream()
+                .map(model -> describe(snapshot, model))
+                .toList();
+    }
+
+    private static List<Object> describe(Snapshot snapshot, Model model) {
+        Optional<Version> latest = Versions.latest(snapshot, model);
+        String idle = latest.isPresent() ? "trained" : "untrained";
+        return Arrays.asList(
+                model.name(),
+                Jobs.activeOn(snapshot, model).isPresent() ? "training" : idle,
+                latest.map(Version::number).orElse(null),
+                latest.flatMap(Version::loss).map(Float::doubleValue).orElse(null),
+                model.options().label().orElse(null),
+                (long) model.inputs().featureWidth(),
+                (long) model.inputs().labelWidth(),
+                model.inputs().rows(),
+                model.inputs().skippedRows(),
+                model.createdAt());
+    }
+}

@@ -1,0 +1,96 @@
+package dev.weft.sql.model;
+
+import static io.trino.spi.type.VarcharType.VARCHAR;
+
+import com.google.common.base.Stopwatch;
+import dev.weft.cluster.base.Json;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.planner.explain.Explanation;
+import dev.weft.sql.extension.Command.Context;
+import dev.weft.sql.model.syntax.Printer;
+import dev.weft.sql.model.syntax.Statement;
+import dev.weft.trainer.job.Training;
+import dev.weft.trainer.job.driver.Layouts;
+import dev.weft.trainer.job.driver.NodeProfile;
+import dev.weft.trainer.job.ledger.Order;
+import dev.weft.trainer.model.Model;
+import dev.weft.trainer.model.Models;
+import dev.weft.trainer.version.Versions;
+import io.trino.spi.connector.ColumnMetadata;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** {@code EXPLAIN TRAIN}, which changes nothing, and {@code EXPLAIN ANALYZE TRAIN}, which trains. */
+final class Explanations {
+    static final List<ColumnMetadata> PLAN = List.of(new ColumnMetadata("query plan", VARCHAR));
+
+    /** How many iterations to plan for a run that is given a time instead. */
+    private static final long ITERATIONS_OF_A_TIMED_RUN = 1_000;
+
+    private final Training training;
+    private final TrainingStatements statements;
+
+    Explanations(Training training, TrainingStatements statements) {
+        this.training = training;
+        this.statements = statements;
+    }
+
+    List<List<Object>> explain(Statement.Explain explain, Context context) throws InterruptedException {
+        Snapshot snapshot = context.scope().snapshot();
+        Model model = Models.get(snapshot, explain.train().model());
+        Order order = TrainingStatements.orderOf(explain.train(), context);
+        if (explain.logical()) {
+            return List.of(
+                    List.of(Printer.createModel(model.name(), model.definition().expanded())));
+        }
+        Stopwatch planning = Stopwatch.createStarted();
+        Explanation explanation = plan(model, Math.max(0, Versions.latestNumber(snapshot, model)), order, explain);
+        long planningMillis = planning.elapsed().toMillis();
+        List<NodeProfile> profiles = explain.analyze() ? run(model, order) : List.of();
+        if (explain.json()) {
+            Map<String, Object> figures = explanation.figures(planningMillis);
+            if (explain.analyze()) {
+                figures.put("profiles", profiles);
+            }
+            return List.of(List.of(Json.write(figures)));
+        }
+        return List.of(List.of(explanation.text() + describe(profiles)));
+    }
+
+    private Explanation plan(Model model, long latest, Order order, Statement.Explain explain) {
+        long iterations = switch (order.extent()) {
+            case Order.Iterations(long count) -> count;
+            case Order.ToVersion(long version) -> Math.max(0, version - latest);
+            case Order.For _ -> ITERATIONS_OF_A_TIMED_RUN;
+        };
+        Layouts layouts = training.layouts();
+        return Explanation.of(
+                model.program(),
+                latest + 1,
+                iterations,
+                Layouts.geometryOf(model, order.nodes()),
+                layouts.machines(explain.analyze() ? 0 : order.nodes()),
+                layouts.costs());
+    }
+
+    private List<NodeProfile> run(Model model, Order order) throws InterruptedException {
+        return training.submit(model.name(), order) instanceof Training.Accepted(var job)
+                ? training.profiles(statements.awaitSuccess(job).id())
+                : List.of();
+    }
+
+    private static String describe(List<NodeProfile> profiles) {
+        return profiles.stream()
+                .map(node -> String.format(
+                        Locale.ROOT,
+                        "Measured on %s: %,d iterations, busy for %.2f of %.2f s, %s sent\n",
+                        node.node(),
+                        node.profile().iterations(),
+                        node.profile().busySeconds(),
+                        node.profile().elapsedSeconds(),
+                        Explanation.size(node.profile().bytesSent())))
+                .collect(Collectors.joining());
+    }
+}

@@ -1,0 +1,75 @@
+package dev.weft.sql.model;
+
+import dev.weft.cluster.ClusterNode;
+import dev.weft.sql.extension.Command;
+import dev.weft.sql.extension.Extension;
+import dev.weft.sql.extension.TableProvider;
+import dev.weft.sql.model.syntax.Parser;
+import dev.weft.sql.model.syntax.Statement;
+import dev.weft.sql.model.tables.JobTables;
+import dev.weft.sql.model.tables.ModelTables;
+import dev.weft.sql.model.tables.Refusals;
+import dev.weft.store.Store;
+import dev.weft.trainer.feed.Feeds;
+import dev.weft.trainer.job.Training;
+import io.trino.spi.connector.ColumnMetadata;
+import java.util.List;
+import java.util.Optional;
+
+/** Adds models to the engine. */
+public final class ModelExtension implements Extension {
+    private interface Body {
+        List<List<Object>> run(Command.Context context) throws InterruptedException;
+    }
+
+    private record ModelCommand(List<ColumnMetadata> columns, Body body) implements Command {
+        @Override
+        public List<List<Object>> run(Context context) throws InterruptedException {
+            try {
+                return body.run(context);
+            } catch (RuntimeException e) {
+                throw Refusals.forClient(e);
+            }
+        }
+    }
+
+    private final DefiningStatements defining;
+    private final TrainingStatements training;
+    private final Explanations explanations;
+    private final List<TableProvider> tables;
+
+    public ModelExtension(ClusterNode cluster, Store store, Feeds feeds, Training training) {
+        this.defining = new DefiningStatements(cluster.catalog(), store, feeds);
+        this.training = new TrainingStatements(training);
+        this.explanations = new Explanations(training, this.training);
+        this.tables = List.of(new ModelTables(store), new JobTables(cluster.catalog(), store, training));
+    }
+
+    @Override
+    public Optional<Command> command(String sql) {
+        return Parser.parse(sql).map(this::commandFor);
+    }
+
+    private Command commandFor(Statement statement) {
+        return switch (statement) {
+            case Statement.CreateModel create ->
+                new ModelCommand(List.of(), context -> defining.create(create, context));
+            case Statement.AlterModel alter -> new ModelCommand(List.of(), _ -> defining.alter(alter));
+            case Statement.DropModel drop -> new ModelCommand(List.of(), _ -> defining.drop(drop));
+            case Statement.ShowModels _ -> new ModelCommand(DefiningStatements.MODELS, defining::showModels);
+            case Statement.ShowCreateModel show ->
+                new ModelCommand(DefiningStatements.TEXT, context -> defining.showCreate(show, context));
+            case Statement.Train train ->
+                new ModelCommand(TrainingStatements.RESULT, context -> training.train(train, context));
+            case Statement.StopTraining stop ->
+                new ModelCommand(TrainingStatements.RESULT, context -> training.stop(stop, context));
+            case Statement.Explain explain ->
+                new ModelCommand(Explanations.PLAN, context -> explanations.explain(explain, context));
+        };
+    }
+
+    @Override
+    public List<TableProvider> tableProviders() {
+        return tables;
+    }
+}

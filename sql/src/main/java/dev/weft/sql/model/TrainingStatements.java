@@ -1,0 +1,123 @@
+package dev.weft.sql.model;
+
+import static io.trino.spi.StandardErrorCode.GENERIC_USER_ERROR;
+import static io.trino.spi.type.BigintType.BIGINT;
+import static io.trino.spi.type.DoubleType.DOUBLE;
+import static io.trino.spi.type.VarcharType.VARCHAR;
+
+import dev.weft.sql.extension.Command.Context;
+import dev.weft.sql.model.syntax.Statement;
+import dev.weft.trainer.job.Training;
+import dev.weft.trainer.job.ledger.Job;
+import dev.weft.trainer.job.ledger.Order;
+import dev.weft.trainer.model.Model;
+import dev.weft.trainer.model.Models;
+import dev.weft.trainer.model.OptionValues;
+import dev.weft.trainer.version.Version;
+import dev.weft.trainer.version.Versions;
+import io.trino.spi.TrinoException;
+import io.trino.spi.connector.ColumnMetadata;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+
+/** {@code TRAIN MODEL} and {@code STOP TRAINING}. */
+final class TrainingStatements {
+    static final List<ColumnMetadata> RESULT = List.of(
+            new ColumnMetadata("model", VARCHAR),
+            new ColumnMetadata("version", BIGINT),
+            new ColumnMetadata("iterations", BIGINT),
+            new ColumnMetadata("loss", DOUBLE),
+            new ColumnMetadata("seconds", DOUBLE),
+            new ColumnMetadata("samples_per_second", DOUBLE),
+            new ColumnMetadata("fingerprint", VARCHAR),
+            new ColumnMetadata("job_id", BIGINT));
+
+    private static final List<String> OPTIONS = List.of("commit_every", "nodes", "wait");
+    private static final int NODES_MAX = 10_000;
+
+    private final Training training;
+
+    TrainingStatements(Training training) {
+        this.training = training;
+    }
+
+    List<List<Object>> train(Statement.Train train, Context context) throws InterruptedException {
+        boolean wait = new OptionValues(train.options(), OPTIONS).flag("wait").orElse(true);
+        return List.of(
+                switch (training.submit(train.model(), orderOf(train, context))) {
+                    case Training.AlreadyThere(var latest) -> nothingDone(train.model(), Optional.of(latest));
+                    case Training.Accepted(var job) -> wait ? outcomeOf(awaitSuccess(job)) : underWay(job);
+                });
+    }
+
+    /** Stopping a model that is not being trained does nothing, since its job may have ended a moment ago. */
+    List<List<Object>> stop(Statement.StopTraining stop, Context context) throws InterruptedException {
+        Optional<Job> job = training.stop(stop.model());
+        if (job.isPresent()) {
+            return List.of(outcomeOf(awaitSuccess(job.get())));
+        }
+        Model model = Models.get(context.scope().snapshot(), stop.model());
+        return List.of(nothingDone(model.name(), Versions.latest(context.scope().snapshot(), model)));
+    }
+
+    static Order orderOf(Statement.Train train, Context context) {
+        OptionValues options = new OptionValues(train.options(), OPTIONS);
+        return new Order(
+                train.extent(),
+                options.count("commit_every", Integer.MAX_VALUE).orElse(0),
+                options.count("nodes", NODES_MAX).orElse(0),
+                context.session().getUser(),
+                context.session().getQueryId(),
+                context.session().getStart());
+    }
+
+    Job awaitSuccess(Job started) throws InterruptedException {
+        Job job = training.awaitEnd(started);
+        Job.Ending ending = job.ending().orElseThrow();
+        if (ending.error().isPresent()) {
+            String left = ending.version()
+                    .map(version -> "stays at version " + version.number())
+                    .orElse("has no version");
+            throw new TrinoException(
+                    GENERIC_USER_ERROR,
+                    "%s. Model '%s' %s"
+                            .formatted(ending.error().get(), job.terms().model(), left));
+        }
+        return job;
+    }
+
+    private static List<Object> outcomeOf(Job job) {
+        Job.Ending ending = job.ending().orElseThrow();
+        long iterations =
+                job.iterationsUpTo(ending.version().map(Version::number).orElse(0L));
+        double seconds = Math.max(
+                        1,
+                        Duration.between(job.terms().startedAt(), ending.at()).toMillis())
+                / 1e3;
+        double rate = iterations * job.terms().batchSize() / seconds;
+        return row(job.terms().model(), ending.version(), iterations, seconds, rate, job.id());
+    }
+
+    private static List<Object> underWay(Job job) {
+        return row(job.terms().model(), Optional.empty(), null, null, null, job.id());
+    }
+
+    private static List<Object> nothingDone(String model, Optional<Version> latest) {
+        return row(model, latest, 0L, 0.0, null, null);
+    }
+
+    private static List<Object> row(
+            String model, Optional<Version> version, Long iterations, Double seconds, Double rate, Long job) {
+        return Arrays.asList(
+                model,
+                version.map(Version::number).orElse(null),
+                iterations,
+                version.flatMap(Version::loss).map(Float::doubleValue).orElse(null),
+                seconds,
+                rate,
+                version.map(Version::fingerprint).orElse(null),
+                job);
+    }
+}

@@ -1,0 +1,67 @@
+package dev.weft.sql.model.tables;
+
+import static io.trino.spi.type.BigintType.BIGINT;
+import static io.trino.spi.type.DoubleType.DOUBLE;
+
+import dev.weft.cluster.base.Json;
+import dev.weft.cluster.membership.Member;
+import dev.weft.sql.extension.Part;
+import dev.weft.sql.extension.ProvidedTable;
+import dev.weft.sql.model.tables.RowSource.Row;
+import dev.weft.store.Store;
+import dev.weft.trainer.version.History;
+import dev.weft.trainer.version.Loss;
+import io.trino.spi.connector.ColumnMetadata;
+import io.trino.spi.connector.ConnectorPageSource;
+import io.trino.spi.predicate.TupleDomain;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** {@code m.history}: one row for each iteration up to a version. */
+final class HistoryTable {
+    private static final List<ColumnMetadata> COLUMNS = List.of(
+            new ColumnMetadata("iteration", BIGINT),
+            new ColumnMetadata("loss", DOUBLE),
+            new ColumnMetadata("seconds", DOUBLE),
+            new ColumnMetadata("samples_per_second", DOUBLE));
+
+    private static final int PAGE_ROWS = 4096;
+
+    private HistoryTable() {}
+
+    static ProvidedTable of(Store store, History history, long iterations, int batchSize) {
+        return new ProvidedTable.Distributed(
+                COLUMNS, iterations, predicate -> parts(store, history, batchSize, predicate));
+    }
+
+    private static List<Part> parts(Store store, History history, int batchSize, TupleDomain<String> predicate) {
+        List<Part> parts = new ArrayList<>();
+        for (History.Segment segment : history.segments()) {
+            if (Predicates.admits(predicate, "iteration", segment.firstIteration(), segment.lastIteration())) {
+                parts.add(Part.near(
+                        store.holders(segment.file()).stream().map(Member::id).toList(),
+                        Json.write(new Scan.Losses(new History(List.of(segment), List.of()), batchSize))));
+            }
+        }
+        parts.add(Part.anywhere(Json.write(new Scan.Losses(new History(List.of(), history.recent()), batchSize))));
+        return parts;
+    }
+
+    static ConnectorPageSource read(Store store, Scan.Losses scan, List<ColumnMetadata> columns) {
+        Stream<Loss> sealed = scan.history().segments().stream().flatMap(segment -> segment.read(store).stream());
+        Stream<Row> rows =
+                Stream.concat(sealed, scan.history().recent().stream()).map(loss -> row(loss, scan.batchSize()));
+        return new RowSource(columns, rows.iterator(), PAGE_ROWS);
+    }
+
+    private static Row row(Loss loss, int batchSize) {
+        return column -> switch (column) {
+            case "iteration" -> loss.iteration();
+            case "loss" -> (double) loss.value();
+            case "seconds" -> (double) loss.seconds();
+            case "samples_per_second" -> batchSize / (double) loss.seconds();
+            default -> throw new IllegalArgumentException(column);
+        };
+    }
+}

@@ -1,0 +1,136 @@
+package dev.weft.sql.model.tables;
+
+import static io.trino.spi.type.BigintType.BIGINT;
+import static io.trino.spi.type.VarcharType.VARCHAR;
+
+import dev.weft.cluster.catalog.Catalog;
+import dev.weft.cluster.catalog.CatalogUnavailable;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.membership.Member;
+import dev.weft.sql.extension.ProvidedTable;
+import dev.weft.sql.extension.StatementScope;
+import dev.weft.sql.extension.TableProvider;
+import dev.weft.store.FileRef;
+import dev.weft.store.Store;
+import dev.weft.trainer.job.Training;
+import dev.weft.trainer.job.ledger.Job;
+import dev.weft.trainer.job.ledger.Jobs;
+import dev.weft.trainer.job.steering.Status;
+import dev.weft.trainer.model.Model;
+import dev.weft.trainer.model.Models;
+import dev.weft.trainer.version.Contents;
+import dev.weft.trainer.version.Tile;
+import dev.weft.trainer.version.Version;
+import dev.weft.trainer.version.Versions;
+import io.trino.spi.connector.ColumnMetadata;
+import io.trino.spi.connector.SchemaTableName;
+import io.trino.spi.predicate.TupleDomain;
+import io.trino.spi.type.ArrayType;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.LongFunction;
+
+/** {@code system.jobs}, and {@code system.placement}: where each tile of each kept version is. */
+public final class JobTables implements TableProvider {
+    private static final List<ColumnMetadata> PLACEMENT = List.of(
+            new ColumnMetadata("model", VARCHAR),
+            new ColumnMetadata("version", BIGINT),
+            new ColumnMetadata("family", VARCHAR),
+            new ColumnMetadata("layer", BIGINT),
+            new ColumnMetadata("row_offset", BIGINT),
+            new ColumnMetadata("col_offset", BIGINT),
+            new ColumnMetadata("rows", BIGINT),
+            new ColumnMetadata("cols", BIGINT),
+            new ColumnMetadata("bytes", BIGINT),
+            new ColumnMetadata("file", VARCHAR),
+            new ColumnMetadata("nodes", new ArrayType(VARCHAR)),
+            new ColumnMetadata("machines", new ArrayType(VARCHAR)));
+
+    private final Catalog catalog;
+    private final Store store;
+    private final Training training;
+
+    public JobTables(Catalog catalog, Store store, Training training) {
+        this.catalog = catalog;
+        this.store = store;
+        this.training = training;
+    }
+
+    @Override
+    public String name() {
+        return "jobs";
+    }
+
+    @Override
+    public List<String> schemas(StatementScope scope) {
+        return List.of("system");
+    }
+
+    @Override
+    public List<String> tables(StatementScope scope, String schema) {
+        return List.of("jobs", "placement");
+    }
+
+    @Override
+    public Optional<ProvidedTable> table(StatementScope scope, SchemaTableName name, OptionalLong version) {
+        return switch (name.getTableName()) {
+            case "jobs" -> Optional.of(new ProvidedTable.Computed(JobRow.COLUMNS, _ -> jobs(scope)));
+            case "placement" ->
+                Optional.of(new ProvidedTable.Computed(PLACEMENT, predicate -> placement(scope.snapshot(), predicate)));
+            default -> Optional.empty();
+        };
+    }
+
+    /** This table must answer when nothing else does, so without a majority it shows what the gateway last knew. */
+    private List<List<Object>> jobs(StatementScope scope) {
+        Snapshot snapshot;
+        try {
+            snapshot = scope.snapshot();
+        } catch (CatalogUnavailable e) {
+            return rows(catalog.latest(), _ -> Status.stalled(e.getMessage()));
+        }
+        boolean active = Jobs.all(snapshot).stream().anyMatch(Job::isActive);
+        return rows(snapshot, active ? training.statuses() : _ -> Status.busy("idle"));
+    }
+
+    private static List<List<Object>> rows(Snapshot snapshot, LongFunction<Status> statuses) {
+        return Jobs.all(snapshot).stream()
+                .map(job -> job.isActive() ? JobRow.active(job, snapshot, statuses.apply(job.id())) : JobRow.ended(job))
+                .toList();
+    }
+
+    private List<List<Object>> placement(Snapshot snapshot, TupleDomain<String> predicate) {
+        List<List<Object>> rows = new ArrayList<>();
+        for (Model model : Models.all(snapshot)) {
+            for (Version version : Versions.all(snapshot, model)) {
+                if (Predicates.admits(predicate, "model", model.name())
+                        && Predicates.admits(predicate, "version", version.number(), version.number())) {
+                    Contents contents = Contents.read(store, version.manifest());
+                    Map<FileRef, List<Member>> holders = store.locate(contents.tileFiles());
+                    contents.tiles().forEach(tile -> rows.add(row(model, version, tile, holders.get(tile.file()))));
+                }
+            }
+        }
+        return rows;
+    }
+
+    private static List<Object> row(Model model, Version version, Tile tile, List<Member> holders) {
+        return Arrays.asList(
+                model.name(),
+                version.number(),
+                tile.slot().family(),
+                BlockTable.layerOf(tile.slot()),
+                (long) tile.rect().rows().from(),
+                (long) tile.rect().cols().from(),
+                (long) tile.rect().rows().length(),
+                (long) tile.rect().cols().length(),
+                tile.rect().bytes(),
+                tile.file().toString(),
+                holders.stream().map(Member::id).toList(),
+                holders.stream().map(Member::machine).toList());
+    }
+}

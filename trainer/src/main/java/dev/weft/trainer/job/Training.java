@@ -1,0 +1,140 @@
+package dev.weft.trainer.job;
+
+import static dev.weft.trainer.job.ledger.Decisions.decide;
+
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.base.Registration;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.catalog.Transaction;
+import dev.weft.store.PinnedSnapshot;
+import dev.weft.store.Store;
+import dev.weft.trainer.feed.Feeds;
+import dev.weft.trainer.feed.Source;
+import dev.weft.trainer.job.agent.Agents;
+import dev.weft.trainer.job.driver.Drivers;
+import dev.weft.trainer.job.driver.Layouts;
+import dev.weft.trainer.job.driver.NodeProfile;
+import dev.weft.trainer.job.ledger.Job;
+import dev.weft.trainer.job.ledger.Jobs;
+import dev.weft.trainer.job.ledger.Order;
+import dev.weft.trainer.job.steering.Status;
+import dev.weft.trainer.model.Model;
+import dev.weft.trainer.model.Models;
+import dev.weft.trainer.version.Version;
+import dev.weft.trainer.version.Versions;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.Semaphore;
+import java.util.function.LongFunction;
+
+/** Training on one node: agents if it computes, and drivers if it is a gateway. The methods are for gateways. */
+public final class Training implements AutoCloseable {
+    /** What became of an order. */
+    public sealed interface Receipt {}
+
+    /** A job is at work on it: a new one, or the one that the same {@code TO VERSION} started before. */
+    public record Accepted(Job job) implements Receipt {}
+
+    /** The model is at or past the version asked for. */
+    public record AlreadyThere(Version latest) implements Receipt {}
+
+    private final ClusterNode cluster;
+    private final Store store;
+    private final Feeds feeds;
+    private final Layouts layouts;
+    private final Optional<Agents> agents;
+    private final Optional<Drivers> drivers;
+
+    /** @param memoryBytes what this node may spend on training */
+    public Training(ClusterNode cluster, Store store, Feeds feeds, int threads, long memoryBytes) {
+        this.cluster = cluster;
+        this.store = store;
+        this.feeds = feeds;
+        this.layouts = new Layouts(cluster.membership());
+        this.agents = cluster.self().computes()
+                ? Optional.of(new Agents(cluster, store, feeds, threads, memoryBytes))
+                : Optional.empty();
+        this.drivers =
+                cluster.self().gateway() ? Optional.of(new Drivers(cluster, store, feeds, layouts)) : Optional.empty();
+    }
+
+    /** Returns once the job is in the catalog. It trains on the source as it is now. */
+    public Receipt submit(String name, Order order) {
+        try (PinnedSnapshot pin = store.pin()) {
+            Model model = Models.get(pin.snapshot(), name);
+            Optional<Receipt> earlier = alreadyOrdered(pin.snapshot(), model, order);
+            if (earlier.isPresent()) {
+                return earlier.get();
+            }
+            Jobs.requireIdle(Transaction.on(pin.snapshot()), model);
+            layouts.checkTrainable(model, order.nodes());
+            Source source = feeds.freeze(model.definition().source(), pin.snapshot());
+            Snapshot decidedAt = decide(
+                    cluster.catalog(),
+                    snapshot -> alreadyOrdered(snapshot, model, order).isPresent()
+                            ? Transaction.on(snapshot).build()
+                            : pin.guard(Jobs.submit(snapshot, Jobs.draft(snapshot, model, order, source)))
+                                    .build());
+            return alreadyOrdered(decidedAt, model, order)
+                    .orElseGet(() -> new Accepted(Jobs.draft(decidedAt, model, order, source)));
+        }
+    }
+
+    private static Optional<Receipt> alreadyOrdered(Snapshot snapshot, Model model, Order order) {
+        if (!(order.extent() instanceof Order.ToVersion(long target))) {
+            return Optional.empty();
+        }
+        return Versions.latest(snapshot, model)
+                .filter(latest -> latest.number() >= target)
+                .<Receipt>map(AlreadyThere::new)
+                .or(() -> Jobs.activeOn(snapshot, model)
+                        .filter(job -> job.terms().target().equals(OptionalLong.of(target)))
+                        .map(Accepted::new));
+    }
+
+    /** Asks the model's job, if it has one, to commit what it has and end. */
+    public Optional<Job> stop(String name) {
+        Snapshot snapshot = cluster.catalog().snapshot();
+        Optional<Job> job = Jobs.activeOn(snapshot, Models.get(snapshot, name));
+        job.ifPresent(active -> decide(cluster.catalog(), fresh -> Jobs.askToStop(fresh, active.id())));
+        return job;
+    }
+
+    /** Waits through any stall. The job does not notice if the wait is interrupted. */
+    public Job awaitEnd(Job job) throws InterruptedException {
+        Semaphore changes = new Semaphore(0);
+        try (Registration _ = cluster.catalog().onChange(_ -> changes.release())) {
+            while (true) {
+                Job latest = Jobs.find(cluster.catalog().latest(), job.id())
+                        .orElseThrow(() -> new ClusterException("Job %d ended long ago".formatted(job.id())));
+                if (!latest.isActive()) {
+                    return latest;
+                }
+                changes.acquire();
+                changes.drainPermits();
+            }
+        }
+    }
+
+    /** How the active jobs are doing, by their ids. */
+    public LongFunction<Status> statuses() {
+        return drivers.orElseThrow().statuses();
+    }
+
+    /** Of a job that runs or has just ended, in its layout's order. Empty if the leader has changed since. */
+    public List<NodeProfile> profiles(long job) {
+        return drivers.orElseThrow().profiles(job);
+    }
+
+    public Layouts layouts() {
+        return layouts;
+    }
+
+    @Override
+    public void close() {
+        drivers.ifPresent(Drivers::close);
+        agents.ifPresent(Agents::close);
+    }
+}

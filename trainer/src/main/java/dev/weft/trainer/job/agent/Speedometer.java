@@ -1,0 +1,50 @@
+package dev.weft.trainer.job.agent;
+
+import dev.weft.tensor.Products;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Measures how fast a core of this node multiplies, whenever it is not training. Whatever else runs can only make a
+ * reading lower, as the node's own start-up does, so the best of the last few counts.
+ */
+final class Speedometer implements AutoCloseable {
+    private static final int READINGS = 5;
+    private static final Duration FIRST_GAP = Duration.ofMillis(500);
+    private static final Duration GAP_MAX = Duration.ofMinutes(1);
+
+    private final Thread thread;
+    private volatile double flops;
+
+    Speedometer(BooleanSupplier idle) {
+        thread = Thread.ofPlatform().daemon().name("speedometer").start(() -> measure(idle));
+    }
+
+    /** Zero until the first reading. */
+    double flops() {
+        return flops;
+    }
+
+    private void measure(BooleanSupplier idle) {
+        Products.warmUp();
+        double[] readings = new double[READINGS];
+        Duration gap = FIRST_GAP;
+        try {
+            for (int count = 0; ; Thread.sleep(gap)) {
+                if (idle.getAsBoolean()) {
+                    readings[count++ % READINGS] = Products.measureFlops();
+                    flops = Arrays.stream(readings).max().orElseThrow();
+                    gap = gap.multipliedBy(2).compareTo(GAP_MAX) < 0 ? gap.multipliedBy(2) : GAP_MAX;
+                }
+            }
+        } catch (InterruptedException _) {
+            // The node is stopping.
+        }
+    }
+
+    @Override
+    public void close() {
+        thread.interrupt();
+    }
+}

@@ -1,0 +1,184 @@
+package dev.weft.trainer.job.driver;
+
+import dev.weft.algebra.Step;
+import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.membership.Membership;
+import dev.weft.cluster.rpc.Peer;
+import dev.weft.planner.ModelTooLargeException;
+import dev.weft.planner.Plan;
+import dev.weft.planner.Planner;
+import dev.weft.planner.layout.Costs;
+import dev.weft.planner.layout.Geometry;
+import dev.weft.planner.layout.Machine;
+import dev.weft.trainer.job.ledger.Job;
+import dev.weft.trainer.job.ledger.Jobs;
+import dev.weft.trainer.job.protocol.Assignment.Seat;
+import dev.weft.trainer.job.protocol.Capacity;
+import dev.weft.trainer.job.steering.Worker;
+import dev.weft.trainer.model.Model;
+import dev.weft.trainer.model.ModelException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
+/** Shows the planner the cluster as a gateway knows it from heartbeats. */
+public final class Layouts {
+    /** For when no node has been measured yet; then they count as equals, whatever the number. */
+    private static final double FLOPS_GUESS = 50e9;
+
+    private static final double GAIN_WORTH_A_CHANGE = 1.05;
+
+    private record Candidate(Worker worker, Member member, Capacity capacity) {}
+
+    private final Membership membership;
+
+    public Layouts(Membership membership) {
+        this.membership = membership;
+    }
+
+    List<Worker> workers() {
+        return candidates().stream().map(Candidate::worker).toList();
+    }
+
+    /**
+     * The machines to plan for when it does not matter who is up: those that are, and as many more like them as make up
+     * the count.
+     *
+     * @param count 0 for every member that computes
+     */
+    public List<Machine> machines(int count) {
+        List<Machine> live = machinesOf(candidates(), Capacity::memoryBytes);
+        if (live.isEmpty()) {
+            throw new ClusterException("No node that computes is up");
+        }
+        int wanted = Math.max(count, (int) computingMembers().count());
+        List<Machine> machines = new ArrayList<>(live);
+        Machine typical = new Machine(
+                medianFlops(live.stream().map(Machine::flops)),
+                live.getLast().cores(),
+                live.stream().mapToLong(Machine::memoryBytes).max().orElseThrow());
+        machines.addAll(Collections.nCopies(Math.max(0, wanted - live.size()), typical));
+        return machines;
+    }
+
+    public Costs costs() {
+        long hosts = computingMembers()
+                .map(member -> member.address().host())
+                .distinct()
+                .count();
+        return hosts == 1 ? Costs.LOOPBACK : Costs.NETWORK;
+    }
+
+    /** @param nodes from the statement, which overrides the model; or 0 */
+    public static Geometry geometryOf(Model model, int nodes) {
+        Geometry geometry = Geometry.parse(model.options().geometry());
+        return nodes > 0 ? geometry.withNodes(nodes) : geometry;
+    }
+
+    /** Refuses what could not be trained even with every member up. */
+    public void checkTrainable(Model model, int nodes) {
+        if (machineCount(computingMembers()) < Jobs.MACHINES_PER_BLOCK_MIN) {
+            throw ModelException.invalid(
+                    "Training needs two machines, since every version is stored on two; this cluster has only one");
+        }
+        try {
+            Planner.plan(model.program(), geometryOf(model, nodes), machines(0), costs());
+        } catch (ModelTooLargeException e) {
+            throw new ModelException(ModelException.Reason.TOO_LARGE, e.getMessage());
+        }
+    }
+
+    /** @throws ClusterException if the nodes that are up, and the memory that other jobs leave, will not do */
+    Seating seat(Job job, Model model, List<Worker> trusted, List<Worker> suspects) {
+        List<Candidate> up = candidates();
+        if (machineCount(up.stream().map(Candidate::member)) < Jobs.MACHINES_PER_BLOCK_MIN) {
+            throw new ClusterException("Waiting for a second machine: every version is stored on two");
+        }
+        List<Worker> all = Stream.concat(trusted.stream(), suspects.stream()).toList();
+        return seat(job, model, trusted)
+                .or(() -> suspects.isEmpty() ? Optional.empty() : seat(job, model, all))
+                .orElseThrow(() -> new ClusterException(
+                        "Waiting for memory: the model does not fit in what is free on the %d nodes that are up"
+                                .formatted(up.size())));
+    }
+
+    boolean isWorthChanging(Job job, Model model, Seating present, List<Worker> trusted) {
+        int asked = geometryOf(model, job.terms().nodes()).nodes();
+        return seat(job, model, trusted)
+                .filter(other -> other.workers().size() > present.workers().size())
+                .filter(other -> asked > 0
+                        || other.plan().seconds() * GAIN_WORTH_A_CHANGE
+                                < present.plan().seconds())
+                .isPresent();
+    }
+
+    private Optional<Seating> seat(Job job, Model model, List<Worker> offered) {
+        List<Candidate> candidates = candidates().stream()
+                .filter(candidate -> offered.contains(candidate.worker))
+                .toList();
+        if (candidates.isEmpty()) {
+            return Optional.empty();
+        }
+        Plan plan;
+        try {
+            List<Machine> machines = machinesOf(candidates, capacity -> capacity.bytesFreeFor(job.id()));
+            plan = Planner.plan(model.program(), geometryOf(model, job.terms().nodes()), machines, costs());
+        } catch (ModelTooLargeException _) {
+            return Optional.empty();
+        }
+        List<Worker> workers = new ArrayList<>();
+        List<Seat> seats = new ArrayList<>();
+        for (int machine : plan.layout().machines()) {
+            Member member = candidates.get(machine).member;
+            long memoryBytes = plan.estimate().nodes().get(seats.size()).memoryBytes();
+            workers.add(candidates.get(machine).worker);
+            seats.add(new Seat(new Peer.Named(member.id(), member.address()), memoryBytes));
+        }
+        Step step = model.program().step(model.program().steadyFrom());
+        long stateBytes = step.state().values().stream()
+                .mapToLong(operator -> step.operators().get(operator).shape().bytes())
+                .sum();
+        return Optional.of(new Seating(plan, workers, seats, stateBytes));
+    }
+
+    private List<Candidate> candidates() {
+        return computingMembers()
+                .flatMap(member -> membership
+                        .pulse(member.id())
+                        .flatMap(pulse -> pulse.report(Capacity.NAME, Capacity.class)
+                                .map(capacity -> new Candidate(
+                                        new Worker(member.id(), pulse.bootId(), "the node at " + member.address()),
+                                        member,
+                                        capacity)))
+                        .stream())
+                .toList();
+    }
+
+    private Stream<Member> computingMembers() {
+        return membership.members().stream().filter(Member::takesWork);
+    }
+
+    private static List<Machine> machinesOf(List<Candidate> candidates, ToLongFunction<Capacity> memory) {
+        double usual = medianFlops(candidates.stream().map(candidate -> candidate.capacity.flops()));
+        return candidates.stream()
+                .map(Candidate::capacity)
+                .map(capacity -> new Machine(
+                        capacity.flops() > 0 ? capacity.flops() : usual,
+                        capacity.threads(),
+                        memory.applyAsLong(capacity)))
+                .toList();
+    }
+
+    private static double medianFlops(Stream<Double> flops) {
+        List<Double> measured = flops.filter(value -> value > 0).sorted().toList();
+        return measured.isEmpty() ? FLOPS_GUESS : measured.get(measured.size() / 2);
+    }
+
+    private static long machineCount(Stream<Member> members) {
+        return members.map(Member::machine).distinct().count();
+    }
+}
