@@ -12,6 +12,7 @@ import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.RaftServerConfigKeys.LeaderElection;
 import org.apache.ratis.server.RaftServerConfigKeys.Log;
+import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
 import org.apache.ratis.server.RaftServerConfigKeys.Snapshot;
 import org.apache.ratis.util.SizeInBytes;
@@ -27,7 +28,7 @@ final class RatisSettings {
 
     private RatisSettings() {}
 
-    static RaftProperties of(Path directory) {
+    static RaftProperties of(Path directory, boolean onlyCopy) {
         QUIETED.getFirst().setLevel(Level.WARNING);
         QUIETED.getLast().setLevel(Level.SEVERE);
         RaftProperties properties = new RaftProperties();
@@ -58,6 +59,9 @@ final class RatisSettings {
         Log.setPurgePreservationLogNum(properties, ENTRIES_PER_IMAGE / 4);
         // Recording each commit in the log would double the syncs. Followers hear of commits from the transport.
         Log.setLogMetadataEnabled(properties, false);
+        // A log cut short at a torn or damaged entry is just an old disk, which the other gateways can bring up to
+        // date.
+        Log.setCorruptionPolicy(properties, onlyCopy ? CorruptionPolicy.EXCEPTION : CorruptionPolicy.WARN_AND_RETURN);
         Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("2MB"));
         Log.setPreallocatedSize(properties, SizeInBytes.valueOf("2MB"));
         Log.setWriteBufferSize(properties, SizeInBytes.valueOf("3MB"));

@@ -24,6 +24,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
@@ -42,6 +43,7 @@ import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage.StartupOption;
 import org.apache.ratis.statemachine.SnapshotInfo;
 
@@ -67,7 +69,7 @@ final class Replica implements AutoCloseable {
         server = RaftServer.newBuilder()
                 .setServerId(Voters.id(self))
                 .setGroup(RaftGroup.valueOf(GROUP, Voters.peers(founders)))
-                .setProperties(RatisSettings.of(directory))
+                .setProperties(RatisSettings.of(directory, founders.size() == 1))
                 .setParameters(transport.asParameters())
                 .setStateMachine(machine)
                 .setOption(StartupOption.RECOVER)
@@ -133,7 +135,7 @@ final class Replica implements AutoCloseable {
     /** The index of the last commit, if this replica believes that it leads in the term. */
     OptionalLong commitIndexAsLeaderOf(long term) {
         boolean leads = isLeader();
-        long index = division.getRaftLog().getLastCommittedIndex();
+        long index = readLog(RaftLog::getLastCommittedIndex);
         return leads && term() == term ? OptionalLong.of(index) : OptionalLong.empty();
     }
 
@@ -181,7 +183,11 @@ final class Replica implements AutoCloseable {
                 throw new ClusterException("This gateway does not lead", reply.getException());
             }
             return reply;
-        } catch (IOException | ExecutionException | TimeoutException | RejectedExecutionException e) {
+        } catch (IOException
+                | ExecutionException
+                | TimeoutException
+                | RejectedExecutionException
+                | IllegalStateException e) {
             throw new ClusterException("The gateways did not agree in time", e);
         }
     }
@@ -230,10 +236,19 @@ final class Replica implements AutoCloseable {
     }
 
     private Position last() {
-        Position inLog = Position.of(division.getRaftLog().getLastEntryTermIndex());
+        Position inLog = Position.of(readLog(RaftLog::getLastEntryTermIndex));
         SnapshotInfo image = machine.getLatestSnapshot();
         Position inImage = image == null ? Position.NONE : Position.of(image.getTermIndex());
         return inLog.reaches(inImage) ? inLog : inImage;
+    }
+
+    /** The server may close at any moment, after a disk error or because the node is stopping. */
+    private <T> T readLog(Function<RaftLog, T> reader) {
+        try {
+            return reader.apply(division.getRaftLog());
+        } catch (IllegalStateException e) {
+            throw new ClusterException("This gateway's replica has stopped", e);
+        }
     }
 
     @Override

@@ -113,8 +113,10 @@ final class ReplicaKeeper implements AutoCloseable {
         String problem = "Cannot open the catalog in %s: %s"
                 .formatted(directory, Throwables.getRootCause(damage).getMessage());
         try {
-            // With no other copy, or no room, it is not for us to give this one up.
-            if (gateways.size() == 1 || Files.getFileStore(directory).getUsableSpace() < ROOM_BYTES_MIN) {
+            // With no other copy, or with another explanation at hand, it is not for us to give this one up.
+            if (gateways.size() == 1
+                    || Thread.currentThread().isInterrupted()
+                    || Files.getFileStore(directory).getUsableSpace() < ROOM_BYTES_MIN) {
                 throw new ClusterException(problem, damage);
             }
             Files.move(

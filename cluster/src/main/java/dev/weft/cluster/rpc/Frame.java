@@ -13,6 +13,7 @@ import java.nio.channels.WritableByteChannel;
 record Frame(String name, byte[] json, ByteBuffer data) {
     private static final int HEADER_BYTES = 3 * Integer.BYTES;
     private static final int NAME_BYTES_MAX = 256;
+    private static final int FIRST_PIECE_BYTES = 16 << 10;
     /** The JDK stages a heap buffer in a direct one of the same size, and keeps that; so give it small pieces. */
     private static final int PIECE_BYTES = 256 << 10;
 
@@ -60,9 +61,13 @@ record Frame(String name, byte[] json, ByteBuffer data) {
     }
 
     private static ByteBuffer read(ReadableByteChannel channel, int length) throws IOException {
-        ByteBuffer buffer = ByteBuffer.allocate(length);
+        // A damaged length costs little unless the bytes really start to come.
+        ByteBuffer buffer = ByteBuffer.allocate(Math.min(length, FIRST_PIECE_BYTES));
         while (buffer.position() < length) {
-            if (channel.read(buffer.limit(Math.min(length, buffer.position() + PIECE_BYTES))) < 0) {
+            if (buffer.position() == buffer.capacity()) {
+                buffer = ByteBuffer.allocate(length).put(buffer.flip());
+            }
+            if (channel.read(buffer.limit(Math.min(buffer.capacity(), buffer.position() + PIECE_BYTES))) < 0) {
                 throw new EOFException("it closed the connection");
             }
         }

@@ -1,0 +1,60 @@
+package dev.weft.cluster.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.cluster.membership.Membership.Change;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+final class FailureDetectorTest {
+    private static final Change UP = new Change("a", true);
+    private static final Change DOWN = new Change("a", false);
+
+    private final FailureDetector detector = new FailureDetector();
+
+    @BeforeEach
+    void admit() {
+        assertThat(detector.track(Set.of("a"))).containsExactly(UP);
+        assertThat(detector.heard(pulse("first boot"))).isEmpty();
+    }
+
+    @Test
+    void silenceIsToldOnceAndAHeartbeatEndsIt() {
+        assertThat(passSeconds(4)).isEmpty();
+        assertThat(passSeconds(10)).containsExactly(DOWN);
+        assertThat(detector.heard(pulse("first boot"))).containsExactly(UP);
+    }
+
+    @Test
+    void theJudgesOwnPauseCondemnsNobody() {
+        assertThat(detector.tick(Duration.ofMinutes(5))).isEmpty();
+    }
+
+    @Test
+    void aQuickRestartIsADeathAndABirth() {
+        assertThat(detector.heard(pulse("second boot"))).containsExactly(DOWN, UP);
+    }
+
+    @Test
+    void aRemovedNodeCannotTalkItsWayBack() {
+        assertThat(detector.track(Set.of())).containsExactly(DOWN);
+        assertThat(detector.heard(pulse("first boot"))).isEmpty();
+        assertThat(detector.pulse("a")).isEmpty();
+    }
+
+    private List<Change> passSeconds(int seconds) {
+        return IntStream.range(0, seconds * 10)
+                .mapToObj(_ -> detector.tick(Duration.ofMillis(100)))
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    private static Pulse pulse(String bootId) {
+        return new Pulse("a", bootId, Map.of());
+    }
+}

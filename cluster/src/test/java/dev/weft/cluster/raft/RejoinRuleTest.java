@@ -1,0 +1,104 @@
+package dev.weft.cluster.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.cluster.raft.RejoinRule.Bound;
+import dev.weft.cluster.raft.RejoinRule.Verdict;
+import dev.weft.cluster.raft.RejoinRule.Wait;
+import dev.weft.cluster.rpc.Address;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+final class RejoinRuleTest {
+    private static final Set<Address> FIVE = Set.of(gateway(1), gateway(2), gateway(3), gateway(4), gateway(5));
+
+    @Test
+    void aWorkingMajorityMustIncludeTheLeaderOfItsHighestTerm() {
+        Standing self = restarted(1, 2, 10);
+        assertThat(decide(self, follower(2, 3, 20), follower(3, 3, 20), leader(4, 3, 21)))
+                .isEqualTo(new Bound(3, new Position(3, 21), false));
+        assertThat(decide(self, follower(2, 3, 20), follower(3, 3, 20), follower(4, 3, 20)))
+                .isInstanceOf(Wait.class);
+        assertThat(decide(self, follower(2, 4, 20), follower(3, 3, 20), leader(4, 3, 21)))
+                .isInstanceOf(Wait.class);
+    }
+
+    @Test
+    void restartedGatewaysDoNotCountTowardsAWorkingMajority() {
+        assertThat(decide(restarted(1, 3, 20), restarted(2, 3, 20), follower(3, 3, 20), leader(4, 3, 20)))
+                .isEqualTo(new Wait("no majority of the gateways is working, and there is no answer from g5:80"));
+    }
+
+    @Test
+    void everyoneTogetherKnowsEveryCommit() {
+        assertThat(decide(wiped(1), wiped(2), restarted(3, 2, 30), restarted(4, 3, 21), restarted(5, 3, 20)))
+                .isEqualTo(new Bound(3, new Position(3, 21), true));
+    }
+
+    @Test
+    void tooManyEmptyDisksNeedTheOperator() {
+        List<Standing> others = List.of(wiped(2), wiped(3), restarted(4, 3, 21), restarted(5, 3, 20));
+        assertThat(RejoinRule.decide(wiped(1), others, false)).isInstanceOf(Wait.class);
+        assertThat(RejoinRule.decide(wiped(1), others, true)).isEqualTo(new Bound(3, new Position(3, 21), true));
+    }
+
+    @Test
+    void onlyDisksThatNeverBelongedToAClusterFoundOne() {
+        assertThat(decide(wiped(1), wiped(2), wiped(3), wiped(4), wiped(5)))
+                .isEqualTo(new Bound(0, Position.NONE, true));
+        Standing lostItsLog = new Standing(gateway(5), "ours", FIVE, 0, Position.NONE, false, false);
+        assertThat(decide(wiped(1), wiped(2), wiped(3), wiped(4), lostItsLog)).isInstanceOf(Wait.class);
+    }
+
+    @Test
+    void aDiskOfAnotherClusterIsNotBelieved() {
+        Standing stranger = new Standing(gateway(5), "theirs", FIVE, 9, new Position(9, 99), false, false);
+        assertThat(decide(restarted(1, 3, 20), follower(2, 3, 20), follower(3, 3, 20), leader(4, 3, 20), stranger))
+                .isEqualTo(new Bound(3, new Position(3, 20), false));
+        assertThat(decide(stranger, follower(2, 3, 20), follower(3, 3, 20), leader(4, 3, 20)))
+                .isInstanceOf(Wait.class);
+    }
+
+    @Test
+    void theGateVotesOnlyInNewTermsAndAsIfItsLogReachedTheBound() {
+        Position behind = new Position(2, 10);
+        Position bound = new Position(3, 21);
+        VoterGate gate = new VoterGate();
+        assertThat(gate.mayVote(9, bound, bound)).isFalse();
+
+        gate.learn(new Bound(3, bound, false));
+        assertThat(gate.mayVote(4, bound, behind))
+                .as("with a leader to catch up from")
+                .isFalse();
+
+        gate.learn(new Bound(4, bound, true));
+        assertThat(gate.mayVote(3, bound, behind)).isFalse();
+        assertThat(gate.mayVote(4, new Position(3, 20), behind)).isFalse();
+        assertThat(gate.mayVote(4, bound, behind)).isTrue();
+    }
+
+    private static Verdict decide(Standing self, Standing... others) {
+        return RejoinRule.decide(self, List.of(others), false);
+    }
+
+    private static Address gateway(int number) {
+        return new Address("g" + number, 80);
+    }
+
+    private static Standing wiped(int number) {
+        return new Standing(gateway(number), "", FIVE, 0, Position.NONE, false, false);
+    }
+
+    private static Standing restarted(int number, long term, long index) {
+        return new Standing(gateway(number), "ours", FIVE, term, new Position(term, index), false, false);
+    }
+
+    private static Standing follower(int number, long term, long index) {
+        return new Standing(gateway(number), "ours", FIVE, term, new Position(term, index), true, false);
+    }
+
+    private static Standing leader(int number, long term, long index) {
+        return new Standing(gateway(number), "ours", FIVE, term, new Position(term, index), true, true);
+    }
+}
