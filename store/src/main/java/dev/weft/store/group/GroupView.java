@@ -1,6 +1,7 @@
 package dev.weft.store.group;
 
 import dev.weft.cluster.catalog.Catalog;
+import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.membership.Member;
 import java.util.concurrent.atomic.AtomicReference;
@@ -13,7 +14,11 @@ public final class GroupView {
 
     public GroupView(Catalog catalog) {
         this.catalog = catalog;
-        catalog.follow(CopyGroup.PREFIX);
+        try {
+            catalog.follow(CopyGroup.PREFIX);
+        } catch (CatalogUnavailable _) {
+            // An election must not keep a node from starting. The first refresh tries again.
+        }
     }
 
     public Snapshot current() {
@@ -23,6 +28,7 @@ public final class GroupView {
 
     /** Linearizable. */
     public Snapshot refresh() {
+        catalog.follow(CopyGroup.PREFIX);
         Snapshot fresh = fetched.accumulateAndGet(catalog.snapshot(CopyGroup.PREFIX, Member.PREFIX), GroupView::newer);
         if (firstFetchedRevision < 0) {
             firstFetchedRevision = fresh.revision();

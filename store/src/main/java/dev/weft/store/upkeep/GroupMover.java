@@ -6,6 +6,7 @@ import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.membership.NoMajority;
 import dev.weft.store.group.CopyGroup;
 import dev.weft.store.group.Regrouping;
 import io.airlift.log.Logger;
@@ -82,9 +83,17 @@ final class GroupMover {
         for (Member member : members) {
             // A gateway stays: it still has a vote.
             if (member.state() == Member.State.DRAINING && !member.gateway() && !holding.contains(member.id())) {
-                cluster.membership().remove(member.id());
-                log.info("Node %s on machine %s has drained and left", member.id(), member.machine());
+                remove(member);
             }
+        }
+    }
+
+    private void remove(Member member) {
+        try {
+            cluster.membership().remove(member.id());
+            log.info("Node %s on machine %s has drained and left", member.id(), member.machine());
+        } catch (NoMajority e) {
+            log.warn("Node %s has drained but cannot leave yet: %s", member.id(), e.getMessage());
         }
     }
 }

@@ -1,0 +1,72 @@
+package dev.weft.store.group;
+
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.cluster.membership.Member;
+import dev.weft.store.group.CopyGroup.Holder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class RegroupingTest {
+    private static final List<Member> NODES = HomeGroupsTest.members(6, 5, 2);
+
+    /**
+     * One letter for each node: up, silent, given up, draining or removed. Even nodes are on one rack, and node 5 shares
+     * the machine of node 0. A holder with a plus is joining, and one with a minus is leaving.
+     */
+    @ParameterizedTest(name = "{0}")
+    @CsvSource({
+        "all is well,                              uuuu,   2, 0 1,     0 1",
+        "silence within the grace period,          usuu,   2, 0 1,     0 1",
+        "a replacement comes from another rack,    uguu,   2, 0 1,     0 1- 3+",
+        "a new disk in the same machine is first,  ruuuuu, 2, 0 1,     0- 1 5+",
+        "never two on one machine,                 ugrrru, 2, 0 1,     0 1",
+        "a member that returns takes its place,    uuuu,   2, 0 1- 3+, 0 1 3+-",
+        "a replacement that fails is replaced,     ugug,   2, 0 1- 3+, 0 1- 3+- 2+",
+        "a small group grows,                      uuu,    3, 0 1,     0 1 2+",
+        "a drain may go from three copies to two,  uud,    3, 0 1 2,   0 1 2-",
+        "a drain never leaves one copy,            ud,     2, 0 1,     0 1",
+        "nobody joins with nobody to copy from,    gguu,   2, 0 1,     0 1",
+    })
+    void plans(String story, String states, int copies, String before, String after) {
+        List<Member> members = new ArrayList<>();
+        for (int index = 0; index < states.length(); index++) {
+            if (states.charAt(index) != 'r') {
+                members.add(NODES.get(index)
+                        .withState(states.charAt(index) == 'd' ? Member.State.DRAINING : Member.State.ACTIVE));
+            }
+        }
+        var group = new CopyGroup(
+                1,
+                copies,
+                Arrays.stream(before.split(" ")).map(RegroupingTest::parse).toList());
+        var regrouping = new Regrouping(members, nodesThatAre("ud", states), nodesThatAre("g", states), List.of(group));
+
+        CopyGroup planned = regrouping.plan(group);
+        assertThat(planned.holders().stream().map(RegroupingTest::print).collect(joining(" ")))
+                .isEqualTo(after);
+        assertThat(regrouping.plan(planned)).isEqualTo(planned);
+    }
+
+    private static Set<String> nodesThatAre(String letters, String states) {
+        return NODES.subList(0, states.length()).stream()
+                .filter(node -> letters.indexOf(states.charAt(NODES.indexOf(node))) >= 0)
+                .map(Member::id)
+                .collect(toSet());
+    }
+
+    private static Holder parse(String text) {
+        Member node = NODES.get(text.charAt(0) - '0');
+        return new Holder(node.id(), node.machine(), text.contains("+"), text.contains("-"));
+    }
+
+    private static String print(Holder holder) {
+        return holder.node().substring(3) + (holder.joining() ? "+" : "") + (holder.leaving() ? "-" : "");
+    }
+}

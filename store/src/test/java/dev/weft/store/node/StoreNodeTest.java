@@ -1,0 +1,302 @@
+package dev.weft.store.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.Json;
+import dev.weft.cluster.catalog.Transaction;
+import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.memory.MemoryCluster;
+import dev.weft.store.FileId;
+import dev.weft.store.FileRef;
+import dev.weft.store.Lease;
+import dev.weft.store.Manifest;
+import dev.weft.store.OpenLease;
+import dev.weft.store.PinnedSnapshot;
+import dev.weft.store.Placement;
+import dev.weft.store.StoreException;
+import dev.weft.store.StoreException.Reason;
+import dev.weft.store.StoredFile;
+import dev.weft.store.UnreadableFileException;
+import dev.weft.store.disk.DirectoryDisk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Stores on real directories in one process. Rounds of upkeep happen only when a test asks for them. */
+final class StoreNodeTest {
+    private record Node(ClusterNode cluster, StoreNode store, Path directory) {}
+
+    private final MemoryCluster cluster = new MemoryCluster();
+    private final List<Node> nodes = new ArrayList<>();
+    private final Random random = new Random(1);
+    private final byte[] bytes = new byte[3_500_000];
+
+    @TempDir
+    Path directory;
+
+    StoreNodeTest() {
+        random.nextBytes(bytes);
+    }
+
+    @Test
+    void everyNodeReadsAnyRangeAndNothingBeyondTheEnd() throws IOException {
+        start(4);
+        FileRef file = commit("t", Placement.modelVersion());
+        assertThat(Json.read(Json.write(file), FileRef.class)).isEqualTo(file);
+        assertThat(copiesOf(file)).containsExactly(0, 1);
+        for (Node node : nodes) {
+            var into = ByteBuffer.allocateDirect(2_200_000);
+            node.store().read(file, 1_000_001, into);
+            assertThat(into.flip()).isEqualTo(ByteBuffer.wrap(bytes, 1_000_001, 2_200_000));
+            assertThatThrownBy(() -> node.store().read(file, bytes.length - 1, ByteBuffer.allocate(2)))
+                    .isInstanceOf(IndexOutOfBoundsException.class);
+        }
+        assertThat(store(3).locate(List.of(file)).get(file)).containsExactlyElementsOf(store(3).holders(file));
+    }
+
+    @Test
+    void filesWithOneKeyMeetWhoeverWritesThem() throws IOException {
+        start(6);
+        Lease lease = store(0).openLease("test").lease();
+        assertThat(nodes.stream()
+                        .map(node -> node.store()
+                                .write(lease, Placement.table().byKey(5), ByteBuffer.allocate(0))
+                                .machines())
+                        .distinct())
+                .hasSize(1);
+    }
+
+    @Test
+    void oneMachineTakesTablesButNoModelAndCatchesUpWhenOthersJoin() throws IOException {
+        start(1);
+        FileRef file = commit("t", Placement.table());
+        assertThatThrownBy(() -> commit("m", Placement.modelVersion()))
+                .hasMessage("This needs 2 copies on as many machines, but the cluster has only 1 that can store files");
+        start(3);
+        upkeep();
+        assertThat(copiesOf(file)).hasSize(3);
+    }
+
+    @Test
+    void aPeerThatFailsInTheMiddleOfAFileIsReplaced() throws IOException {
+        start(4);
+        var messages = new AtomicInteger();
+        cluster.network().deliverIf((_, to) -> !to.equals(id(1)) || messages.incrementAndGet() <= 2);
+        StoredFile stored =
+                store(0).write(store(0).openLease("test").lease(), Placement.modelVersion(), ByteBuffer.wrap(bytes));
+        assertThat(messages).hasValueGreaterThan(2);
+        assertThat(stored.machines()).hasSize(2).doesNotContain("machine-1");
+        assertThat(store(3).readAll(stored.ref())).isEqualTo(bytes);
+    }
+
+    @Test
+    void piecesOfTwoDamagedCopiesMakeTwoGoodOnes() throws IOException {
+        start(2);
+        FileRef file = commit("t", Placement.modelVersion());
+        byte[] sound = Files.readAllBytes(copy(0, file));
+        flipBit(0, file, 10);
+        flipBit(1, file, 3_000_000);
+
+        assertThat(store(0).readAll(file)).isEqualTo(bytes);
+        upkeep();
+        assertThat(copy(0, file)).hasBinaryContent(sound);
+        assertThat(copy(1, file)).hasBinaryContent(sound);
+    }
+
+    @Test
+    void tellsUnreachableFromLost() throws IOException {
+        start(4);
+        FileRef file = commit("t", Placement.modelVersion());
+        Files.delete(copy(0, file));
+        nodes.get(1).cluster().close();
+        assertThatThrownBy(() -> store(2).readAll(file))
+                .hasMessage(
+                        "File %s cannot be reached now (machine machine-0 has no good copy; machine machine-1 does not answer)",
+                        file);
+
+        nodes.getFirst().cluster().membership().remove(id(1));
+        assertThatThrownBy(() -> store(2).readAll(file))
+                .hasMessageContaining(file + " is lost")
+                .isInstanceOfSatisfying(
+                        UnreadableFileException.class,
+                        e -> assertThat(e.machines()).containsExactly("machine-0", "machine-1"));
+    }
+
+    @Test
+    void collectsADroppedFileOnlyAfterItsLastReader() throws IOException {
+        start(3);
+        FileRef file = commit("t", Placement.table());
+        try (PinnedSnapshot _ = store(2).pin()) {
+            drop("t");
+            upkeep();
+            assertThat(copiesOf(file)).hasSize(3);
+        }
+        upkeep();
+        assertThat(copiesOf(file)).isEmpty();
+    }
+
+    @Test
+    void theLeaseOfARestartedNodeEndsAndCannotCommit() throws IOException {
+        start(3);
+        Lease lease = store(1).openLease("test").lease();
+        FileRef file =
+                store(2).write(lease, Placement.table(), ByteBuffer.wrap(bytes)).ref();
+        Transaction late = lease.guard(Transaction.on(cluster.catalog().snapshot()))
+                .put("t", "", List.of(file.toString()))
+                .build();
+        upkeep();
+        assertThat(copiesOf(file)).hasSize(3);
+
+        nodes.set(1, open(cluster.start(nodes.get(1).cluster().self())));
+        upkeep();
+        assertThat(copiesOf(file)).isEmpty();
+        assertThat(cluster.catalog().commit(late).committed()).isFalse();
+        assertThatThrownBy(() -> lease.guard(Transaction.on(cluster.catalog().snapshot())))
+                .isInstanceOfSatisfying(
+                        StoreException.class, e -> assertThat(e.reason()).isEqualTo(Reason.LEASE_ENDED));
+    }
+
+    @Test
+    void aDrainTakesAlongFilesThatAreNotCommittedYet() throws IOException {
+        start(4);
+        FileRef scratch = store(2).write(
+                        store(0).openLease("test").lease(), Placement.scratch(), ByteBuffer.wrap(bytes))
+                .ref();
+        assertThat(copiesOf(scratch)).containsExactly(2);
+
+        nodes.getFirst().cluster().membership().setState(id(2), Member.State.DRAINING);
+        upkeep();
+        assertThat(Member.in(cluster.catalog().snapshot(), id(2))).isEmpty();
+        nodes.remove(2).cluster().close();
+        assertThat(store(2).readAll(scratch)).isEqualTo(bytes);
+        store(2).discard(scratch);
+        assertThat(copiesOf(scratch)).isEmpty();
+    }
+
+    @Test
+    void aLostManifestProtectsOlderFilesButNotLaterOnes() throws IOException {
+        start(2);
+        FileRef child;
+        try (OpenLease open = store(0).openLease("test")) {
+            child = store(0).write(open.lease(), Placement.table(), ByteBuffer.wrap(bytes))
+                    .ref();
+            FileRef root = manifest(open.lease(), List.of(child));
+            publish(open.lease(), "t", root);
+            Files.delete(copy(0, root));
+            Files.delete(copy(1, root));
+        }
+        upkeep();
+        FileRef later = commit("u", Placement.table());
+        drop("u");
+        upkeep();
+        assertThat(copiesOf(child)).hasSize(2);
+        assertThat(copiesOf(later)).isEmpty();
+        assertThat(store(1).status().missingCopies()).isEqualTo(2);
+    }
+
+    @Test
+    void oneRootKeepsAMillionFilesAlive() throws IOException {
+        start(1);
+        FileRef real = commit("t", Placement.table());
+        try (OpenLease open = store(0).openLease("test")) {
+            List<FileRef> leaves = new ArrayList<>(List.of(real));
+            for (long leaf = 0; leaf < 100; leaf++) {
+                leaves.add(manifest(
+                        open.lease(),
+                        LongStream.range(leaf * 10_000, (leaf + 1) * 10_000)
+                                .mapToObj(serial -> new FileRef(
+                                        new FileId(open.lease().number(), serial), real.group(), 1, 0, false))
+                                .toList()));
+            }
+            publish(open.lease(), "t", manifest(open.lease(), leaves));
+        }
+        upkeep();
+        assertThat(store(0).status().files()).isEqualTo(1_000_102);
+        assertThat(copiesOf(real)).hasSize(1);
+
+        drop("t");
+        upkeep();
+        assertThat(nodes.getFirst().directory()).isEmptyDirectory();
+    }
+
+    private void start(int count) throws IOException {
+        for (int index = 0; index < count; index++) {
+            nodes.add(open(cluster.addNode()));
+        }
+    }
+
+    private Node open(ClusterNode node) throws IOException {
+        Path path = directory.resolve(node.self().id());
+        return new Node(node, new StoreNode(node, new DirectoryDisk(path), Thread::startVirtualThread, random), path);
+    }
+
+    /** As many rounds as the longest chain of consequences takes. */
+    private void upkeep() {
+        for (int round = 0; round < 6; round++) {
+            nodes.forEach(
+                    node -> node.store().chores().forEach(chore -> chore.step().run()));
+        }
+    }
+
+    private FileRef commit(String key, Placement placement) {
+        try (OpenLease open = store(0).openLease("test")) {
+            FileRef file = store(0).write(open.lease(), placement, ByteBuffer.wrap(bytes))
+                    .ref();
+            publish(open.lease(), key, file);
+            return file;
+        }
+    }
+
+    private FileRef manifest(Lease lease, List<FileRef> children) {
+        return store(0).writeManifest(lease, Placement.table(), new Manifest(children, new byte[0]))
+                .ref();
+    }
+
+    private void publish(Lease lease, String key, FileRef root) {
+        cluster.catalog()
+                .update(snapshot -> lease.guardAndEnd(Transaction.on(snapshot))
+                        .put(key, root, FileRef.names(List.of(root)))
+                        .build());
+    }
+
+    private void drop(String key) {
+        cluster.catalog()
+                .update(snapshot -> Transaction.on(snapshot).delete(key).build());
+    }
+
+    private void flipBit(int node, FileRef file, int position) throws IOException {
+        byte[] contents = Files.readAllBytes(copy(node, file));
+        contents[position] ^= 1;
+        Files.write(copy(node, file), contents);
+    }
+
+    private List<Integer> copiesOf(FileRef file) {
+        return IntStream.range(0, nodes.size())
+                .filter(node -> Files.exists(copy(node, file)))
+                .boxed()
+                .toList();
+    }
+
+    private Path copy(int node, FileRef file) {
+        return nodes.get(node).directory().resolve(file.toString());
+    }
+
+    private StoreNode store(int node) {
+        return nodes.get(node).store();
+    }
+
+    private String id(int node) {
+        return nodes.get(node).cluster().self().id();
+    }
+}
