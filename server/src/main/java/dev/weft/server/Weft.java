@@ -1,6 +1,7 @@
 package dev.weft.server;
 
 import dev.weft.server.admin.DrainCommand;
+import dev.weft.server.admin.RecoverCommand;
 import dev.weft.server.admin.SecretCommand;
 import dev.weft.server.admin.StatusCommand;
 import dev.weft.server.cli.CommandException;
@@ -29,7 +30,7 @@ import picocli.CommandLine.ScopeType;
             SqlCommand.class,
             LoadCommand.class,
             StatusCommand.class,
-            DrainCommand.class,
+            DrainCommand.class, RecoverCommand.class,
             SecretCommand.class
         })
 public final class Weft {

@@ -11,6 +11,9 @@ import dev.weft.sql.feed.FeedExtension;
 import dev.weft.sql.matrix.MatrixExtension;
 import dev.weft.sql.model.ModelExtension;
 import dev.weft.sql.score.ScoreExtension;
+import dev.weft.sql.generate.Generators;
+import dev.weft.sql.load.Loading;
+import dev.weft.sql.operate.Operations;
 import dev.weft.store.Store;
 import dev.weft.store.node.StoreNode;
 import dev.weft.trainer.job.Training;
@@ -34,6 +37,9 @@ final class Node implements AutoCloseable {
         Store store = own(StoreNode.start(cluster, settings.directory()));
 
         List<Extension> extensions = new ArrayList<>();
+        extensions.add(new Operations(cluster.membership(), store));
+        extensions.add(new Generators());
+        extensions.add(own(new Loading(store)));
         var feed = new FeedExtension(cluster, store, settings.directory());
         extensions.add(feed);
         extensions.add(

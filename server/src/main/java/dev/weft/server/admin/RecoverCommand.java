@@ -1,0 +1,30 @@
+package dev.weft.server.admin;
+
+import dev.weft.cluster.Recovery;
+import dev.weft.cluster.rpc.Address;
+import dev.weft.cluster.rpc.Secret;
+import dev.weft.server.cli.Gateway;
+import java.nio.file.Path;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "recover",
+        description = {
+            "Makes waiting gateways go on without those that are gone for good.",
+            "Changes that only the absent gateways or lost disks held are lost."
+        })
+public final class RecoverCommand implements Runnable {
+    @Option(names = "--gateways", required = true, split = ",", paramLabel = "HOST[:PORT]", description = "All of them.")
+    private List<String> gateways;
+
+    @Option(names = "--secret-file", paramLabel = "FILE", description = "A local cluster's is D/secret.")
+    private Path secretFile;
+
+    @Override
+    public void run() {
+        List<Address> addresses = gateways.stream().map(text -> Address.parse(text, Gateway.DEFAULT_PORT)).toList();
+        Recovery.force(addresses, secretFile == null ? Secret.NONE : Secret.read(secretFile)).forEach(System.out::println);
+    }
+}
