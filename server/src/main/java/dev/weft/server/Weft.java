@@ -30,7 +30,8 @@ import picocli.CommandLine.ScopeType;
             SqlCommand.class,
             LoadCommand.class,
             StatusCommand.class,
-            DrainCommand.class, RecoverCommand.class,
+            DrainCommand.class,
+            RecoverCommand.class,
             SecretCommand.class
         })
 public final class Weft {

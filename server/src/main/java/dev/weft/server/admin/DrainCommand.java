@@ -15,7 +15,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "drain", description = "Copies a worker's files to other nodes, then removes it from the cluster.")
+@Command(name = "drain", description = "Copies a node's files to other nodes, then removes it from the cluster.")
 public final class DrainCommand implements Callable<Integer> {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 

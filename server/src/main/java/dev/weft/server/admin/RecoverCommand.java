@@ -16,7 +16,12 @@ import picocli.CommandLine.Option;
             "Changes that only the absent gateways or lost disks held are lost."
         })
 public final class RecoverCommand implements Runnable {
-    @Option(names = "--gateways", required = true, split = ",", paramLabel = "HOST[:PORT]", description = "All of them.")
+    @Option(
+            names = "--gateways",
+            required = true,
+            split = ",",
+            paramLabel = "HOST[:PORT]",
+            description = "All of them.")
     private List<String> gateways;
 
     @Option(names = "--secret-file", paramLabel = "FILE", description = "A local cluster's is D/secret.")
@@ -24,7 +29,10 @@ public final class RecoverCommand implements Runnable {
 
     @Override
     public void run() {
-        List<Address> addresses = gateways.stream().map(text -> Address.parse(text, Gateway.DEFAULT_PORT)).toList();
-        Recovery.force(addresses, secretFile == null ? Secret.NONE : Secret.read(secretFile)).forEach(System.out::println);
+        List<Address> addresses = gateways.stream()
+                .map(text -> Address.parse(text, Gateway.DEFAULT_PORT))
+                .toList();
+        Recovery.force(addresses, secretFile == null ? Secret.NONE : Secret.read(secretFile))
+                .forEach(System.out::println);
     }
 }

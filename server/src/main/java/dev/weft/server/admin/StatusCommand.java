@@ -3,6 +3,7 @@ package dev.weft.server.admin;
 import dev.weft.server.cli.GatewayOptions;
 import dev.weft.server.cli.Size;
 import dev.weft.server.shell.AlignedTable;
+import dev.weft.server.shell.TrainingWatch;
 import java.io.PrintWriter;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -30,7 +31,7 @@ public final class StatusCommand implements Callable<Integer> {
                 Statement statement = connection.createStatement()) {
             boolean healthy =
                     printNodes(statement.executeQuery("SELECT * FROM weft.system.nodes ORDER BY NOT gateway, address"));
-            // JOBS
+            printJobs(statement.executeQuery("SELECT * FROM weft.system.jobs WHERE ended_at IS NULL ORDER BY model"));
             return healthy ? 0 : 1;
         }
     }
@@ -51,6 +52,14 @@ public final class StatusCommand implements Callable<Integer> {
                 rows.size(),
                 missingCopies == 0 ? "No copies are missing." : missingCopies + " copies of files are missing.");
         return up == rows.size() && missingCopies == 0;
+    }
+
+    private void printJobs(ResultSet jobs) throws SQLException {
+        while (jobs.next()) {
+            out.printf(
+                    "Training %s: %d%%, %s%n",
+                    jobs.getString("model"), (int) (100 * jobs.getDouble("progress")), TrainingWatch.describe(jobs));
+        }
     }
 
     private static List<Object> describe(ResultSet node) throws SQLException {

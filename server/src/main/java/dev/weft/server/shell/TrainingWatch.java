@@ -17,7 +17,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Draws the progress of a TRAIN statement, which it follows in {@code system.jobs} on a connection of its own. */
-final class TrainingWatch implements AutoCloseable {
+public final class TrainingWatch implements AutoCloseable {
     private static final Pattern TRAIN =
             Pattern.compile("TRAIN\\s+MODEL\\s+(?:\\S+\\.)?(\"[^\"]+\"|\\w+)", Pattern.CASE_INSENSITIVE);
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
@@ -71,7 +71,8 @@ final class TrainingWatch implements AutoCloseable {
         }
     }
 
-    private static String describe(ResultSet job) throws SQLException {
+    /** One row of {@code system.jobs} in a few words. */
+    public static String describe(ResultSet job) throws SQLException {
         if (job.getString("stalled_because") != null) {
             return "stalled: " + job.getString("stalled_because");
         }

@@ -7,6 +7,7 @@ import com.google.inject.multibindings.OptionalBinder;
 import com.google.inject.util.Modules;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.sql.connector.Scopes;
+import dev.weft.sql.extension.Extension;
 import io.airlift.configuration.ConfigurationAwareModule;
 import io.airlift.configuration.ConfigurationFactory;
 import io.airlift.http.server.HttpServerModule;
@@ -43,11 +44,12 @@ import org.weakref.jmx.guice.MBeanModule;
 final class TrinoModules {
     private TrinoModules() {}
 
-    static List<Module> of(ClusterNode node, Dialect dialect, Scopes scopes) {
+    static List<Module> of(ClusterNode node, Dialect dialect, Scopes scopes, List<Extension> extensions) {
         Module replacements = binder -> {
             binder.bind(SqlParser.class).toInstance(dialect);
             if (node.self().gateway()) {
                 bindGateway(binder, node, scopes);
+                binder.install(WebResource.serving(extensions));
             } else {
                 binder.bind(InternalNodeManager.class).toInstance(new WorkerInternalNodeManager());
             }

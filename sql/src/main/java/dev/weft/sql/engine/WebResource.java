@@ -64,17 +64,20 @@ public final class WebResource {
     }
 
     @POST
-    public Response post(@Context HttpServletRequest request, @Context HttpHeaders headers, @Context UriInfo uri, InputStream body) {
+    public Response post(
+            @Context HttpServletRequest request, @Context HttpHeaders headers, @Context UriInfo uri, InputStream body) {
         return answer(request, headers, uri, body);
     }
 
     @PUT
-    public Response put(@Context HttpServletRequest request, @Context HttpHeaders headers, @Context UriInfo uri, InputStream body) {
+    public Response put(
+            @Context HttpServletRequest request, @Context HttpHeaders headers, @Context UriInfo uri, InputStream body) {
         return answer(request, headers, uri, body);
     }
 
     private Response answer(HttpServletRequest request, HttpHeaders headers, UriInfo uri, InputStream body) {
-        List<String> path = uri.getPathSegments().stream().map(PathSegment::getPath).toList();
+        List<String> path =
+                uri.getPathSegments().stream().map(PathSegment::getPath).toList();
         WebService service = services.byName().get(path.get(1));
         if (service == null) {
             return Response.status(Response.Status.NOT_FOUND).build();
@@ -86,7 +89,10 @@ public final class WebResource {
                     new WebService.Request(request.getMethod(), path.subList(2, path.size()), parameters, user, body));
             return Response.ok(response.body(), response.contentType()).build();
         } catch (IOException | RuntimeException e) {
-            return Response.serverError().entity(String.valueOf(e.getMessage())).type(TEXT_PLAIN).build();
+            return Response.serverError()
+                    .entity(String.valueOf(e.getMessage()))
+                    .type(TEXT_PLAIN)
+                    .build();
         }
     }
 }

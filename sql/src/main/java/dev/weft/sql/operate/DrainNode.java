@@ -32,8 +32,8 @@ record DrainNode(Membership membership, String node, Member.State state) impleme
                     GENERIC_USER_ERROR, "'" + node + "' names " + matches.size() + " nodes; see system.nodes");
         }
         Member member = matches.getFirst();
-        if (member.gateway() && state == Member.State.DRAINING) {
-            throw new TrinoException(GENERIC_USER_ERROR, "'" + node + "' is a gateway, which cannot leave the cluster");
+        if (member.gateway() && membership.isAlive(member.id()) && state == Member.State.DRAINING) {
+            throw new TrinoException(GENERIC_USER_ERROR, "'" + node + "' is a running gateway; stop it first");
         }
         membership.setState(member.id(), state);
         return List.of(List.of(member.id()));
