@@ -15,8 +15,8 @@ public record Costs(double flopsPerByte, double flopsPerMessage, double latencyS
     /** For separate machines, until a run has measured better: small virtual ones on a tunnelled network. */
     public static final Costs NETWORK = new Costs(1100, 28e6, 2e-3);
 
-    public Costs withFlopsPerByte(double measured) {
-        return new Costs(measured, flopsPerMessage, latencySeconds);
+    public Costs times(double factor) {
+        return new Costs(flopsPerByte * factor, flopsPerMessage * factor, latencySeconds);
     }
 
     /** Squeezing a message pays only when its bytes cost more than the squeezing. */

@@ -18,9 +18,7 @@ import dev.weft.trainer.model.Models;
 import dev.weft.trainer.version.Versions;
 import io.trino.spi.connector.ColumnMetadata;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.stream.Collectors;
 
 /** {@code EXPLAIN TRAIN}, which changes nothing, and {@code EXPLAIN ANALYZE TRAIN}, which trains. */
 final class Explanations {
@@ -52,11 +50,12 @@ final class Explanations {
         if (explain.json()) {
             Map<String, Object> figures = explanation.figures(planningMillis);
             if (explain.analyze()) {
+                figures.put("measured_network_bytes_per_iteration", Measurements.bytesPerIteration(profiles));
                 figures.put("profiles", profiles);
             }
             return List.of(List.of(Json.write(figures)));
         }
-        return List.of(List.of(explanation.text() + describe(profiles)));
+        return List.of(List.of(explanation.text() + Measurements.text(profiles)));
     }
 
     private Explanation plan(Model model, long latest, Order order, Statement.Explain explain) {
@@ -79,18 +78,5 @@ final class Explanations {
         return training.submit(model.name(), order) instanceof Training.Accepted(var job)
                 ? training.profiles(statements.awaitSuccess(job).id())
                 : List.of();
-    }
-
-    private static String describe(List<NodeProfile> profiles) {
-        return profiles.stream()
-                .map(node -> String.format(
-                        Locale.ROOT,
-                        "Measured on %s: %,d iterations, busy for %.2f of %.2f s, %s sent\n",
-                        node.node(),
-                        node.profile().iterations(),
-                        node.profile().busySeconds(),
-                        node.profile().elapsedSeconds(),
-                        Explanation.size(node.profile().bytesSent())))
-                .collect(Collectors.joining());
     }
 }

@@ -11,6 +11,8 @@ public enum Activity {
     SENDING,
     RECEIVING,
     FEED,
+    /** From the moment a version is frozen until it is saved. Training goes on meanwhile. */
+    COMMIT,
     /** A compute thread had nothing to do. */
     WAITING,
     /** A compute thread had work but no processor: links, commits, queries, the collector or the kernel had it. */

@@ -104,6 +104,10 @@ final class Meter {
         return new Share(activity);
     }
 
+    synchronized void add(Activity activity, long spentNanos) {
+        nanos[activity.ordinal()] += spentNanos;
+    }
+
     synchronized void countIteration() {
         iterations++;
     }

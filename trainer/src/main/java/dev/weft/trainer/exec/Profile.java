@@ -6,7 +6,7 @@ import java.util.Map;
 /**
  * What one node has done since its run began.
  *
- * @param seconds summed over threads: processor time, but elapsed time for waiting and being displaced
+ * @param seconds summed over threads: processor time, but elapsed time for waiting, being displaced and commits
  * @param flops of the products
  */
 public record Profile(

@@ -30,7 +30,10 @@ public final class Run implements AutoCloseable {
     private final Meter meter = new Meter();
     private final BlockingQueue<Agenda.Finished> reports = new LinkedBlockingQueue<>();
 
+    private volatile Profile profile;
+
     Run(RunSpec spec, Host host, Handshake handshake) {
+        this.profile = meter.profile(spec.threads(), 0);
         this.spec = spec;
         this.host = host;
         this.pool = new Pool(spec.memoryBytes());
@@ -53,8 +56,9 @@ public final class Run implements AutoCloseable {
         agenda.allow(upToIteration, versionsToKeep);
     }
 
+    /** As of the end of the latest iteration, so that the difference of two covers whole iterations. */
     public Profile profile() {
-        return meter.profile(spec.threads(), pool.highWater());
+        return profile;
     }
 
     /** The latest operations, oldest first. */
@@ -125,6 +129,7 @@ public final class Run implements AutoCloseable {
         while (true) {
             Agenda.Finished finished = reports.take();
             meter.countIteration();
+            profile = meter.profile(spec.threads(), pool.highWater());
             if (finished.tiles() != null) {
                 host.keep(freeze(finished.iteration(), finished.tiles()));
             }
@@ -134,6 +139,7 @@ public final class Run implements AutoCloseable {
 
     private FrozenVersion freeze(long version, List<Agenda.Kept> kept) {
         pool.enter();
+        long frozenAt = System.nanoTime();
         List<FrozenVersion.Tile> tiles = kept.stream()
                 .map(tile -> new FrozenVersion.Tile(
                         tile.slot(), tile.rect(), tile.held().matrix()))
@@ -141,6 +147,7 @@ public final class Run implements AutoCloseable {
         return new FrozenVersion(version, tiles, () -> {
             kept.forEach(tile -> tile.held().release());
             agenda.saved(version);
+            meter.add(Activity.COMMIT, System.nanoTime() - frozenAt);
             pool.leave();
         });
     }

@@ -52,7 +52,7 @@ public final class Training implements AutoCloseable {
         this.cluster = cluster;
         this.store = store;
         this.feeds = feeds;
-        this.layouts = new Layouts(cluster.membership());
+        this.layouts = new Layouts(cluster.membership(), cluster.catalog());
         this.agents = cluster.self().computes()
                 ? Optional.of(new Agents(cluster, store, feeds, threads, memoryBytes))
                 : Optional.empty();

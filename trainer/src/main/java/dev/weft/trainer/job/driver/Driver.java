@@ -6,7 +6,6 @@ import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.rpc.Peer;
 import dev.weft.store.Store;
-import dev.weft.trainer.exec.Profile;
 import dev.weft.trainer.feed.FeedException;
 import dev.weft.trainer.feed.Feeds;
 import dev.weft.trainer.feed.encoding.EncodingException;
@@ -22,17 +21,17 @@ import dev.weft.trainer.job.steering.Goal;
 import dev.weft.trainer.job.steering.Opening;
 import dev.weft.trainer.job.steering.Status;
 import dev.weft.trainer.job.steering.Steering;
+import dev.weft.trainer.job.steering.Worker;
 import dev.weft.trainer.model.Model;
 import dev.weft.trainer.model.ModelException;
 import dev.weft.trainer.version.Version;
 import io.airlift.log.Logger;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
@@ -46,6 +45,9 @@ final class Driver implements AutoCloseable {
     private static final Logger LOG = Logger.get(Driver.class);
     private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
+    /** Each new layout must pay better than the one before, up to this many times its cost, so noise is not chased. */
+    private static final int PATIENCE_MAX = 5;
+
     /** An epoch's means of acting. */
     private record Attempt(
             RunId run, Footing footing, Seating seating, Leases leases, Crew crew, Committer committer) {}
@@ -58,9 +60,9 @@ final class Driver implements AutoCloseable {
     private final Steering steering;
     private final ExecutorService errands = Executors.newVirtualThreadPerTaskExecutor();
 
-    private final Map<String, Profile> profiles = new HashMap<>();
-
-    private List<Peer.Named> profiled = List.of();
+    private Optional<Observations> observations = Optional.empty();
+    private Optional<Seating> rebalanced = Optional.empty();
+    private int rebalancings;
     private Attempt attempt;
     private volatile long epoch;
     private volatile boolean closed;
@@ -90,7 +92,10 @@ final class Driver implements AutoCloseable {
     /** Returns whether the report's epoch goes on. */
     synchronized boolean hear(Report report) {
         if (attempt != null && attempt.run.equals(report.run())) {
-            report.profile().ifPresent(profile -> profiles.put(report.node(), profile));
+            Attempt current = attempt;
+            report.profile()
+                    .flatMap(profile -> observations.orElseThrow().add(report.node(), profile))
+                    .ifPresent(finding -> errands.execute(() -> rebalance(current, finding)));
         }
         handle(new Event.Reported(report));
         return attempt != null && attempt.run.equals(report.run());
@@ -101,10 +106,7 @@ final class Driver implements AutoCloseable {
     }
 
     synchronized List<NodeProfile> profiles() {
-        return profiled.stream()
-                .filter(node -> profiles.containsKey(node.id()))
-                .map(node -> new NodeProfile(node.address(), profiles.get(node.id())))
-                .toList();
+        return observations.map(Observations::steady).orElse(List.of());
     }
 
     private void carryOut(Command command) {
@@ -158,7 +160,8 @@ final class Driver implements AutoCloseable {
         cluster.membership().probeMajority(snapshot);
         Footing footing = Footing.find(snapshot, recorded.recipe().orElseThrow(), store);
         Model model = footing.recipe().model();
-        Seating seating = layouts.seat(job, model, open.trusted(), open.suspects());
+        Seating seating = takeRebalanced(open.trusted())
+                .orElseGet(() -> layouts.seat(job, model, open.trusted(), open.suspects()));
         RunId run = new RunId(job.id(), recorded.epoch() + 1);
         Committer committer = new Committer(cluster, store, run, footing);
         if (!cluster.catalog().commit(Jobs.openNextEpoch(snapshot, recorded)).committed()) {
@@ -171,8 +174,7 @@ final class Driver implements AutoCloseable {
         Leases leases = new Leases(store, cluster.clock(), "TRAIN MODEL " + model.name());
         synchronized (this) {
             epoch = run.epoch();
-            profiles.clear();
-            profiled = assignment.nodes();
+            observations = Optional.of(new Observations(seating));
             attempt = new Attempt(
                     run, footing, seating, leases, new Crew(cluster, assignment, leases, this::handle), committer);
         }
@@ -209,7 +211,45 @@ final class Driver implements AutoCloseable {
         }
     }
 
+    private void rebalance(Attempt current, Observations.Finding finding) {
+        double secondsLeft = status().millisLeft().orElse(Long.MAX_VALUE) / 1e3;
+        Model model = current.footing.recipe().model();
+        Optional<Seating> better = Layouts.rebalance(
+                job, model, current.seating, finding, secondsLeft, Math.min(2 + rebalancings, PATIENCE_MAX));
+        synchronized (this) {
+            if (better.isPresent() && attempt == current && rebalanced.isEmpty()) {
+                rebalanced = better;
+                rebalancings++;
+                handle(new Event.LayoutOutdated(
+                        "the slowest node takes %.2f s an iteration, and new shares promise %.2f s"
+                                .formatted(
+                                        finding.slowestSeconds(),
+                                        better.get().plan().estimate().busiestSeconds())));
+            }
+        }
+    }
+
+    private synchronized Optional<Seating> takeRebalanced(List<Worker> trusted) {
+        Optional<Seating> seating =
+                rebalanced.filter(planned -> Set.copyOf(trusted).containsAll(planned.workers()));
+        rebalanced = Optional.empty();
+        return seating;
+    }
+
+    private void calibrate() {
+        Attempt last = attempt;
+        try {
+            if (last != null) {
+                Calibration.learn(cluster.catalog().latest(), last.seating.costs(), profiles())
+                        .ifPresent(cluster.catalog()::commit);
+            }
+        } catch (ClusterException e) {
+            LOG.debug("The links' cost was not recorded: %s", e.getMessage());
+        }
+    }
+
     private void end(Optional<String> error) {
+        calibrate();
         try {
             while (!closed && !recordEnd(error)) {
                 cluster.clock().sleep(RETRY_DELAY);

@@ -2,6 +2,7 @@ package dev.weft.trainer.job.driver;
 
 import dev.weft.algebra.Step;
 import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.Membership;
 import dev.weft.cluster.rpc.Peer;
@@ -23,6 +24,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Shows the planner the cluster as a gateway knows it from heartbeats. */
@@ -32,11 +34,19 @@ public final class Layouts {
 
     private static final double GAIN_WORTH_A_CHANGE = 1.05;
 
+    /** A new layout costs a drained pipeline, and about this long to commit and to load. */
+    private static final double CHANGE_SECONDS = 3;
+
+    /** Speeds drift, so a layout is not expected to suit for longer than this. */
+    private static final double HORIZON_SECONDS = 600;
+
     private record Candidate(Worker worker, Member member, Capacity capacity) {}
 
     private final Membership membership;
+    private final Catalog catalog;
 
-    public Layouts(Membership membership) {
+    public Layouts(Membership membership, Catalog catalog) {
+        this.catalog = catalog;
         this.membership = membership;
     }
 
@@ -70,7 +80,7 @@ public final class Layouts {
                 .map(member -> member.address().host())
                 .distinct()
                 .count();
-        return hosts == 1 ? Costs.LOOPBACK : Costs.NETWORK;
+        return Calibration.stored(catalog.latest()).orElse(hosts == 1 ? Costs.LOOPBACK : Costs.NETWORK);
     }
 
     /** @param nodes from the statement, which overrides the model; or 0 */
@@ -116,6 +126,38 @@ public final class Layouts {
                 .isPresent();
     }
 
+    /**
+     * The same nodes in the same places, with shares that suit the speeds they have shown, if that would win back its cost.
+     *
+     * @param patience how many times over it must do so
+     */
+    static Optional<Seating> rebalance(
+            Job job, Model model, Seating present, Observations.Finding finding, double secondsLeft, int patience) {
+        Plan plan;
+        try {
+            plan = Planner.rebalance(
+                    model.program(),
+                    geometryOf(model, job.terms().nodes()),
+                    finding.machines(),
+                    present.costs(),
+                    present.plan().layout());
+        } catch (ModelTooLargeException _) {
+            return Optional.empty();
+        }
+        double gain = finding.slowestSeconds() / plan.estimate().busiestSeconds();
+        double cost = CHANGE_SECONDS + finding.slowestSeconds();
+        if (gain < GAIN_WORTH_A_CHANGE || (1 - 1 / gain) * Math.min(secondsLeft, HORIZON_SECONDS) < patience * cost) {
+            return Optional.empty();
+        }
+        List<Seat> seats = IntStream.range(0, present.seats().size())
+                .mapToObj(place -> new Seat(
+                        present.seats().get(place).node(),
+                        plan.estimate().nodes().get(place).memoryBytes()))
+                .toList();
+        return Optional.of(
+                new Seating(plan, finding.machines(), present.costs(), present.workers(), seats, present.stateBytes()));
+    }
+
     private Optional<Seating> seat(Job job, Model model, List<Worker> offered) {
         List<Candidate> candidates = candidates().stream()
                 .filter(candidate -> offered.contains(candidate.worker))
@@ -123,10 +165,11 @@ public final class Layouts {
         if (candidates.isEmpty()) {
             return Optional.empty();
         }
+        List<Machine> machines = machinesOf(candidates, capacity -> capacity.bytesFreeFor(job.id()));
+        Costs costs = costs();
         Plan plan;
         try {
-            List<Machine> machines = machinesOf(candidates, capacity -> capacity.bytesFreeFor(job.id()));
-            plan = Planner.plan(model.program(), geometryOf(model, job.terms().nodes()), machines, costs());
+            plan = Planner.plan(model.program(), geometryOf(model, job.terms().nodes()), machines, costs);
         } catch (ModelTooLargeException _) {
             return Optional.empty();
         }
@@ -142,7 +185,7 @@ public final class Layouts {
         long stateBytes = step.state().values().stream()
                 .mapToLong(operator -> step.operators().get(operator).shape().bytes())
                 .sum();
-        return Optional.of(new Seating(plan, workers, seats, stateBytes));
+        return Optional.of(new Seating(plan, machines, costs, workers, seats, stateBytes));
     }
 
     private List<Candidate> candidates() {

@@ -1,12 +1,15 @@
 package dev.weft.trainer.job.driver;
 
 import dev.weft.planner.Plan;
+import dev.weft.planner.layout.Costs;
+import dev.weft.planner.layout.Machine;
 import dev.weft.trainer.job.protocol.Assignment.Seat;
 import dev.weft.trainer.job.steering.Worker;
 import java.util.List;
 
-/** A plan, and who takes each of its places. */
-record Seating(Plan plan, List<Worker> workers, List<Seat> seats, long stateBytes) {
+/** A plan, what it assumed, and who takes each of its places. */
+record Seating(
+        Plan plan, List<Machine> machines, Costs costs, List<Worker> workers, List<Seat> seats, long stateBytes) {
     long stateBytesPerNode() {
         return stateBytes / plan.layout().nodesPerReplica();
     }

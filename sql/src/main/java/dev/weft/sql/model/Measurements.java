@@ -1,0 +1,84 @@
+package dev.weft.sql.model;
+
+import dev.weft.planner.explain.Explanation;
+import dev.weft.trainer.exec.Activity;
+import dev.weft.trainer.job.driver.NodeProfile;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.ToDoubleFunction;
+
+/** The measured half of {@code EXPLAIN ANALYZE TRAIN}: where each node's time went, beside what was expected. */
+final class Measurements {
+    private record Column(String title, String format, ToDoubleFunction<NodeProfile> value) {}
+
+    private static final List<Column> COLUMNS = List.of(
+            seconds("products", Activity.PRODUCTS),
+            seconds("elements", Activity.ELEMENTWISE),
+            seconds("packing", Activity.PACKING),
+            seconds("sending", Activity.SENDING),
+            seconds("receiving", Activity.RECEIVING),
+            seconds("feed", Activity.FEED),
+            seconds("commit", Activity.COMMIT),
+            seconds("gc", Activity.GARBAGE_COLLECTION),
+            seconds("displaced", Activity.DISPLACED),
+            seconds("waiting", Activity.WAITING),
+            new Column(
+                    "busy", "%10.3f", node -> node.perIteration(node.profile().busySeconds())),
+            new Column("expected", "%10.3f", node -> node.expected().busySeconds()),
+            new Column("GFLOP/s", "%10.0f", Measurements::gigaflops),
+            new Column("expected", "%10.0f", node -> node.flops() / 1e9),
+            new Column(
+                    "MB sent",
+                    "%10.1f",
+                    node -> node.perIteration(node.profile().bytesSent()) / 1e6),
+            new Column("expected", "%10.1f", node -> node.expected().bytesSent() / 1e6),
+            new Column("MB held", "%10.0f", node -> node.profile().peakMemoryBytes() / 1e6));
+
+    private Measurements() {}
+
+    static String text(List<NodeProfile> nodes) {
+        if (nodes.isEmpty()) {
+            return "";
+        }
+        StringBuilder text = new StringBuilder(String.format(
+                Locale.ROOT,
+                "Measured over %,d iterations of the last epoch: %.3f s an iteration, in which %s crossed the sockets (%s expected)\n"
+                        + "Seconds an iteration; \"displaced\" is time when links, commits, queries or the kernel had the processor\n",
+                nodes.getFirst().profile().iterations(),
+                mean(nodes, node -> node.perIteration(node.profile().elapsedSeconds())),
+                Explanation.size(bytesPerIteration(nodes)),
+                Explanation.size(nodes.stream()
+                        .mapToLong(node -> node.expected().bytesSent())
+                        .sum())));
+        text.append("%-22s".formatted("node"));
+        COLUMNS.forEach(column -> text.append("%10s".formatted(column.title())));
+        row(text, "mean", nodes);
+        nodes.forEach(node -> row(text, node.node().toString(), List.of(node)));
+        return text.append('\n').toString();
+    }
+
+    static long bytesPerIteration(List<NodeProfile> nodes) {
+        return (long) nodes.stream()
+                .mapToDouble(node -> node.perIteration(node.profile().bytesSent()))
+                .sum();
+    }
+
+    private static void row(StringBuilder text, String name, List<NodeProfile> nodes) {
+        text.append("\n%-22s".formatted(name));
+        COLUMNS.forEach(
+                column -> text.append(String.format(Locale.ROOT, column.format(), mean(nodes, column.value()))));
+    }
+
+    private static double mean(List<NodeProfile> nodes, ToDoubleFunction<NodeProfile> value) {
+        return nodes.stream().mapToDouble(value).average().orElseThrow();
+    }
+
+    private static double gigaflops(NodeProfile node) {
+        return node.profile().flops() / Math.max(1e-9, node.profile().seconds(Activity.PRODUCTS)) / 1e9;
+    }
+
+    private static Column seconds(String title, Activity activity) {
+        return new Column(
+                title, "%10.3f", node -> node.perIteration(node.profile().seconds(activity)));
+    }
+}
