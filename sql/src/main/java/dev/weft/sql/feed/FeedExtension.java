@@ -9,6 +9,10 @@ import dev.weft.trainer.feed.Feeds;
 import dev.weft.trainer.feed.spool.ClusterFeeds;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import io.trino.spi.Plugin;
+import dev.weft.sql.feed.exact.DoubleAggregates;
+import dev.weft.sql.feed.exact.RealAggregates;
 
 /** Makes a node's {@link Feeds}, and joins it to the SQL engine. */
 public final class FeedExtension implements Extension {
@@ -31,6 +35,16 @@ public final class FeedExtension implements Extension {
     @Override
     public List<TableFunction> tableFunctions() {
         return functions;
+    }
+
+    @Override
+    public List<Plugin> plugins() {
+        return List.of(new Plugin() {
+            @Override
+            public Set<Class<?>> getFunctions() {
+                return Set.of(DoubleAggregates.class, RealAggregates.class);
+            }
+        });
     }
 
     @Override

@@ -28,7 +28,7 @@ import java.util.stream.Collectors;
 /** Runs a model's query for the feed, always at its frozen tables and its recorded time. */
 final class SourceDatabase implements Database {
     /** The feed repeats a failed scan itself, because a scan leaves things behind on the nodes. */
-    private static final Map<String, String> PROPERTIES = Map.of("retry_policy", "NONE");
+    private static final Map<String, String> PROPERTIES = Map.of("retry_policy", "NONE", Query.REPEATABLE, "true");
 
     /** Their tables are generated, and the same every time. */
     private static final List<String> GENERATED_CATALOGS = List.of("tpch", "tpcds");

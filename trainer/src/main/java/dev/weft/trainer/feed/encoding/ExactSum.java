@@ -8,20 +8,21 @@ import java.math.MathContext;
 import java.nio.ByteBuffer;
 
 /**
- * A sum of doubles without rounding, so that it does not depend on their order. It is one fixed-point number wide
- * enough for any double, in digits of 32 bits that are held in longs so that carries can wait.
+ * A sum of doubles without rounding, so that it does not depend on their order. It is a fixed-point number in digits
+ * of 32 bits, which are held in longs so that carries can wait. Only the few digits in use are stored.
  */
 public final class ExactSum {
     /** The unit is 2^-1074, the smallest double. */
     private static final int UNIT_EXPONENT = 1074;
 
-    private static final int DIGITS = 69;
     private static final long DIGIT_MASK = 0xFFFF_FFFFL;
     private static final int ADDS_BETWEEN_CARRIES = 1 << 30;
 
-    public static final int MEMORY_BYTES = DIGITS * Long.BYTES + 48;
+    private long[] digits = {};
 
-    private final long[] digits = new long[DIGITS];
+    /** The place of {@code digits[0]}. */
+    private int lowest;
+
     private int addsSinceCarry;
 
     /** The sum of the infinities and NaNs, which is the same in any order. */
@@ -34,9 +35,13 @@ public final class ExactSum {
             nonFinite += value;
             return;
         }
+        if (value == 0) {
+            return;
+        }
         long mantissa = bits & ((1L << 52) - 1) | (exponent == 0 ? 0 : 1L << 52);
         int position = Math.max(exponent - 1, 0);
-        int digit = position >>> 5;
+        cover(position >>> 5, 3);
+        int digit = (position >>> 5) - lowest;
         int shift = position & 31;
         long sign = bits >> 63 | 1;
         long upper = mantissa >>> (32 - shift);
@@ -60,8 +65,9 @@ public final class ExactSum {
 
     public void add(ExactSum other) {
         carry();
-        for (int digit = 0; digit < DIGITS; digit++) {
-            digits[digit] += other.digits[digit];
+        cover(other.lowest, other.digits.length);
+        for (int digit = 0; digit < other.digits.length; digit++) {
+            digits[other.lowest - lowest + digit] += other.digits[digit];
         }
         nonFinite += other.nonFinite;
         carry();
@@ -111,8 +117,10 @@ public final class ExactSum {
         ByteBuffer buffer = ByteBuffer.wrap(bytes);
         ExactSum sum = new ExactSum();
         sum.nonFinite = buffer.getFloat();
-        int digit = buffer.get();
+        int lowest = buffer.get();
         BigInteger units = new BigInteger(bytes, buffer.position(), buffer.remaining());
+        sum.cover(lowest, units.bitLength() / 32 + 1);
+        int digit = 0;
         for (BigInteger rest = units.abs(); rest.signum() != 0; rest = rest.shiftRight(32)) {
             sum.digits[digit++] = units.signum() * (rest.longValue() & DIGIT_MASK);
         }
@@ -120,19 +128,37 @@ public final class ExactSum {
     }
 
     private BigInteger units() {
-        carry();
-        ByteBuffer bigEndian = ByteBuffer.allocate(DIGITS * Integer.BYTES);
-        for (int digit = DIGITS - 1; digit >= 0; digit--) {
-            bigEndian.putInt((int) digits[digit]);
+        BigInteger units = BigInteger.ZERO;
+        for (int digit = digits.length - 1; digit >= 0; digit--) {
+            units = units.shiftLeft(32).add(BigInteger.valueOf(digits[digit]));
         }
-        return new BigInteger(bigEndian.array());
+        return units.shiftLeft(32 * lowest);
     }
 
-    /** Leaves two's complement: every digit below 2^32, and the sign in the last. */
+    /** Makes room for some digits, from a place upwards. */
+    private void cover(int place, int count) {
+        if (count == 0 || place >= lowest && place + count <= lowest + digits.length) {
+            return;
+        }
+        if (digits.length == 0) {
+            lowest = place;
+        }
+        int from = Math.min(place, lowest);
+        long[] wider = new long[Math.max(place + count, lowest + digits.length) - from];
+        System.arraycopy(digits, 0, wider, lowest - from, digits.length);
+        digits = wider;
+        lowest = from;
+    }
+
+    /** Brings every digit back to 32 bits. Digits may be negative, so the sign needs no care. */
     private void carry() {
-        for (int digit = 0; digit < DIGITS - 1; digit++) {
-            digits[digit + 1] += digits[digit] >> 32;
-            digits[digit] &= DIGIT_MASK;
+        for (int digit = 0; digit < digits.length; digit++) {
+            long carried = digits[digit] / (DIGIT_MASK + 1);
+            if (carried != 0) {
+                cover(lowest + digit + 1, 1);
+                digits[digit + 1] += carried;
+                digits[digit] -= carried << 32;
+            }
         }
         addsSinceCarry = 0;
     }

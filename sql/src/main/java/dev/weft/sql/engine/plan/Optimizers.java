@@ -1,0 +1,47 @@
+package dev.weft.sql.engine.plan;
+
+import com.google.inject.Inject;
+import dev.weft.sql.extension.Query;
+import io.trino.metadata.Metadata;
+import io.trino.sql.planner.PlanOptimizers;
+import io.trino.sql.planner.PlanOptimizersFactory;
+import io.trino.sql.planner.optimizations.AdaptivePlanOptimizer;
+import io.trino.sql.planner.optimizations.PlanOptimizer;
+import io.trino.sql.planner.plan.PlanNode;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Trino's optimizers, with ours among them. */
+public final class Optimizers implements PlanOptimizersFactory {
+    /** Trino's first two remove sugar, prune columns and merge each LIMIT with its sort. */
+    private static final int CLEANING_OPTIMIZERS = 2;
+
+    private final PlanOptimizers trinos;
+    private final List<PlanOptimizer> all;
+
+    private record WhenRepeatable(PlanOptimizer optimizer) implements PlanOptimizer {
+        @Override
+        public PlanNode optimize(PlanNode plan, Context context) {
+            return context.session().getSystemProperty(Query.REPEATABLE, Boolean.class) ? optimizer.optimize(plan, context) : plan;
+        }
+    }
+
+    @Inject
+    Optimizers(PlanOptimizers trinos, Metadata metadata) {
+        this.trinos = trinos;
+        List<PlanOptimizer> optimizers = new ArrayList<>(trinos.getPlanOptimizers());
+        optimizers.add(CLEANING_OPTIMIZERS, new WhenRepeatable(new BreakTies()));
+        optimizers.addAll(0, List.of(new WhenRepeatable(new RefuseChance()), new WhenRepeatable(new MakeAggregatesExact(metadata)), new SplitTableFunctions()));
+        all = List.copyOf(optimizers);
+    }
+
+    @Override
+    public List<PlanOptimizer> getPlanOptimizers() {
+        return all;
+    }
+
+    @Override
+    public List<AdaptivePlanOptimizer> getAdaptivePlanOptimizers() {
+        return trinos.getAdaptivePlanOptimizers();
+    }
+}
