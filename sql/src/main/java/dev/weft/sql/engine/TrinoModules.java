@@ -3,10 +3,14 @@ package dev.weft.sql.engine;
 import com.google.inject.Binder;
 import com.google.inject.Module;
 import com.google.inject.Singleton;
+import com.google.inject.multibindings.Multibinder;
 import com.google.inject.multibindings.OptionalBinder;
 import com.google.inject.util.Modules;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.sql.connector.Scopes;
+import dev.weft.sql.engine.plan.Optimizers;
+import dev.weft.sql.engine.plan.RepeatableProperty;
+import dev.weft.sql.engine.plan.StreamingPlanner;
 import dev.weft.sql.extension.Extension;
 import io.airlift.configuration.ConfigurationAwareModule;
 import io.airlift.configuration.ConfigurationFactory;
@@ -16,6 +20,7 @@ import io.airlift.jmx.JmxModule;
 import io.airlift.json.JsonModule;
 import io.airlift.node.NodeModule;
 import io.airlift.tracing.TracingModule;
+import io.trino.SystemSessionPropertiesProvider;
 import io.trino.connector.CatalogManagerModule;
 import io.trino.eventlistener.EventListenerModule;
 import io.trino.exchange.ExchangeManagerModule;
@@ -36,6 +41,9 @@ import io.trino.server.ServerMainModule;
 import io.trino.server.SessionSupplier;
 import io.trino.server.security.ServerSecurityModule;
 import io.trino.sql.parser.SqlParser;
+import io.trino.sql.planner.LocalExecutionPlanner;
+import io.trino.sql.planner.PlanOptimizers;
+import io.trino.sql.planner.PlanOptimizersFactory;
 import io.trino.transaction.TransactionManagerModule;
 import java.util.List;
 import org.weakref.jmx.guice.MBeanModule;
@@ -47,6 +55,10 @@ final class TrinoModules {
     static List<Module> of(ClusterNode node, Dialect dialect, Scopes scopes, List<Extension> extensions) {
         Module replacements = binder -> {
             binder.bind(SqlParser.class).toInstance(dialect);
+            binder.bind(LocalExecutionPlanner.class).to(StreamingPlanner.class).in(Singleton.class);
+            Multibinder.newSetBinder(binder, SystemSessionPropertiesProvider.class)
+                    .addBinding()
+                    .to(RepeatableProperty.class);
             if (node.self().gateway()) {
                 bindGateway(binder, node, scopes);
                 binder.install(WebResource.serving(extensions));
@@ -94,6 +106,8 @@ final class TrinoModules {
                 .setBinding()
                 .to(InternalSessions.class)
                 .in(Singleton.class);
+        binder.bind(PlanOptimizersFactory.class).to(Optimizers.class).in(Singleton.class);
+        binder.bind(PlanOptimizers.class).in(Singleton.class);
         binder.bind(GatewayQueries.class).in(Singleton.class);
     }
 

@@ -23,6 +23,9 @@ public record Query(
         FrozenTables frozen,
         Optional<Snapshot> snapshot,
         Map<String, String> properties) {
+    /** The session property under which a query gives the same rows every time, or is refused. */
+    public static final String REPEATABLE = "repeatable_results";
+
     public Query {
         properties = Map.copyOf(properties);
     }

@@ -4,15 +4,15 @@ import dev.weft.cluster.ClusterNode;
 import dev.weft.sql.extension.Extension;
 import dev.weft.sql.extension.Queries;
 import dev.weft.sql.extension.TableFunction;
+import dev.weft.sql.feed.exact.DoubleAggregates;
+import dev.weft.sql.feed.exact.RealAggregates;
 import dev.weft.store.Store;
 import dev.weft.trainer.feed.Feeds;
 import dev.weft.trainer.feed.spool.ClusterFeeds;
+import io.trino.spi.Plugin;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
-import io.trino.spi.Plugin;
-import dev.weft.sql.feed.exact.DoubleAggregates;
-import dev.weft.sql.feed.exact.RealAggregates;
 
 /** Makes a node's {@link Feeds}, and joins it to the SQL engine. */
 public final class FeedExtension implements Extension {

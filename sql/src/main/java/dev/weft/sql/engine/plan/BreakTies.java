@@ -39,7 +39,13 @@ record BreakTies() implements PlanOptimizer {
     @Override
     public PlanNode optimize(PlanNode plan, Context context) {
         return PlanRewrite.bottomUp(plan, node -> switch (node) {
-            case TopNNode top -> new TopNNode(top.getId(), top.getSource(), top.getCount(), total(top.getOrderingScheme(), top), top.getStep());
+            case TopNNode top ->
+                new TopNNode(
+                        top.getId(),
+                        top.getSource(),
+                        top.getCount(),
+                        total(top.getOrderingScheme(), top),
+                        top.getStep());
             case SortNode sort ->
                 new SortNode(sort.getId(), sort.getSource(), total(sort.getOrderingScheme(), sort), sort.isPartial());
             case LimitNode limit when !limit.isWithTies() && !isOrdered(limit) -> throw unordered("LIMIT");
@@ -53,10 +59,12 @@ record BreakTies() implements PlanOptimizer {
     static Optional<OrderingScheme> total(Optional<OrderingScheme> order, List<Symbol> columns, String construct) {
         Map<Symbol, SortOrder> keys = new LinkedHashMap<>();
         order.ifPresent(given -> given.orderBy().forEach(key -> keys.put(key, given.ordering(key))));
-        for (Symbol column : columns.stream().sorted(Comparator.comparing(Symbol::name)).toList()) {
+        for (Symbol column :
+                columns.stream().sorted(Comparator.comparing(Symbol::name)).toList()) {
             if (!column.type().isOrderable()) {
                 throw Unrepeatable.because(
-                        construct + " over a column of type " + column.type().getDisplayName(), "tied rows could not be put in order");
+                        construct + " over a column of type " + column.type().getDisplayName(),
+                        "tied rows could not be put in order");
             }
             keys.putIfAbsent(column, SortOrder.ASC_NULLS_LAST);
         }
@@ -64,22 +72,28 @@ record BreakTies() implements PlanOptimizer {
     }
 
     private static OrderingScheme total(OrderingScheme order, PlanNode node) {
-        return total(Optional.of(order), node.getOutputSymbols(), "ORDER BY with LIMIT or OFFSET").orElseThrow();
+        return total(Optional.of(order), node.getOutputSymbols(), "ORDER BY with LIMIT or OFFSET")
+                .orElseThrow();
     }
 
     /** Functions that treat tied rows alike must keep their ties, so the others get a window of their own. */
     private static PlanNode total(WindowNode window, PlanNodeIdAllocator ids) {
-        Map<Symbol, WindowNode.Function> byPosition = Maps.filterValues(window.getWindowFunctions(), BreakTies::seesPositions);
+        Map<Symbol, WindowNode.Function> byPosition =
+                Maps.filterValues(window.getWindowFunctions(), BreakTies::seesPositions);
         if (byPosition.isEmpty()) {
             return window;
         }
-        Map<Symbol, WindowNode.Function> byPeers = Maps.filterKeys(window.getWindowFunctions(), output -> !byPosition.containsKey(output));
+        Map<Symbol, WindowNode.Function> byPeers =
+                Maps.filterKeys(window.getWindowFunctions(), output -> !byPosition.containsKey(output));
         List<Symbol> columns = window.getSource().getOutputSymbols().stream()
                 .filter(column -> !window.getPartitionBy().contains(column))
                 .toList();
-        var specification = new DataOrganizationSpecification(window.getPartitionBy(), total(window.getOrderingScheme(), columns, "this window function"));
+        var specification = new DataOrganizationSpecification(
+                window.getPartitionBy(), total(window.getOrderingScheme(), columns, "this window function"));
         PlanNode result = new WindowNode(window.getId(), window.getSource(), specification, byPosition, Set.of(), 0);
-        return byPeers.isEmpty() ? result : new WindowNode(ids.getNextId(), result, window.getSpecification(), byPeers, Set.of(), 0);
+        return byPeers.isEmpty()
+                ? result
+                : new WindowNode(ids.getNextId(), result, window.getSpecification(), byPeers, Set.of(), 0);
     }
 
     private static boolean seesPositions(WindowNode.Function function) {
@@ -88,9 +102,14 @@ record BreakTies() implements PlanOptimizer {
         boolean whole = frame.getStartType() == UNBOUNDED_PRECEDING && frame.getEndType() == UNBOUNDED_FOLLOWING;
         boolean countsRows = frame.getType() == WindowFrameType.ROWS;
         if (BY_POSITION_IN_FRAME.contains(name)) {
-            boolean firstSoFar = name.equals("first_value") && frame.getStartType() == UNBOUNDED_PRECEDING && frame.getEndType() == CURRENT_ROW && !function.isIgnoreNulls();
+            boolean firstSoFar = name.equals("first_value")
+                    && frame.getStartType() == UNBOUNDED_PRECEDING
+                    && frame.getEndType() == CURRENT_ROW
+                    && !function.isIgnoreNulls();
             if (!countsRows && !whole && !firstSoFar) {
-                throw Unrepeatable.because(name + "() with this frame", "its result depends on the order of tied rows; give it a ROWS frame");
+                throw Unrepeatable.because(
+                        name + "() with this frame",
+                        "its result depends on the order of tied rows; give it a ROWS frame");
             }
             return true;
         }
@@ -101,7 +120,8 @@ record BreakTies() implements PlanOptimizer {
     private static boolean isOrdered(PlanNode node) {
         return switch (node) {
             case SortNode _, TopNNode _ -> true;
-            case LimitNode _, OffsetNode _, ProjectNode _ -> node.getOutputSymbols().isEmpty() || isOrdered(node.getSources().getFirst());
+            case LimitNode _, OffsetNode _, ProjectNode _ ->
+                node.getOutputSymbols().isEmpty() || isOrdered(node.getSources().getFirst());
             default -> false;
         };
     }

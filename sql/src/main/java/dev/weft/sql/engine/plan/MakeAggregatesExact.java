@@ -33,21 +33,37 @@ record MakeAggregatesExact(Metadata metadata) implements PlanOptimizer {
             Set.of("sum", "avg", "variance", "var_samp", "var_pop", "stddev", "stddev_samp", "stddev_pop");
 
     private static final Set<String> ORDER_FREE = Set.of(
-            "count", "count_if", "min", "max", "bool_and", "bool_or", "every", "bitwise_and_agg", "bitwise_or_agg", "bitwise_xor_agg",
-            "checksum", "approx_distinct", "histogram");
+            "count",
+            "count_if",
+            "min",
+            "max",
+            "bool_and",
+            "bool_or",
+            "every",
+            "bitwise_and_agg",
+            "bitwise_or_agg",
+            "bitwise_xor_agg",
+            "checksum",
+            "approx_distinct",
+            "histogram");
 
     private static final Set<String> SAFE_WHEN_ORDERED = Set.of("array_agg", "listagg", "map_agg", "multimap_agg");
 
     @Override
     public PlanNode optimize(PlanNode plan, Context context) {
         return PlanRewrite.bottomUp(plan, node -> switch (node) {
-            case AggregationNode aggregation -> AggregationNode.builderFrom(aggregation)
-                    .setAggregations(Maps.transformValues(aggregation.getAggregations(), this::exact))
-                    .build();
-            case WindowNode window -> new WindowNode(
-                    window.getId(), window.getSource(), window.getSpecification(),
-                    Maps.transformValues(window.getWindowFunctions(), this::exact),
-                    window.getPrePartitionedInputs(), window.getPreSortedOrderPrefix());
+            case AggregationNode aggregation ->
+                AggregationNode.builderFrom(aggregation)
+                        .setAggregations(Maps.transformValues(aggregation.getAggregations(), this::exact))
+                        .build();
+            case WindowNode window ->
+                new WindowNode(
+                        window.getId(),
+                        window.getSource(),
+                        window.getSpecification(),
+                        Maps.transformValues(window.getWindowFunctions(), this::exact),
+                        window.getPrePartitionedInputs(),
+                        window.getPreSortedOrderPrefix());
             default -> node;
         });
     }
@@ -55,7 +71,9 @@ record MakeAggregatesExact(Metadata metadata) implements PlanOptimizer {
     private Aggregation exact(Aggregation call) {
         return new Aggregation(
                 exact(call.getResolvedFunction(), call.getOrderingScheme().isPresent()),
-                call.getArguments(), call.isDistinct(), call.getFilter(),
+                call.getArguments(),
+                call.isDistinct(),
+                call.getFilter(),
                 total(call.getResolvedFunction(), call.getOrderingScheme(), call.getArguments()),
                 call.getMask());
     }
@@ -68,14 +86,18 @@ record MakeAggregatesExact(Metadata metadata) implements PlanOptimizer {
                 exact(call.getResolvedFunction(), call.getOrderingScheme().isPresent()),
                 call.getArguments(),
                 total(call.getResolvedFunction(), call.getOrderingScheme(), call.getArguments()),
-                call.getFrame(), call.isIgnoreNulls(), call.isDistinct());
+                call.getFrame(),
+                call.isIgnoreNulls(),
+                call.isDistinct());
     }
 
     private ResolvedFunction exact(ResolvedFunction function, boolean ordered) {
         String name = function.name().functionName();
         Type result = function.signature().getReturnType();
         if (ARITHMETIC.contains(name) && (result.equals(DOUBLE) || result.equals(REAL))) {
-            return metadata.resolveBuiltinFunction(EXACT + name, TypeDescriptorProvider.fromTypes(function.signature().getArgumentTypes()));
+            return metadata.resolveBuiltinFunction(
+                    EXACT + name,
+                    TypeDescriptorProvider.fromTypes(function.signature().getArgumentTypes()));
         }
         // The other sums are of integers, decimals and intervals, which lose nothing, or of matrices, which do.
         if (ARITHMETIC.contains(name) && result.isOrderable()
@@ -86,17 +108,24 @@ record MakeAggregatesExact(Metadata metadata) implements PlanOptimizer {
         }
         String advice = SAFE_WHEN_ORDERED.contains(name)
                 ? "; give it an ORDER BY"
-                : name.equals("max_by") || name.equals("min_by") ? "; " + name.substring(0, 3) + "(ROW(key, value))[2] does not" : "";
-        String spelling = name.equals("any_value") || name.equals("arbitrary") ? "arbitrary() or any_value()" : name + "()";
+                : name.equals("max_by") || name.equals("min_by")
+                        ? "; " + name.substring(0, 3) + "(ROW(key, value))[2] does not"
+                        : "";
+        String spelling =
+                name.equals("any_value") || name.equals("arbitrary") ? "arbitrary() or any_value()" : name + "()";
         throw Unrepeatable.because(spelling, "its result depends on the order in which rows arrive" + advice);
     }
 
-    private static Optional<OrderingScheme> total(ResolvedFunction function, Optional<OrderingScheme> order, List<Expression> arguments) {
+    private static Optional<OrderingScheme> total(
+            ResolvedFunction function, Optional<OrderingScheme> order, List<Expression> arguments) {
         String name = function.name().functionName();
         if (!SAFE_WHEN_ORDERED.contains(name)) {
             return order;
         }
-        List<Symbol> values = arguments.stream().filter(Reference.class::isInstance).map(Symbol::from).toList();
+        List<Symbol> values = arguments.stream()
+                .filter(Reference.class::isInstance)
+                .map(Symbol::from)
+                .toList();
         return BreakTies.total(order, values, name + "()");
     }
 }

@@ -22,7 +22,9 @@ public final class Optimizers implements PlanOptimizersFactory {
     private record WhenRepeatable(PlanOptimizer optimizer) implements PlanOptimizer {
         @Override
         public PlanNode optimize(PlanNode plan, Context context) {
-            return context.session().getSystemProperty(Query.REPEATABLE, Boolean.class) ? optimizer.optimize(plan, context) : plan;
+            return context.session().getSystemProperty(Query.REPEATABLE, Boolean.class)
+                    ? optimizer.optimize(plan, context)
+                    : plan;
         }
     }
 
@@ -31,7 +33,12 @@ public final class Optimizers implements PlanOptimizersFactory {
         this.trinos = trinos;
         List<PlanOptimizer> optimizers = new ArrayList<>(trinos.getPlanOptimizers());
         optimizers.add(CLEANING_OPTIMIZERS, new WhenRepeatable(new BreakTies()));
-        optimizers.addAll(0, List.of(new WhenRepeatable(new RefuseChance()), new WhenRepeatable(new MakeAggregatesExact(metadata)), new SplitTableFunctions()));
+        optimizers.addAll(
+                0,
+                List.of(
+                        new WhenRepeatable(new RefuseChance()),
+                        new WhenRepeatable(new MakeAggregatesExact(metadata)),
+                        new SplitTableFunctions()));
         all = List.copyOf(optimizers);
     }
 

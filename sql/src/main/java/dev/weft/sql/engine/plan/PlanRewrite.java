@@ -9,7 +9,8 @@ final class PlanRewrite {
 
     /** Applies a rule to every node, after its sources. */
     static PlanNode bottomUp(PlanNode node, UnaryOperator<PlanNode> rule) {
-        List<PlanNode> sources = node.getSources().stream().map(source -> bottomUp(source, rule)).toList();
+        List<PlanNode> sources =
+                node.getSources().stream().map(source -> bottomUp(source, rule)).toList();
         return rule.apply(sources.equals(node.getSources()) ? node : node.replaceChildren(sources));
     }
 }

@@ -16,16 +16,26 @@ record RefuseChance() implements PlanOptimizer {
 
     @Override
     public PlanNode optimize(PlanNode plan, Context context) {
-        ExpressionExtractor.extractExpressions(plan).stream().flatMap(IrUtils::preOrder).forEach(expression -> {
-            if (expression instanceof Call call && !call.function().deterministic()) {
-                throw Unrepeatable.because(call.function().name().functionName() + "()", "training must be able to read the same rows again");
-            }
-        });
+        ExpressionExtractor.extractExpressions(plan).stream()
+                .flatMap(IrUtils::preOrder)
+                .forEach(expression -> {
+                    if (expression instanceof Call call && !call.function().deterministic()) {
+                        throw Unrepeatable.because(
+                                call.function().name().functionName() + "()",
+                                "training must be able to read the same rows again");
+                    }
+                });
         return PlanRewrite.bottomUp(plan, node -> switch (node) {
-            case SampleNode _ -> throw Unrepeatable.because("TABLESAMPLE", "it picks other rows each time, and training takes its own sample anyway");
-            case PatternRecognitionNode _ -> throw Unrepeatable.because("MATCH_RECOGNIZE", "its matches depend on the order of tied rows");
-            case TableFunctionNode function when !REPEATABLE_TABLE_FUNCTIONS.contains(function.getName()) ->
-                throw Unrepeatable.because(function.getName() + "()", "its rows are no part of the snapshot; copy them into a table first");
+            case SampleNode _ ->
+                throw Unrepeatable.because(
+                        "TABLESAMPLE", "it picks other rows each time, and training takes its own sample anyway");
+            case PatternRecognitionNode _ ->
+                throw Unrepeatable.because("MATCH_RECOGNIZE", "its matches depend on the order of tied rows");
+            case TableFunctionNode function
+            when !REPEATABLE_TABLE_FUNCTIONS.contains(function.getName()) ->
+                throw Unrepeatable.because(
+                        function.getName() + "()",
+                        "its rows are no part of the snapshot; copy them into a table first");
             default -> node;
         });
     }

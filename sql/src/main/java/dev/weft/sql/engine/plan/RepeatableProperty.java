@@ -9,6 +9,9 @@ public final class RepeatableProperty implements SystemSessionPropertiesProvider
     @Override
     public List<PropertyMetadata<?>> getSessionProperties() {
         return List.of(PropertyMetadata.booleanProperty(
-                Query.REPEATABLE, "Run queries as a model's source is run: with exact sums, ties broken, and chance refused", false, false));
+                Query.REPEATABLE,
+                "Run queries as a model's source is run: with exact sums, ties broken, and chance refused",
+                false,
+                false));
     }
 }

@@ -35,18 +35,25 @@ record StreamingFunctionFactory(TableFunctionOperatorFactory original) implement
     @Override
     public Operator createOperator(DriverContext driver) {
         OperatorContext context = driver.addOperatorContext(
-                this.<Integer>field("operatorId"), this.<PlanNodeId>field("planNodeId"), StreamingFunctionOperator.class.getSimpleName());
+                this.<Integer>field("operatorId"),
+                this.<PlanNodeId>field("planNodeId"),
+                StreamingFunctionOperator.class.getSimpleName());
         List<List<Integer>> required = field("requiredChannels");
         List<PassThroughColumnSpecification> passedThrough = field("passThroughSpecifications");
         Channels channels = new Channels(
                 Ints.toArray(required.getFirst()),
                 this.<Integer>field("properChannelsCount"),
-                passedThrough.stream().mapToInt(PassThroughColumnSpecification::inputChannel).toArray());
+                passedThrough.stream()
+                        .mapToInt(PassThroughColumnSpecification::inputChannel)
+                        .toArray());
         StreamingProcessors provider = field("tableFunctionProvider");
         CatalogHandle catalog = field("catalogHandle");
         ConnectorTableFunctionHandle handle = field("functionHandle");
         return new StreamingFunctionOperator(
-                context, channels, () -> provider.getDataProcessor(context.getSession().toConnectorSession(catalog), handle), this.<Boolean>field("pruneWhenEmpty"));
+                context,
+                channels,
+                () -> provider.getDataProcessor(context.getSession().toConnectorSession(catalog), handle),
+                this.<Boolean>field("pruneWhenEmpty"));
     }
 
     @Override

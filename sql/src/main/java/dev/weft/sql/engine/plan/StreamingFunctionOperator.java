@@ -35,7 +35,11 @@ final class StreamingFunctionOperator implements Operator {
     private boolean inputEnded;
     private boolean finished;
 
-    StreamingFunctionOperator(OperatorContext context, Channels channels, Supplier<TableFunctionDataProcessor> processors, boolean skipsEmptyInput) {
+    StreamingFunctionOperator(
+            OperatorContext context,
+            Channels channels,
+            Supplier<TableFunctionDataProcessor> processors,
+            boolean skipsEmptyInput) {
         this.context = context;
         this.channels = channels;
         this.processors = processors;
@@ -76,7 +80,8 @@ final class StreamingFunctionOperator implements Operator {
         if (processor == null) {
             processor = processors.get();
         }
-        return switch (processor.process(input == null ? null : List.of(Optional.of(input.getColumns(channels.required()))))) {
+        return switch (processor.process(
+                input == null ? null : List.of(Optional.of(input.getColumns(channels.required()))))) {
             case TableFunctionProcessorState.Finished _ -> {
                 finished = true;
                 yield null;
@@ -102,9 +107,12 @@ final class StreamingFunctionOperator implements Operator {
         Arrays.setAll(blocks, channel -> channel < channels.proper() ? result.getBlock(channel) : null);
         if (channels.passedThrough().length > 0) {
             int[] positions = new int[rows];
-            Arrays.setAll(positions, row -> Math.toIntExact(BIGINT.getLong(result.getBlock(channels.proper()), row) - rowsBefore));
+            Arrays.setAll(
+                    positions,
+                    row -> Math.toIntExact(BIGINT.getLong(result.getBlock(channels.proper()), row) - rowsBefore));
             for (int column = 0; column < channels.passedThrough().length; column++) {
-                blocks[channels.proper() + column] = input.getBlock(channels.passedThrough()[column]).getPositions(positions, 0, rows);
+                blocks[channels.proper() + column] =
+                        input.getBlock(channels.passedThrough()[column]).getPositions(positions, 0, rows);
             }
         }
         return new Page(rows, blocks);

@@ -43,20 +43,91 @@ import java.util.Optional;
 /** Plans a task as Trino does, and then lets the table functions that can stream do so. */
 public final class StreamingPlanner extends LocalExecutionPlanner {
     @Inject
-    StreamingPlanner(PlannerContext plannerContext, Optional<ExplainAnalyzeContext> explainAnalyzeContext, PageSourceManager pageSourceManager, IndexManager indexManager, PartitionFunctionProvider partitionFunctionProvider, PageSinkManager pageSinkManager, DirectExchangeClientSupplier directExchangeClientSupplier, ExpressionCompiler expressionCompiler, PageFunctionCompiler pageFunctionCompiler, JoinFilterFunctionCompiler joinFilterFunctionCompiler, IndexJoinLookupStats indexJoinLookupStats, TaskManagerConfig taskManagerConfig, SpillerFactory spillerFactory, QueryDataEncoders encoders, Optional<SpoolingManager> spoolingManager, SingleStreamSpillerFactory singleStreamSpillerFactory, PartitioningSpillerFactory partitioningSpillerFactory, PagesIndex.Factory pagesIndexFactory, JoinCompiler joinCompiler, FlatHashStrategyCompiler hashStrategyCompiler, OrderingCompiler orderingCompiler, DynamicFilterConfig dynamicFilterConfig, BlockTypeOperators blockTypeOperators, TypeOperators typeOperators, NullSafeHashCompiler hashCompiler, TableExecuteContextManager tableExecuteContextManager, ExchangeManagerRegistry exchangeManagerRegistry, NodeVersion version, CompilerConfig compilerConfig) {
-        super(plannerContext, explainAnalyzeContext, pageSourceManager, indexManager, partitionFunctionProvider, pageSinkManager, directExchangeClientSupplier, expressionCompiler, pageFunctionCompiler, joinFilterFunctionCompiler, indexJoinLookupStats, taskManagerConfig, spillerFactory, encoders, spoolingManager, singleStreamSpillerFactory, partitioningSpillerFactory, pagesIndexFactory, joinCompiler, hashStrategyCompiler, orderingCompiler, dynamicFilterConfig, blockTypeOperators, typeOperators, hashCompiler, tableExecuteContextManager, exchangeManagerRegistry, version, compilerConfig);
+    StreamingPlanner(
+            PlannerContext plannerContext,
+            Optional<ExplainAnalyzeContext> explainAnalyzeContext,
+            PageSourceManager pageSourceManager,
+            IndexManager indexManager,
+            PartitionFunctionProvider partitionFunctionProvider,
+            PageSinkManager pageSinkManager,
+            DirectExchangeClientSupplier directExchangeClientSupplier,
+            ExpressionCompiler expressionCompiler,
+            PageFunctionCompiler pageFunctionCompiler,
+            JoinFilterFunctionCompiler joinFilterFunctionCompiler,
+            IndexJoinLookupStats indexJoinLookupStats,
+            TaskManagerConfig taskManagerConfig,
+            SpillerFactory spillerFactory,
+            QueryDataEncoders encoders,
+            Optional<SpoolingManager> spoolingManager,
+            SingleStreamSpillerFactory singleStreamSpillerFactory,
+            PartitioningSpillerFactory partitioningSpillerFactory,
+            PagesIndex.Factory pagesIndexFactory,
+            JoinCompiler joinCompiler,
+            FlatHashStrategyCompiler hashStrategyCompiler,
+            OrderingCompiler orderingCompiler,
+            DynamicFilterConfig dynamicFilterConfig,
+            BlockTypeOperators blockTypeOperators,
+            TypeOperators typeOperators,
+            NullSafeHashCompiler hashCompiler,
+            TableExecuteContextManager tableExecuteContextManager,
+            ExchangeManagerRegistry exchangeManagerRegistry,
+            NodeVersion version,
+            CompilerConfig compilerConfig) {
+        super(
+                plannerContext,
+                explainAnalyzeContext,
+                pageSourceManager,
+                indexManager,
+                partitionFunctionProvider,
+                pageSinkManager,
+                directExchangeClientSupplier,
+                expressionCompiler,
+                pageFunctionCompiler,
+                joinFilterFunctionCompiler,
+                indexJoinLookupStats,
+                taskManagerConfig,
+                spillerFactory,
+                encoders,
+                spoolingManager,
+                singleStreamSpillerFactory,
+                partitioningSpillerFactory,
+                pagesIndexFactory,
+                joinCompiler,
+                hashStrategyCompiler,
+                orderingCompiler,
+                dynamicFilterConfig,
+                blockTypeOperators,
+                typeOperators,
+                hashCompiler,
+                tableExecuteContextManager,
+                exchangeManagerRegistry,
+                version,
+                compilerConfig);
     }
 
     @Override
-    public LocalExecutionPlan plan(TaskContext task, PlanNode root, List<Symbol> outputLayout, List<PlanNodeId> sourceOrder, OutputFactory output) {
+    public LocalExecutionPlan plan(
+            TaskContext task,
+            PlanNode root,
+            List<Symbol> outputLayout,
+            List<PlanNodeId> sourceOrder,
+            OutputFactory output) {
         LocalExecutionPlan plan = super.plan(task, root, outputLayout, sourceOrder, output);
-        return new LocalExecutionPlan(plan.getDriverFactories().stream().map(StreamingPlanner::streaming).toList(), plan.getPartitionedSourceOrder());
+        return new LocalExecutionPlan(
+                plan.getDriverFactories().stream()
+                        .map(StreamingPlanner::streaming)
+                        .toList(),
+                plan.getPartitionedSourceOrder());
     }
 
     private static DriverFactory streaming(DriverFactory pipeline) {
         return new DriverFactory(
-                pipeline.getPipelineId(), pipeline.isInputDriver(), pipeline.isOutputDriver(),
-                pipeline.getOperatorFactories().stream().map(StreamingFunctionFactory::replacing).toList(),
+                pipeline.getPipelineId(),
+                pipeline.isInputDriver(),
+                pipeline.isOutputDriver(),
+                pipeline.getOperatorFactories().stream()
+                        .map(StreamingFunctionFactory::replacing)
+                        .toList(),
                 pipeline.getDriverInstances());
     }
 }

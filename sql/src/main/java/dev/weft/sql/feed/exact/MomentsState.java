@@ -17,7 +17,9 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** The moments of one group, or of whichever of many groups is current. */
-@AccumulatorStateMetadata(stateFactoryClass = MomentsState.Factory.class, stateSerializerClass = MomentsState.Serializer.class)
+@AccumulatorStateMetadata(
+        stateFactoryClass = MomentsState.Factory.class,
+        stateSerializerClass = MomentsState.Serializer.class)
 public interface MomentsState extends AccumulatorState {
     Moments moments();
 
