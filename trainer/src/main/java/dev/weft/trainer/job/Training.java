@@ -21,6 +21,7 @@ import dev.weft.trainer.job.ledger.Order;
 import dev.weft.trainer.job.steering.Status;
 import dev.weft.trainer.model.Model;
 import dev.weft.trainer.model.Models;
+import dev.weft.trainer.version.Damage;
 import dev.weft.trainer.version.Version;
 import dev.weft.trainer.version.Versions;
 import java.util.List;
@@ -62,6 +63,22 @@ public final class Training implements AutoCloseable {
 
     /** Returns once the job is in the catalog. It trains on the source as it is now. */
     public Receipt submit(String name, Order order) {
+        Receipt receipt = record(name, order);
+        // A job of no iterations computes a lost version again, or says that it cannot.
+        return receipt instanceof AlreadyThere(var latest) && isLost(latest)
+                ? record(name, order.withExtent(new Order.Iterations(0)))
+                : receipt;
+    }
+
+    private boolean isLost(Version version) {
+        try {
+            return Damage.whatIsLost(version, store).isPresent();
+        } catch (ClusterException _) {
+            return false;
+        }
+    }
+
+    private Receipt record(String name, Order order) {
         try (PinnedSnapshot pin = store.pin()) {
             Model model = Models.get(pin.snapshot(), name);
             Optional<Receipt> earlier = alreadyOrdered(pin.snapshot(), model, order);

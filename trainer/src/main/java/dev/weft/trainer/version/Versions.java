@@ -71,17 +71,27 @@ public final class Versions {
             transaction.put(recipeKey, recipe, recipe.source().files());
         }
         put(transaction, model, version);
-        List<Version> older = all(transaction.snapshot(), model);
-        int surplus = Math.max(0, older.size() + 1 - model.options().keepVersions());
-        older.subList(0, surplus).forEach(old -> transaction.delete(key(model, old.number())));
+        keepOnly(transaction, model, model.options().keepVersions() - 1, recipe.after());
+    }
 
-        long oldestKept = surplus < older.size() ? older.get(surplus).number() : version.number();
-        long oldestNeeded = oldestKept > recipe.after()
-                ? recipe.after()
-                : recipe(transaction.snapshot(), model, oldestKept)
+    /** Lets go of the versions that the model's {@code keep_versions} no longer covers. */
+    public static void trim(Transaction.Builder transaction, Model model) {
+        requireUnchanged(transaction, model);
+        keepOnly(transaction, model, model.options().keepVersions(), Long.MAX_VALUE);
+    }
+
+    /** Deletes all but the snapshot's latest versions, and the recipes before {@code inUse} that made none of those. */
+    private static void keepOnly(Transaction.Builder transaction, Model model, int count, long inUse) {
+        Snapshot snapshot = transaction.snapshot();
+        List<Version> versions = all(snapshot, model);
+        int surplus = Math.max(0, versions.size() - count);
+        versions.subList(0, surplus).forEach(old -> transaction.delete(key(model, old.number())));
+        long oldestNeeded = surplus == versions.size()
+                ? inUse
+                : recipe(snapshot, model, versions.get(surplus).number())
                         .orElseThrow()
                         .after();
-        for (Entry entry : transaction.snapshot().scan(recipePrefix(model))) {
+        for (Entry entry : snapshot.scan(recipePrefix(model))) {
             if (entry.as(Recipe.class).after() < oldestNeeded) {
                 transaction.delete(entry.key());
             }

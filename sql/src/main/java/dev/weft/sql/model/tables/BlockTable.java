@@ -16,6 +16,8 @@ import dev.weft.sql.matrix.MatrixValues;
 import dev.weft.sql.model.tables.RowSource.Row;
 import dev.weft.store.FileRef;
 import dev.weft.store.Store;
+import dev.weft.store.StoreException;
+import dev.weft.store.UnreadableFileException;
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Rect;
 import dev.weft.tensor.Span;
@@ -140,18 +142,27 @@ final class BlockTable {
             case "col_block" -> (long) block.cols().from() / tile.block().cols();
             case "row_offset" -> (long) block.rows().from();
             case "col_offset" -> (long) block.cols().from();
-            case "block" -> {
-                MemorySegment memory = MemorySegment.ofArray(new float[(int) block.elements()]);
-                Matrix values = new Matrix(
-                        memory,
-                        block.rows().length(),
-                        block.cols().length(),
-                        block.cols().length());
-                tile.read(store, block, values);
-                yield MatrixValues.toSlice(values);
-            }
+            case "block" -> MatrixValues.toSlice(values(store, version, tile, block));
             default -> throw new IllegalArgumentException(column);
         };
+    }
+
+    private static Matrix values(Store store, long version, Tile tile, Rect block) {
+        MemorySegment memory = MemorySegment.ofArray(new float[(int) block.elements()]);
+        Matrix values = new Matrix(
+                memory,
+                block.rows().length(),
+                block.cols().length(),
+                block.cols().length());
+        try {
+            tile.read(store, block, values);
+        } catch (UnreadableFileException e) {
+            throw new StoreException(
+                    e.reason(),
+                    "Cannot read %s %s of version %d. %s".formatted(tile.slot(), block, version, e.getMessage()),
+                    e);
+        }
+        return values;
     }
 
     /** The first index after the iteration's, or null. */

@@ -22,6 +22,7 @@ import dev.weft.trainer.version.Contents;
 import dev.weft.trainer.version.Tile;
 import dev.weft.trainer.version.Version;
 import dev.weft.trainer.version.Versions;
+import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ColumnMetadata;
 import io.trino.spi.connector.SchemaTableName;
 import io.trino.spi.predicate.TupleDomain;
@@ -90,8 +91,11 @@ public final class JobTables implements TableProvider {
         Snapshot snapshot;
         try {
             snapshot = scope.snapshot();
-        } catch (CatalogUnavailable e) {
-            return rows(catalog.latest(), _ -> Status.stalled(e.getMessage()));
+        } catch (TrinoException e) {
+            if (!(e.getCause() instanceof CatalogUnavailable unavailable)) {
+                throw e;
+            }
+            return rows(catalog.latest(), _ -> Status.stalled(unavailable.getMessage()));
         }
         boolean active = Jobs.all(snapshot).stream().anyMatch(Job::isActive);
         return rows(snapshot, active ? training.statuses() : _ -> Status.busy("idle"));

@@ -23,6 +23,7 @@ import dev.weft.trainer.job.protocol.Permit;
 import dev.weft.trainer.version.BlockShape;
 import dev.weft.trainer.version.Contents;
 import io.airlift.log.Logger;
+import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
@@ -123,11 +124,11 @@ final class Agent implements Host, AutoCloseable {
             var other = assignment.seats().get(peer).node();
             String message = "its link to the node at %s broke (%s)".formatted(other.address(), messageOf(cause));
             reporter.failed(new Failure(Kind.CLUSTER, message, Optional.of(other.id())));
-        } else if (cause instanceof ClusterException) {
-            reporter.failed(Failure.of(Kind.CLUSTER, cause.getMessage()));
+        } else if (cause instanceof ClusterException || cause instanceof IOException) {
+            reporter.failed(Failure.of(Kind.CLUSTER, messageOf(cause)));
         } else {
             LOG.warn(cause, "Run %s failed", assignment.run());
-            reporter.failed(Failure.of(Kind.UNEXPECTED, messageOf(cause)));
+            reporter.failedHere(Kind.UNEXPECTED, messageOf(cause));
         }
     }
 

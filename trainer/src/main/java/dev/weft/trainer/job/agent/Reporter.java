@@ -66,6 +66,11 @@ final class Reporter {
         hasten(after(Duration.ZERO));
     }
 
+    /** A failure that another node in this one's place might not have. */
+    void failedHere(Failure.Kind kind, String message) {
+        failed(new Failure(kind, message, Optional.of(cluster.self().id())));
+    }
+
     /** Returns when the driver says that the run is over, or has not been heard from for too long. */
     void reportWhileWanted(Supplier<Profile> profiles) throws InterruptedException {
         Deadline orphaned = after(ORPHANED_AFTER);

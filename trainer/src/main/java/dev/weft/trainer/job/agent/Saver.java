@@ -5,6 +5,8 @@ import dev.weft.cluster.base.ClusterException;
 import dev.weft.store.Lease;
 import dev.weft.store.Placement;
 import dev.weft.store.Store;
+import dev.weft.store.StoreException;
+import dev.weft.store.StoreException.Reason;
 import dev.weft.trainer.exec.FrozenVersion;
 import dev.weft.trainer.job.protocol.Failure;
 import dev.weft.trainer.job.protocol.Failure.Kind;
@@ -17,10 +19,13 @@ import java.lang.foreign.MemorySegment;
 import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 
 /** Writes a node's share of each kept version, in order, while later iterations run. */
 final class Saver implements AutoCloseable {
     private static final Logger LOG = Logger.get(Saver.class);
+
+    private static final Set<Reason> DISK_TROUBLE = Set.of(Reason.DISK_FULL, Reason.DISK_FAILED);
 
     private record Task(FrozenVersion version, Lease lease) {}
 
@@ -40,7 +45,8 @@ final class Saver implements AutoCloseable {
         this.reporter = reporter;
         this.stage = PartWriter.newStage(block);
         // Not a virtual thread: it would keep a small node's only carrier, and with it the heartbeats, for seconds.
-        this.thread = Thread.ofPlatform().daemon().name("train-save").start(this::saveUntilClosed);
+        this.thread = Thread.ofPlatform().daemon().name("train-save").unstarted(this::saveUntilClosed);
+        thread.start();
     }
 
     /** Takes over the duty to close the version. The driver bounds how many wait. */
@@ -71,12 +77,16 @@ final class Saver implements AutoCloseable {
         } catch (PartWriter.NotFiniteException e) {
             reporter.failed(Failure.of(Kind.DIVERGED, e.getMessage()));
         } catch (ClusterException e) {
-            reporter.failed(Failure.of(Kind.CLUSTER, e.getMessage()));
+            if (e instanceof StoreException failure && DISK_TROUBLE.contains(failure.reason())) {
+                reporter.failedHere(Kind.CLUSTER, e.getMessage());
+            } else {
+                reporter.failed(Failure.of(Kind.CLUSTER, e.getMessage()));
+            }
         } catch (InterruptedException _) {
             // The run is closed.
         } catch (RuntimeException e) {
             LOG.warn(e, "Could not save a version");
-            reporter.failed(Failure.of(Kind.UNEXPECTED, e.toString()));
+            reporter.failedHere(Kind.UNEXPECTED, e.toString());
         } finally {
             close();
         }
@@ -101,8 +111,6 @@ final class Saver implements AutoCloseable {
         closed = true;
         tasks.forEach(task -> task.version.close());
         tasks.clear();
-        if (thread != null) {
-            thread.interrupt();
-        }
+        thread.interrupt();
     }
 }

@@ -58,7 +58,9 @@ final class Driver implements AutoCloseable {
     private final Job job;
     private final Sampler sampler;
     private final Steering steering;
-    private final ExecutorService errands = Executors.newVirtualThreadPerTaskExecutor();
+    /** Not virtual threads: planning would keep a small gateway's only carrier, and with it the heartbeats, for seconds. */
+    private final ExecutorService errands = Executors.newCachedThreadPool(
+            Thread.ofPlatform().daemon().name("job-driver").factory());
 
     private Optional<Observations> observations = Optional.empty();
     private Optional<Seating> rebalanced = Optional.empty();
@@ -79,8 +81,12 @@ final class Driver implements AutoCloseable {
                 .deadline()
                 .map(at -> now() + Duration.between(Instant.now(), at).toMillis())
                 .orElse(Goal.NONE);
-        this.steering = new Steering(new Goal(
-                job.terms().target().orElse(Goal.NONE), deadline, job.terms().commitEvery()));
+        this.steering = new Steering(
+                new Goal(
+                        job.terms().target().orElse(Goal.NONE),
+                        deadline,
+                        job.terms().commitEvery()),
+                job.epoch() > 0);
     }
 
     synchronized void handle(Event event) {
@@ -179,7 +185,7 @@ final class Driver implements AutoCloseable {
                     run, footing, seating, leases, new Crew(cluster, assignment, leases, this::handle), committer);
         }
         LOG.info(
-                "Job %d opens epoch %d from version %d, as a %s layout on %d nodes",
+                "Job %d opens epoch %d from version %d, as a %s layout; nodes: %d",
                 job.id(),
                 run.epoch(),
                 assignment.fromVersion(),
@@ -249,6 +255,7 @@ final class Driver implements AutoCloseable {
     }
 
     private void end(Optional<String> error) {
+        error.ifPresent(reason -> LOG.info("Job %d fails: %s", job.id(), reason));
         calibrate();
         try {
             while (!closed && !recordEnd(error)) {
@@ -263,13 +270,7 @@ final class Driver implements AutoCloseable {
     private boolean recordEnd(Optional<String> error) {
         try {
             var transaction = Jobs.end(cluster.catalog().snapshot(), new RunId(job.id(), epoch), error, Instant.now());
-            boolean ended = cluster.catalog().commit(transaction).committed();
-            if (ended) {
-                LOG.info(
-                        "Job %d has ended%s",
-                        job.id(), error.map(reason -> ": " + reason).orElse(""));
-            }
-            return ended;
+            return cluster.catalog().commit(transaction).committed();
         } catch (ClusterException _) {
             return false;
         }

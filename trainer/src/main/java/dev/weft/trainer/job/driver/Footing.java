@@ -2,17 +2,13 @@ package dev.weft.trainer.job.driver;
 
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.catalog.Snapshot;
-import dev.weft.store.FileRef;
 import dev.weft.store.Store;
-import dev.weft.store.UnreadableFileException;
 import dev.weft.trainer.model.Model;
 import dev.weft.trainer.model.ModelException;
-import dev.weft.trainer.version.Contents;
+import dev.weft.trainer.version.Damage;
 import dev.weft.trainer.version.Recipe;
 import dev.weft.trainer.version.Version;
 import dev.weft.trainer.version.Versions;
-import java.nio.ByteBuffer;
-import java.util.List;
 import java.util.Optional;
 
 /**
@@ -31,7 +27,7 @@ record Footing(Recipe recipe, Optional<Version> from, Optional<Version> restorin
         Optional<Version> lost = Optional.empty();
         Optional<String> firstLoss = Optional.empty();
         for (Version version : Versions.all(snapshot, model).reversed()) {
-            Optional<String> loss = whatIsLost(version, store);
+            Optional<String> loss = Damage.whatIsLost(version, store);
             if (loss.isEmpty()) {
                 Recipe recipe =
                         lost.map(next -> recipeOf(snapshot, model, next)).orElse(ofTheJob);
@@ -51,35 +47,5 @@ record Footing(Recipe recipe, Optional<Version> from, Optional<Version> restorin
 
     private static Recipe recipeOf(Snapshot snapshot, Model model, Version version) {
         return Versions.recipe(snapshot, model, version.number()).orElseThrow();
-    }
-
-    private static Optional<String> whatIsLost(Version version, Store store) {
-        String part = "the manifest";
-        try {
-            Contents contents = Contents.read(store, version.manifest());
-            for (var located : store.locate(contents.tileFiles()).entrySet()) {
-                if (located.getValue().isEmpty()) {
-                    part = describe(contents, located.getKey());
-                    // Only a read tells holders that are silent from holders that say no.
-                    store.read(located.getKey(), 0, ByteBuffer.allocate(1));
-                }
-            }
-            return Optional.empty();
-        } catch (UnreadableFileException e) {
-            if (!e.lost()) {
-                throw new ClusterException("Version %d cannot be read until one of %s is back: they hold %s"
-                        .formatted(version.number(), e.machines(), part));
-            }
-            return Optional.of(
-                    "Version %d has lost every copy of %s (file %s)".formatted(version.number(), part, e.file()));
-        }
-    }
-
-    private static String describe(Contents contents, FileRef file) {
-        List<String> tiles = contents.tiles().stream()
-                .filter(tile -> tile.file().equals(file))
-                .map(tile -> tile.slot() + " " + tile.rect())
-                .toList();
-        return tiles.getFirst() + (tiles.size() > 1 ? " and %d more tiles".formatted(tiles.size() - 1) : "");
     }
 }

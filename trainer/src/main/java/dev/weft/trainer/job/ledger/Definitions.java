@@ -19,7 +19,9 @@ public final class Definitions {
     }
 
     public static Transaction.Builder alter(Snapshot snapshot, Model altered) {
-        return Models.put(Jobs.requireIdle(Transaction.on(snapshot), altered), altered);
+        Transaction.Builder transaction = Jobs.requireIdle(Transaction.on(snapshot), altered);
+        Versions.trim(transaction, altered);
+        return Models.put(transaction, altered);
     }
 
     public static Transaction.Builder drop(Snapshot snapshot, Model model) {

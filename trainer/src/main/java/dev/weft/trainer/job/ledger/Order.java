@@ -17,4 +17,8 @@ public record Order(Extent extent, int commitEvery, int nodes, String user, Stri
     public record ToVersion(long version) implements Extent {}
 
     public record For(Duration time) implements Extent {}
+
+    public Order withExtent(Extent other) {
+        return new Order(other, commitEvery, nodes, user, queryId, receivedAt);
+    }
 }

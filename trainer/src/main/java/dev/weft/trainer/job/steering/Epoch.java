@@ -31,6 +31,7 @@ final class Epoch {
 
     private static final long NOTICEABLE_MILLIS = 5_000;
     private static final long PATIENCE_MILLIS = 60_000;
+    private static final int PATIENCE_DOUBLINGS_MAX = 4;
 
     /** @param culprits the nodes to do without next time */
     record Breakdown(Kind kind, String reason, List<Worker> culprits) {}
@@ -64,8 +65,8 @@ final class Epoch {
     private OptionalDouble lastLoss = OptionalDouble.empty();
     private long progressAt;
 
-    /** @param patience how many times longer than usual to wait for nodes that seem well but do nothing */
-    Epoch(Opening opening, Goal goal, int patience, long now) {
+    /** @param failuresBefore how many epochs in a row have broken down since the last commit */
+    Epoch(Opening opening, Goal goal, int failuresBefore, long now) {
         this.opening = opening;
         // A restored version is the only one to save: all those before it have their records already.
         this.goal = opening.restoring().isPresent()
@@ -79,7 +80,11 @@ final class Epoch {
                 opening.bytesPerNode(),
                 now);
         this.supply = new Supply(opening.from());
-        this.patience = patience;
+        // If the nodes were merely slow, or faults come faster than commits, the same again would never get anywhere.
+        this.patience = 1 << Math.min(failuresBefore, PATIENCE_DOUBLINGS_MAX);
+        if (failuresBefore > 1) {
+            pace.commitEarly();
+        }
         this.progressAt = now;
         opening.workers().forEach(worker -> nodes.put(worker.id(), new Node(worker, opening.from(), now)));
     }
@@ -249,12 +254,15 @@ final class Epoch {
             return Optional.of(new Breakdown(Kind.DIVERGED, reason, List.of()));
         }
         return failure.filter(_ -> now - failedAt >= INQUEST_MILLIS)
-                .map(cause -> new Breakdown(
-                        cause.kind(),
-                        cause.message(),
-                        Suspects.culprits(blames).stream()
-                                .map(id -> nodes.get(id).worker)
-                                .toList()));
+                .map(cause -> new Breakdown(cause.kind(), cause.message(), culprits()));
+    }
+
+    /** When most nodes seem to fail at once, it is the driver's own gateway that was out of touch. */
+    private List<Worker> culprits() {
+        Set<String> culprits = Suspects.culprits(blames);
+        return culprits.size() > Math.max(1, nodes.size() / 2)
+                ? List.of()
+                : culprits.stream().map(id -> nodes.get(id).worker).toList();
     }
 
     void endSoon() {

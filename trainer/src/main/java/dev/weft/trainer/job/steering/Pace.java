@@ -8,7 +8,9 @@ import java.util.TreeSet;
 final class Pace {
     private static final int ITERATIONS_AHEAD_MIN = 2;
     private static final int ITERATIONS_AHEAD_MAX = 20_000;
+    private static final long ITERATIONS_FORESEEN = 1_000_000_000;
     private static final long TIME_AHEAD = 1_000;
+    private static final double SPEED_MEMORY = 3_000;
     private static final double COMMIT_SHARE = 0.03;
     private static final long COMMIT_INTERVAL_MIN = 1_000;
     private static final long COMMIT_INTERVAL_MAX = 60_000;
@@ -31,7 +33,10 @@ final class Pace {
     private long committedAt;
     private long commitCost;
     private long finishedAt = -1;
+    private double recentMillis;
+    private double recentIterations;
     private double iterationMillis;
+    private boolean commitAtOnce;
 
     /** @param commitEvery 0 to commit as often as is cheap */
     Pace(long from, long end, long deadline, long commitEvery, long bytesPerNode, long now) {
@@ -72,6 +77,11 @@ final class Pace {
         end = Math.min(end, Math.max(0, saved ? granted : granted + 1));
     }
 
+    /** Makes the epoch's first iteration a version, unless the job has named its own. */
+    void commitEarly() {
+        commitAtOnce = true;
+    }
+
     /** Every node has finished this iteration. */
     void finished(long iteration, long now) {
         if (iteration <= finished) {
@@ -79,8 +89,10 @@ final class Pace {
         }
         // The first iteration of an epoch includes its start-up, and says nothing about the others.
         if (finishedAt >= 0) {
-            double sample = Math.max(0.01, (double) (now - finishedAt) / (iteration - finished));
-            iterationMillis = iterationMillis == 0 ? sample : (iterationMillis + sample) / 2;
+            double remembered = Math.exp(-(now - finishedAt) / SPEED_MEMORY);
+            recentMillis = recentMillis * remembered + (now - finishedAt);
+            recentIterations = recentIterations * remembered + (iteration - finished);
+            iterationMillis = Math.max(1, recentMillis) / recentIterations;
         }
         finished = iteration;
         finishedAt = iteration > 0 ? now : -1;
@@ -91,6 +103,7 @@ final class Pace {
         committed = version;
         committedAt = now;
         commitCost = cost;
+        commitAtOnce = false;
     }
 
     private boolean isCommitDue(long iteration, long fed, long now) {
@@ -102,14 +115,19 @@ final class Pace {
             return true;
         }
         long interval = Math.clamp((long) (commitCost / COMMIT_SHARE), COMMIT_INTERVAL_MIN, COMMIT_INTERVAL_MAX);
-        return uncommitted.isEmpty() && expectedEndOf(iteration + 1, now) + commitCost > committedAt + interval;
+        // A commit just before the last one would save little, so then the interval may stretch.
+        boolean nearlyOver =
+                Math.min(deadline, expectedEndOf(Math.min(end, finished + ITERATIONS_FORESEEN), now)) + commitCost
+                        < committedAt + Math.min(2 * interval, COMMIT_INTERVAL_MAX);
+        boolean overdue = expectedEndOf(iteration + 1, now) + commitCost > committedAt + interval;
+        return uncommitted.isEmpty() && (commitAtOnce || (overdue && !nearlyOver));
     }
 
     private long expectedEndOf(long iteration, long now) {
         return now + (long) ((iteration - finished) * iterationMillis);
     }
 
-    long iterationsAhead() {
+    private long iterationsAhead() {
         return iterationMillis == 0
                 ? ITERATIONS_AHEAD_MIN
                 : Math.clamp(

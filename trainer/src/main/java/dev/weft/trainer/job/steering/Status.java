@@ -26,6 +26,11 @@ public record Status(
         return idle(Optional.of(activity), Optional.empty());
     }
 
+    Status orStalledBecause(Optional<String> reason) {
+        return new Status(
+                iteration, loss, iterationMillis, millisLeft, nodes, activity, stalledBecause.or(() -> reason));
+    }
+
     private static Status idle(Optional<String> activity, Optional<String> stalledBecause) {
         return new Status(
                 OptionalLong.empty(),

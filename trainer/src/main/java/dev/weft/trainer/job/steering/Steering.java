@@ -4,6 +4,7 @@ import dev.weft.trainer.job.protocol.Failure.Kind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Takes a job from epoch to epoch until it ends. Times are in milliseconds, on any clock that never goes back.
@@ -17,7 +18,7 @@ public final class Steering {
     private static final long RETRY_MILLIS_MAX = 4_000;
     private static final long PAUSE_MILLIS = 3_000;
     private static final int UNEXPECTED_FAILURES_MAX = 3;
-    private static final int PATIENCE_DOUBLINGS_MAX = 4;
+    private static final int FAILURES_THAT_ARE_A_STALL = 3;
 
     /** A new layout costs a commit and a reload, which a job that is about to end would not win back. */
     private static final long WORTH_A_LAYOUT_MILLIS = 10_000;
@@ -37,16 +38,19 @@ public final class Steering {
 
     private Phase phase = new Resting(Long.MIN_VALUE);
     private Optional<List<Worker>> alive = Optional.empty();
-    private List<Worker> considered = List.of();
-    private Optional<String> setback = Optional.empty();
+    private Set<Worker> considered = Set.of();
+    private Optional<String> setback;
     private long tickedAt;
     private boolean stopping;
     private Optional<String> layoutOutdated = Optional.empty();
     private int failuresInARow;
     private int unexpectedInARow;
 
-    public Steering(Goal goal) {
+    /** @param inherited whether another driver had the job before */
+    public Steering(Goal goal, boolean inherited) {
         this.goal = goal;
+        this.setback = Optional.of("Recovering: another gateway has taken the job over")
+                .filter(_ -> inherited);
     }
 
     public List<Command> handle(Event event, long now) {
@@ -67,10 +71,10 @@ public final class Steering {
     private void learn(Event event, long now, List<Command> commands) {
         switch (event) {
             case Event.Tick(var workers) -> {
-                if (phase instanceof Running(var epoch) && now - tickedAt > PAUSE_MILLIS) {
-                    epoch.forgiveSilence(now);
-                }
                 if (phase instanceof Running(var epoch)) {
+                    if (now - tickedAt > PAUSE_MILLIS) {
+                        epoch.forgiveSilence(now);
+                    }
                     epoch.watch(workers, now);
                     reconsider(epoch, trusted(workers, now), now, commands);
                 }
@@ -81,10 +85,10 @@ public final class Steering {
             case Event.LayoutOutdated(var reason) ->
                 layoutOutdated = Optional.of(reason).filter(_ -> phase instanceof Running);
             case Event.Opened(var opening) -> {
-                considered = ((Awaiting) phase).offered();
-                Epoch epoch = new Epoch(opening, goal, 1 << Math.min(failuresInARow, PATIENCE_DOUBLINGS_MAX), now);
+                considered = Set.copyOf(((Awaiting) phase).offered());
+                Epoch epoch = new Epoch(opening, goal, failuresInARow, now);
                 phase = new Running(epoch);
-                setback = Optional.empty();
+                setback = setback.filter(_ -> failuresInARow >= FAILURES_THAT_ARE_A_STALL);
                 if (!epoch.isOver()) {
                     commands.add(epoch.start());
                 }
@@ -112,6 +116,7 @@ public final class Steering {
         }
         epoch.act(now, commands);
         if (epoch.hasProgressed()) {
+            setback = Optional.empty();
             failuresInARow = 0;
             unexpectedInARow = 0;
         }
@@ -156,10 +161,9 @@ public final class Steering {
 
     /** Gives the planner one look at each node that has joined, returned or served its ban since the epoch began. */
     private void reconsider(Epoch epoch, List<Worker> trusted, long now, List<Command> commands) {
-        if (epoch.millisLeft(now).orElse(0) > WORTH_A_LAYOUT_MILLIS
-                && !trusted.equals(considered)
-                && !considered.containsAll(trusted)) {
-            considered = trusted;
+        if (epoch.millisLeft(now).orElse(0) > WORTH_A_LAYOUT_MILLIS && !considered.containsAll(trusted)) {
+
+            considered = Set.copyOf(trusted);
             commands.add(new Command.Reconsider(epoch.number(), trusted));
         }
     }
@@ -186,7 +190,7 @@ public final class Steering {
 
     public Status status(long now) {
         return switch (phase) {
-            case Running(var epoch) -> epoch.status(now);
+            case Running(var epoch) -> epoch.status(now).orStalledBecause(setback);
             case Resting _, Awaiting _ -> setback.map(Status::stalled).orElseGet(() -> Status.busy("starting"));
             case Ended _ -> Status.busy("ending");
         };
