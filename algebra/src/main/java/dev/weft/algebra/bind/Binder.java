@@ -23,6 +23,7 @@ import java.util.Set;
 /** Binds a program's definitions. */
 public final class Binder {
     private static final int INDICES_MAX = 8;
+    private static final List<String> COLUMNS = List.of("r", "c", "m");
     private static final Map<String, BatchPart> BATCH_TABLES =
             Map.of("features", BatchPart.FEATURES, "labels", BatchPart.LABELS, "class_weights", BatchPart.WEIGHTS);
 
@@ -47,7 +48,8 @@ public final class Binder {
         BATCH_TABLES.forEach((family, part) -> {
             if (part == BatchPart.FEATURES ? signature.featureWidth() > 0 : signature.labelWidth() > 0) {
                 BlockQuery query = BlockQuery.of(nowhere, new Source.Batch(part));
-                templates.add(new Template(nowhere, family, 1, Template.ENDLESS, List.of(), 0, true, query));
+                templates.add(
+                        new Template(nowhere, family, 1, Template.ENDLESS, List.of(), 0, true, query, COLUMNS, 0));
             }
         });
         return List.copyOf(templates);
@@ -96,7 +98,11 @@ public final class Binder {
                 List.copyOf(patterns),
                 context.variables(),
                 timeless || patterns.stream().anyMatch(pattern -> pattern.to().isEmpty()),
-                bound.query());
+                bound.query(),
+                bound.outputs().stream()
+                        .map(output -> output instanceof Output.Key ? output.name() : "m")
+                        .toList(),
+                definition.text().length());
     }
 
     private static Pattern pattern(Bracket bracket, Names names) {
@@ -168,6 +174,15 @@ public final class Binder {
                 })
                 .source();
         return new Template(
-                position, family, 1, Template.ENDLESS, List.of(), 0, false, BlockQuery.of(position, source));
+                position,
+                family,
+                1,
+                Template.ENDLESS,
+                List.of(),
+                0,
+                false,
+                BlockQuery.of(position, source),
+                COLUMNS,
+                0);
     }
 }

@@ -55,8 +55,6 @@ final class Blocks {
             .flatMap(Set::stream)
             .collect(Collectors.toUnmodifiableSet());
 
-    private static final int EXPONENT_MAX = 8;
-
     /** @param along the classes of keys that the work runs along */
     record Contraction(Block result, Set<Integer> along) {}
 
@@ -79,16 +77,10 @@ final class Blocks {
     }
 
     static Block power(Position position, Block base, Arithmetic exponent) {
-        if (exponent instanceof Arithmetic.Constant(double value)) {
-            if (value == 0.5) {
-                return unary(UnaryFunction.SQRT, base);
-            }
-            if (value == (int) value && value >= 1 && value <= EXPONENT_MAX) {
-                return like(base, new Term.Power(base.term(), (int) value));
-            }
+        if (exponent.varies()) {
+            throw position.error("the exponent of a block must not depend on the iteration; write exp(y * ln(x))");
         }
-        throw position.error("the exponent of a block must be 0.5 or a whole number from 1 to " + EXPONENT_MAX
-                + "; for others, write exp(y * ln(x))");
+        return like(base, new Term.Power(base.term(), exponent));
     }
 
     Block binary(Position position, BinaryFunction function, Block left, Block right) {

@@ -42,6 +42,8 @@ final class ExpressionBinder {
     /** Terms, numbers and formulas are all walked by recursion, so their depth is bounded here. */
     private static final int DEPTH_MAX = 128;
 
+    private static final Arithmetic TWO = new Arithmetic.Constant(2);
+
     private final Function<Node, Position> positions;
     private final Names names;
     private final Scope scope;
@@ -278,7 +280,7 @@ final class ExpressionBinder {
     }
 
     private Contraction squares(Position position, Block block) {
-        return blocks.contract(position, "total", List.of(Blocks.like(block, new Term.Power(block.term(), 2))));
+        return blocks.contract(position, "total", List.of(Blocks.like(block, new Term.Power(block.term(), TWO))));
     }
 
     private Block aggregate(Node node, Fold fold, Expression argument) {
@@ -305,7 +307,7 @@ final class ExpressionBinder {
                     && operands.getFirst() instanceof FunctionCall base
                     && nameOf(base).equals("norm")
                     && base.argumentValues().size() == 1
-                    && number(operands.getLast()).value().equals(new Arithmetic.Constant(2))) {
+                    && number(operands.getLast()).value().equals(TWO)) {
                 return squares(position, block(base.argumentValues().getFirst()));
             }
         }

@@ -13,6 +13,8 @@ import java.util.Optional;
  * @param variables how many variables it has: its patterns', then its unions'
  * @param onDemand whether members exist only when something reads them, because they cannot or need not be listed
  * @param query has one value
+ * @param columns the result's, in the order of the text, with the value called {@code m}
+ * @param characters the length of its query's text
  */
 public record Template(
         Position position,
@@ -22,7 +24,9 @@ public record Template(
         List<Pattern> patterns,
         int variables,
         boolean onDemand,
-        BlockQuery query) {
+        BlockQuery query,
+        List<String> columns,
+        int characters) {
     public static final long ENDLESS = Long.MAX_VALUE;
 
     /** The families that stand for the two clauses. Those of the text are in lower case, so they cannot clash. */

@@ -19,8 +19,8 @@ public sealed interface Term {
 
     record Binary(BinaryFunction function, Term left, Term right) implements Term {}
 
-    /** Repeated multiplication. */
-    record Power(Term base, int exponent) implements Term {}
+    /** The exponent does not depend on the iteration. */
+    record Power(Term base, Arithmetic exponent) implements Term {}
 
     record Dropout(Term operand, Arithmetic rate, Arithmetic stream) implements Term {}
 

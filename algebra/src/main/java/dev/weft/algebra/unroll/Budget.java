@@ -1,19 +1,26 @@
 package dev.weft.algebra.unroll;
 
 import dev.weft.algebra.syntax.Position;
+import dev.weft.algebra.template.Template;
 
 /** Bounds the time and memory that a short text with huge or endless ranges can ask for. */
 final class Budget {
-    private static final int UNITS_MAX = 2_000_000;
+    private static final int UNITS_MAX = 750_000;
+    private static final int CHARACTERS_PER_UNIT = 200;
 
     private long spent;
 
-    /** A unit is a table, a pass of a union or an operator. */
+    /** A long definition has long formulas, or many references, in every one of its tables. */
+    void spend(Position position, Template template) {
+        spend(position, template.characters() / CHARACTERS_PER_UNIT);
+    }
+
+    /** A unit is listing a table, visiting it, a pass of a union or an operator. */
     void spend(Position position, long units) {
         spent += Math.max(0, units);
         if (spent > UNITS_MAX) {
             throw position.error(
-                    "the program is too large: it unrolls to more than " + UNITS_MAX + " tables and operators");
+                    "the program is too large: its ranges unroll to more than about " + UNITS_MAX / 3 + " tables");
         }
     }
 }

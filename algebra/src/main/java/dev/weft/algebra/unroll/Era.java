@@ -113,6 +113,7 @@ final class Era {
             budget.spend(need.position(), 1);
             Instance instance = families.find(need.member(), iteration)
                     .orElseThrow(() -> need.position().error(undefined(need.member(), iteration)));
+            budget.spend(need.position(), instance.template());
             path.addLast(new Visit(instance, needs(instance, pastReads).iterator()));
         }
     }
@@ -136,7 +137,7 @@ final class Era {
         return switch (member.family()) {
             case String family
             when !families.has(family) ->
-                "this model has no " + (family.equals("features") ? "features" : "label, so there is no " + family);
+                "this model has no " + (family.equals("features") ? "features" : "label, so it cannot read " + family);
             case "features", "labels", "class_weights" ->
                 "there is no " + Instance.name(member, iteration) + ": batches count from 1";
             default -> "no definition covers " + Instance.name(member, iteration) + "; is a base case missing?";

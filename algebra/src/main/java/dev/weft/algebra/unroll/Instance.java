@@ -1,5 +1,6 @@
 package dev.weft.algebra.unroll;
 
+import dev.weft.algebra.Member;
 import dev.weft.algebra.Slot;
 import dev.weft.algebra.template.Template;
 import java.util.function.Supplier;
@@ -22,7 +23,6 @@ record Instance(Slot member, Template template, int[] variables) {
 
     /** A member as the text would write it. */
     static String name(Slot member, long iteration) {
-        return member.family() + "[" + iteration + "]"
-                + member.toString().substring(member.family().length());
+        return new Member(member, iteration).toString();
     }
 }

@@ -63,6 +63,7 @@ final class Lowering {
     private Table query(BlockQuery query, Instance instance) {
         List<Table> folded = new ArrayList<>();
         Passes.forEach(query, instance.variables(), budget, () -> {
+            budget.spend(query.position(), instance.template());
             int before = matrices.graph().size();
             Table pass = pass(query, instance);
             folded.add(folded.isEmpty() ? pass : fold(query, instance, folded.removeLast(), pass));

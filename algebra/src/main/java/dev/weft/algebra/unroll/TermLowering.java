@@ -58,14 +58,11 @@ record TermLowering(
             case Term.Unary(var function, var operand) -> new Formula.Unary(function, formula(operand, work));
             case Term.Binary(var function, var left, var right) ->
                 new Formula.Binary(function, formula(left, work), formula(right, work));
-            case Term.Power(var base, int exponent) -> {
-                Formula factor = work.input(lower(base));
-                Formula power = factor;
-                for (int factors = 1; factors < exponent; factors++) {
-                    power = new Formula.Binary(BinaryFunction.MULTIPLY, power, factor);
-                }
-                yield power;
-            }
+            // The base gets an operator of its own: a power repeats it, so nested powers would grow exponentially.
+            case Term.Power(var base, var exponent) ->
+                Formula.power(
+                        work.input(lower(base)),
+                        finite(exponent.given(variables).at(0)));
             default -> work.input(lower(term));
         };
     }
@@ -93,6 +90,13 @@ record TermLowering(
                 new Formula.Binary(BinaryFunction.GATE, scaled, margin), work.inputs, work.parameters, true);
     }
 
+    private static double finite(double constant) {
+        if (!Float.isFinite((float) constant)) {
+            throw new ArithmeticException("a constant is " + constant + ", which is not a finite REAL");
+        }
+        return constant;
+    }
+
     /** The inputs and parameters of a formula in the making. */
     private static final class Elementwise {
         final List<Value> inputs = new ArrayList<>();
@@ -110,10 +114,7 @@ record TermLowering(
             if (!(number instanceof Arithmetic.Constant(double value))) {
                 return new Formula.Parameter(parameter(number));
             }
-            if (!Float.isFinite((float) value)) {
-                throw new ArithmeticException("a constant is " + value + ", which is not a finite REAL");
-            }
-            return new Formula.Constant((float) value);
+            return new Formula.Constant((float) finite(value));
         }
 
         private static <T> int place(List<T> list, T element) {

@@ -1,6 +1,7 @@
 package dev.weft.algebra.unroll;
 
 import dev.weft.algebra.Graph;
+import dev.weft.algebra.Member;
 import dev.weft.algebra.Operator;
 import dev.weft.algebra.Program;
 import dev.weft.algebra.ProgramException;
@@ -17,11 +18,13 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -80,6 +83,31 @@ public final class UnrolledProgram implements Program {
         }
         return clause(PREDICT).map(_ -> scoring(timeline.eraOf(version + 1), rows));
     }
+
+    /** Every table of an iteration, each after those that it reads. */
+    public synchronized List<Table> tables(long iteration) {
+        Era era = timeline.eraOf(iteration);
+        Budget budget = new Budget();
+        List<Table> tables = new ArrayList<>();
+        for (Instance instance : era.instances()) {
+            Map<Position, SequencedSet<Member>> reads = new HashMap<>();
+            Passes.forEachReference(instance.template().query(), instance.variables(), budget, reference -> {
+                Target target = era.resolve(reference, instance.variables());
+                long at = switch (target) {
+                    case Target.Current _ -> iteration;
+                    case Target.Lagged lagged -> iteration - lagged.lag();
+                    case Target.Pinned pinned -> pinned.iteration();
+                };
+                reads.computeIfAbsent(reference.position(), _ -> new LinkedHashSet<>())
+                        .add(new Member(target.member(), at));
+            });
+            tables.add(new Table(new Member(instance.member(), iteration), instance.template(), reads));
+        }
+        return tables;
+    }
+
+    /** @param reads what each reference of the template stands for; a union stands for several */
+    public record Table(Member member, Template template, Map<Position, SequencedSet<Member>> reads) {}
 
     private Step build(long iteration) {
         Lowering lowering = training.get(timeline.eraOf(iteration));
