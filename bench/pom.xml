@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.weft</groupId>
-      <artifactId>weft-tensor</artifactId>
+      <artifactId>weft-planner</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.weft</groupId>

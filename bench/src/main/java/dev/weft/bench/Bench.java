@@ -8,7 +8,7 @@ import picocli.CommandLine;
         name = "weft bench",
         mixinStandardHelpOptions = true,
         scope = CommandLine.ScopeType.INHERIT,
-        subcommands = {Training.class, Peak.class})
+        subcommands = {Training.class, Planning.class, Peak.class})
 public final class Bench {
     private Bench() {}
 

@@ -128,7 +128,9 @@ final class Lowering {
             case Operator.Apply _ -> cols = Rects.pieces(result.cols(), layout.pieceWidth());
             case Operator.Product product -> {
                 cols = Rects.pieces(result.cols(), layout.pieceWidth());
-                rows = product.shape().batched() ? rows : Rects.pieces(result.rows(), layout.pieceWidth());
+                // A sum passes from replica to replica, and they can all be busy only if it has more pieces than that.
+                int height = Math.clamp(result.rows().length() / (2 * layout.replicas() - 1), 1, layout.pieceWidth());
+                rows = product.shape().batched() ? rows : Rects.pieces(result.rows(), height);
             }
         }
         List<Rect> pieces = new ArrayList<>();

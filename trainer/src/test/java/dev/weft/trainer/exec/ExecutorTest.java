@@ -86,6 +86,25 @@ final class ExecutorTest {
     }
 
     @Test
+    void aHundredThousandOperatorsInFramesThatNeverRepeatGiveTheReferenceBits() throws IOException {
+        String text = """
+                w[0] AS (SELECT * FROM TABLE(random_blocks(3, 3, scale => 0.5))),
+                h[i:1...][l:-1...0] AS (SELECT r, c, m + l FROM features[i]),
+                h[i:1...][l:1...52000] AS (
+                    SELECT r, c, tanh(p.m + far.m / (l + 1)) FROM p[i][l] p JOIN h[i][l-2] far USING (r, c)),
+                p[i:1...][l:1...52000] AS (
+                    SELECT h.r, w.c, sum(matmul(h.m, w.m)) FROM h[i][l-1] h JOIN w[i-1] w ON h.c = w.r GROUP BY h.r, w.c),
+                cost[i:1...] AS (SELECT sum(total(m * m)) FROM h[i][52000]),
+                w[i:1...] AS (SELECT w.r, w.c, w.m + s.m / 100 FROM w[i-1] w, cost[i] s)
+                LOSS cost[i]""";
+        Program program = bind(text, 4, 3, 0);
+        List<Machine> machines = Collections.nCopies(2, new Machine(1e11, 1, 1L << 30));
+        Plan plan = Planner.plan(program, Geometry.parse("nodes = 2, layout = data"), machines, Costs.LOOPBACK);
+        Rehearsal rehearsal = new Rehearsal(program, 2);
+        assertThat(rehearsal.run(plan.layout(), -1, 1)).isEqualTo(rehearsal.expected(-1));
+    }
+
+    @Test
     void theBytesAtTheSocketsAreThosePredicted() throws IOException {
         Options options = new Options(
                 Task.CLASSIFICATION, Collections.nCopies(4, 512), Activation.RELU, Optimizer.SGD, 0, 0, false);

@@ -1,0 +1,125 @@
+package dev.weft.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.algebra.Program;
+import dev.weft.algebra.Signature;
+import dev.weft.algebra.language.Programs;
+import dev.weft.algebra.language.StandardNetwork;
+import dev.weft.algebra.language.StandardNetwork.Activation;
+import dev.weft.algebra.language.StandardNetwork.Optimizer;
+import dev.weft.algebra.language.StandardNetwork.Options;
+import dev.weft.algebra.language.StandardNetwork.Task;
+import dev.weft.planner.cost.Estimate;
+import dev.weft.planner.cost.NodeLoad;
+import dev.weft.planner.explain.Explanation;
+import dev.weft.planner.layout.Costs;
+import dev.weft.planner.layout.Geometry;
+import dev.weft.planner.layout.Layout;
+import dev.weft.planner.layout.Machine;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class PlannerTest {
+    private static final Machine WORKER = new Machine(185e9, 1, 1_600_000_000L);
+    private static final Program FULL = network(Collections.nCopies(11, 24_482), 8192);
+    private static final Program RACK = network(Collections.nCopies(11, 6110), 8192);
+
+    /** With -Dgolden.rewrite=true the files take the new plans. Read the diff before committing it. */
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "rack          | 6110 6110 6110 6110 6110 6110 6110 6110 6110 6110 6110 | 8192 |  25 | ''",
+                "rack-as-grid  | 6110 6110 6110 6110 6110 6110 6110 6110 6110 6110 6110 | 8192 |  25 | layout = grid",
+                "uneven-primes | 1009 30011 10007 1013 1019                             | 4096 |  25 | ''",
+                "small-model   | 64 64                                                  |  256 | 400 | ''",
+                "large-batch   | 512 512                                                | 8192 |   8 | ''"
+            })
+    void explainsAsTheGoldenFileSays(String name, String hidden, int batch, int nodes, String geometry)
+            throws IOException {
+        Program program =
+                network(Stream.of(hidden.split(" ")).map(Integer::valueOf).toList(), batch);
+        String text = Explanation.of(program, 1, 30, Geometry.parse(geometry), workers(nodes), Costs.NETWORK)
+                .text();
+        Path golden = Path.of("src/test/plans", name + ".txt");
+        if (Boolean.getBoolean("golden.rewrite")) {
+            Files.writeString(golden, text);
+        }
+        assertThat(golden).hasContent(text);
+    }
+
+    @Test
+    void theFullJobMovesLittleAndEvenly() {
+        Estimate estimate = plan(FULL, workers(400)).estimate();
+        assertThat(estimate.networkBytes()).isLessThan(220_000_000_000L);
+        assertThat(estimate.maxFanIn()).isLessThanOrEqualTo(40);
+        assertThat(estimate.nodes())
+                .extracting(NodeLoad::bytesMoved)
+                .allMatch(bytes -> bytes <= 1.5 * 2 * estimate.networkBytes() / 400);
+    }
+
+    @Test
+    void noNodeDoesMoreWhenTheClusterGrows() {
+        Estimate before = plan(FULL, workers(400)).estimate();
+        Estimate after = plan(FULL, workers(1000)).estimate();
+        assertThat(after.maxFanIn()).isLessThanOrEqualTo(40);
+        assertThat(after.maxMemoryBytes()).isLessThan(before.maxMemoryBytes());
+        assertThat(after.networkBytes() / 1000).isLessThan(before.networkBytes() / 400);
+        assertThat(after.blockOperations() / 1000.0).isLessThan(2.5 * before.blockOperations() / 400);
+    }
+
+    @Test
+    void losingANodeOrHalfOfOneCostsAboutItsShare() {
+        Plan whole = plan(RACK, workers(25));
+        assertThat(plan(RACK, workers(24)).seconds()).isLessThan(1.09 * whole.seconds());
+
+        List<Machine> slowed = new ArrayList<>(workers(25));
+        slowed.set(11, new Machine(WORKER.flops() / 2, 1, WORKER.memoryBytes()));
+        Plan evened = Planner.rebalance(RACK, Geometry.DEFAULT, slowed, Costs.NETWORK, whole.layout());
+        assertThat(evened.layout().machines()).isEqualTo(whole.layout().machines());
+        assertThat(evened.seconds()).isLessThan(1.09 * whole.seconds());
+    }
+
+    @Test
+    void aMatrixOfMoreThanTwoBillionElementsIsOnNoOneNode() {
+        Layout layout = plan(network(List.of(50_021, 50_021), 512), workers(60)).layout();
+        assertThat(layout.homes())
+                .flatMap(Layout.Home::tiles)
+                .allMatch(tile -> tile.rect().bytes() < 300_000_000);
+    }
+
+    @Test
+    void whenMemoryIsShortOperandsAreNotKept() {
+        Program program = network(Collections.nCopies(11, 6110), 512);
+        assertThat(plan(program, workers(8)).layout().frugal()).isFalse();
+        assertThat(plan(program, workers(3)).layout().frugal()).isTrue();
+        assertThatThrownBy(() -> plan(program, workers(1)))
+                .isInstanceOf(ModelTooLargeException.class)
+                .hasMessageContaining("1.50 GB of state needs about 3.");
+    }
+
+    private static Plan plan(Program program, List<Machine> machines) {
+        return Planner.plan(program, Geometry.DEFAULT, machines, Costs.NETWORK);
+    }
+
+    private static List<Machine> workers(int count) {
+        return Collections.nCopies(count, WORKER);
+    }
+
+    private static Program network(List<Integer> hidden, int batch) {
+        Options options = new Options(Task.CLASSIFICATION, hidden, Activation.RELU, Optimizer.SGD, 0, 0, false);
+        return Programs.bind(
+                StandardNetwork.text(options), new Signature(batch, 256, 16, 7, Map.of("learning_rate", 0.01)));
+    }
+}
