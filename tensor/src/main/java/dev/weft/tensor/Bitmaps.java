@@ -32,31 +32,33 @@ final class Bitmaps {
         return count;
     }
 
-    /** Returns the number of values, after which it may have overwritten one more vector. */
-    static int compress(Matrix in, Matrix gate, long bitmap, long values) {
+    /** Returns the end of the values, after which it may have overwritten one more vector. */
+    static long encode(Matrix in, Matrix gate, long bitmap) {
         long from = Raw.address(in);
         long gates = gate == null ? 0 : Raw.address(gate);
-        long to = values;
+        long to = bitmap + bytes(in.rows(), in.cols());
         for (int row = 0; row < in.rows(); row++) {
             long gateRow = gate == null ? 0 : gates + gate.byteOffset(row, 0);
             to = compressRow(from + in.byteOffset(row, 0), gateRow, in.cols(), bitmap + bytes(row, in.cols()), to);
         }
         Reference.reachabilityFence(in);
         Reference.reachabilityFence(gate);
-        return (int) ((to - values) / Float.BYTES);
+        return to;
     }
 
-    /** The bitmap must have exactly {@code count} bits set. */
-    static void expand(long bitmap, long values, int count, Matrix out) {
+    static void decode(long bitmap, long end, Matrix out) {
         long to = Raw.address(out);
-        long end = values + (long) count * Float.BYTES;
+        long values = bitmap + bytes(out.rows(), out.cols());
+        Wire.requireRoom(values, end);
+        Wire.require(
+                values + count(bitmap, values - bitmap) * Float.BYTES == end, "its bitmap does not fit its length");
         for (int row = 0; row < out.rows(); row++) {
             values = expandRow(bitmap + bytes(row, out.cols()), values, end, to + out.byteOffset(row, 0), out.cols());
         }
         Reference.reachabilityFence(out);
     }
 
-    private static long compressRow(long from, long gates, int cols, long bitmap, long to) {
+    static long compressRow(long from, long gates, int cols, long bitmap, long to) {
         for (int first = 0; first < cols; first += Long.SIZE, bitmap += Long.BYTES) {
             int width = Math.min(Long.SIZE, cols - first);
             long at = (long) first * Float.BYTES;
@@ -67,7 +69,7 @@ final class Bitmaps {
                 long kept = x.compare(NE, 0).toLong();
                 if (gates != 0) {
                     kept &= FloatVector.fromMemorySegment(FLOATS, ALL, gates + at, ORDER)
-                            .compare(GT, 0)
+                            .compare(GT, 0f)
                             .toLong();
                 }
                 x.compress(VectorMask.fromLong(INTS, kept)).intoMemorySegment(ALL, to, ORDER);
@@ -87,7 +89,7 @@ final class Bitmaps {
         return to;
     }
 
-    private static long expandRow(long bitmap, long from, long end, long to, int cols) {
+    static long expandRow(long bitmap, long from, long end, long to, int cols) {
         for (int first = 0; first < cols; first += Long.SIZE, bitmap += Long.BYTES) {
             int width = Math.min(Long.SIZE, cols - first);
             long word = ALL.get(LONG, bitmap);

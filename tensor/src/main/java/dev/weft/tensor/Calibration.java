@@ -1,66 +1,125 @@
 package dev.weft.tensor;
 
+import com.sun.management.ThreadMXBean;
+import dev.weft.tensor.Formula.BinaryFunction;
+import dev.weft.tensor.Formula.UnaryFunction;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Gets the kernels compiled, and times them. */
 final class Calibration {
     private static final long WARM_UP_LIMIT_NANOS = Duration.ofSeconds(20).toNanos();
     private static final long MEASURE_NANOS = Duration.ofMillis(50).toNanos();
 
-    /** Boxed vectors stay well below this, and compiled kernels well above. */
-    private static final double COMPILED_FLOPS_PER_NANO = 4;
+    /** Until C2 has compiled a loop, each vector in it is an object. So no garbage means compiled, on any machine. */
+    private static final int GARBAGE_BYTES_MAX = 1024;
 
-    private static boolean warm;
+    private static final Formula NORMAL = new Formula.Random(Formula.Distribution.NORMAL, 0);
+    private static final double[] KEY = {1};
+
+    private static CompletableFuture<Boolean> warmUp;
 
     private Calibration() {}
 
-    static synchronized void warmUp() {
-        if (warm) {
-            return;
-        }
-        Runnable product = product(25, 128, 64);
-        long deadline = System.nanoTime() + WARM_UP_LIMIT_NANOS;
-        for (int fast = 0; fast < 2000 && System.nanoTime() < deadline; ) {
-            long start = System.nanoTime();
-            product.run();
-            if (2.0 * 25 * 128 * 64 / (System.nanoTime() - start) > COMPILED_FLOPS_PER_NANO) {
-                fast++;
+    /** Returns whether every kernel was compiled in time. */
+    static boolean warmUp() {
+        synchronized (Calibration.class) {
+            if (warmUp == null) {
+                // Allocation is not counted for virtual threads.
+                warmUp = CompletableFuture.supplyAsync(
+                        Calibration::exerciseUntilCompiled,
+                        Thread.ofPlatform().name("kernel-warm-up").daemon()::start);
             }
         }
-        warm = true;
+        return warmUp.join();
     }
 
+    /** Takes the median of many short products, so that it matters little what else runs on this core. */
     static double measureFlops() {
-        int side = 384;
-        Runnable product = product(side, side, side);
-        product.run();
-        long start = System.nanoTime();
-        long elapsed;
-        int products = 0;
-        do {
+        int m = 96;
+        int k = 512;
+        int n = 192;
+        Runnable product = product(m, k, n);
+        long[] nanos = new long[1000];
+        int runs = 0;
+        for (long end = System.nanoTime() + MEASURE_NANOS;
+                runs < 3 || runs < nanos.length && System.nanoTime() < end; ) {
+            long start = System.nanoTime();
             product.run();
-            products++;
-            elapsed = System.nanoTime() - start;
-        } while (elapsed < MEASURE_NANOS);
-        return 2e9 * side * side * side * products / elapsed;
+            nanos[runs++] = System.nanoTime() - start;
+        }
+        Arrays.sort(nanos, 0, runs);
+        return 2e9 * m * k * n / nanos[runs / 2];
+    }
+
+    private static boolean exerciseUntilCompiled() {
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long deadline = System.nanoTime() + WARM_UP_LIMIT_NANOS;
+        List<Runnable> waiting = exercises();
+        while (!waiting.isEmpty() && System.nanoTime() < deadline) {
+            waiting.removeIf(exercise -> {
+                long before = threads.getCurrentThreadAllocatedBytes();
+                exercise.run();
+                return threads.getCurrentThreadAllocatedBytes() - before < GARBAGE_BYTES_MAX;
+            });
+        }
+        return waiting.isEmpty();
+    }
+
+    /** The shapes are ragged, because a branch that was never taken is left out of compiled code, and undoes it later. */
+    private static List<Runnable> exercises() {
+        Matrix x = apply(NORMAL, 17, 150);
+        Matrix gate = apply(new Formula.Unary(UnaryFunction.RELU, NORMAL), 17, 150);
+        Matrix out = Matrix.zeros(17, 150);
+        MemorySegment buffer = bytes(Products.leftBytes(150, 150));
+        Runnable deep = product(15, 24, 80);
+        Runnable shallow = product(15, 1, 80);
+        List<Runnable> exercises = new ArrayList<>();
+        exercises.add(() -> {
+            deep.run();
+            shallow.run();
+        });
+        exercises.add(() -> Products.packLeft(x, false, buffer));
+        exercises.add(() -> Products.packRight(x, true, buffer));
+        exercises.add(() -> Fingerprint.of(x, 0, 0, 0));
+        Matrix line = Matrix.zeros(1, 150);
+        exercises.add(() -> Folds.rows(Fold.SUM, x, line, false));
+        exercises.add(() -> {
+            Wire.encode(x, gate, Wire.Effort.TIGHT, buffer);
+            Wire.decode(buffer, out);
+            Wire.encode(x, null, Wire.Effort.TIGHT, buffer);
+            Wire.decode(buffer, out);
+        });
+        Formula formula = NORMAL;
+        for (BinaryFunction function :
+                List.of(BinaryFunction.MULTIPLY, BinaryFunction.ADD, BinaryFunction.SUBTRACT, BinaryFunction.GATE)) {
+            formula = new Formula.Binary(function, formula, new Formula.Input(0));
+        }
+        Elementwise layer = Elementwise.compile(new Formula.Unary(UnaryFunction.RELU, formula));
+        exercises.add(() -> layer.apply(new Matrix[] {x}, KEY, out, 0, 0));
+        return exercises;
     }
 
     private static Runnable product(int m, int k, int n) {
-        Packed left = Products.packLeft(
-                ones(m, k),
-                false,
-                Matrix.zeros(1, (int) Products.leftBytes(m, k) / 4).data());
-        Packed right = Products.packRight(
-                ones(k, n),
-                false,
-                Matrix.zeros(1, (int) Products.rightBytes(k, n) / 4).data());
+        Packed left = Products.packLeft(apply(NORMAL, m, k), false, bytes(Products.leftBytes(m, k)));
+        Packed right = Products.packRight(apply(NORMAL, k, n), false, bytes(Products.rightBytes(k, n)));
         Matrix c = Matrix.zeros(m, n);
-        return () -> Products.multiply(left, Span.of(m), right, Span.of(n), c, false);
+        return () -> Products.multiply(left, Span.of(m), right, Span.of(n), c, true);
     }
 
-    private static Matrix ones(int rows, int cols) {
+    private static Matrix apply(Formula formula, int rows, int cols) {
         Matrix matrix = Matrix.zeros(rows, cols);
-        matrix.data().fill((byte) 0x3f);
+        Elementwise.compile(formula).apply(new Matrix[0], KEY, matrix, 0, 0);
         return matrix;
+    }
+
+    private static MemorySegment bytes(long size) {
+        return Arena.ofAuto().allocate(size, Matrix.ALIGNMENT);
     }
 }

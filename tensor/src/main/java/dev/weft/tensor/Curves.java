@@ -74,7 +74,7 @@ final class Curves {
     static void exp(long from, long to, int bytes) {
         for (long at = 0; at < bytes; at += VECTOR_BYTES) {
             FloatVector raw = FloatVector.fromMemorySegment(FLOATS, ALL, from + at, ORDER);
-            FloatVector x = raw.blend(-87.5f, raw.lt(-87.5f)).blend(89, raw.compare(GT, 89));
+            FloatVector x = raw.blend(-87.5f, raw.lt(-87.5f)).blend(89f, raw.compare(GT, 89f));
             FloatVector rounded = x.fma(LOG2_E, ROUNDER);
             FloatVector n = rounded.sub(ROUNDER);
             FloatVector r = n.fma(n.broadcast(-LN2_LOW), n.fma(n.broadcast(-LN2_HIGH), x));
@@ -85,7 +85,7 @@ final class Curves {
             // Scaling by 2^n is an addition to the exponent, which never takes the slow path of subnormal results.
             IntVector scale = rounded.reinterpretAsInts().lanewise(LSHL, MANTISSA_BITS);
             FloatVector z = p.reinterpretAsInts().add(scale).reinterpretAsFloats();
-            z = z.blend(0, z.lt(Float.MIN_NORMAL)).blend(Float.POSITIVE_INFINITY, x.compare(GT, 88.72283f));
+            z = z.blend(0f, z.lt(Float.MIN_NORMAL)).blend(Float.POSITIVE_INFINITY, x.compare(GT, 88.72283f));
             z.blend(x, x.eq(x).not()).intoMemorySegment(ALL, to + at, ORDER);
         }
     }
@@ -162,7 +162,7 @@ final class Curves {
         for (long at = 0; at < bytes; at += VECTOR_BYTES) {
             FloatVector x = FloatVector.fromMemorySegment(FLOATS, ALL, from + at, ORDER);
             FloatVector e = FloatVector.fromMemorySegment(FLOATS, ALL, to + at, ORDER);
-            e.blend(1, x.compare(GT, 0)).div(e.add(1)).intoMemorySegment(ALL, to + at, ORDER);
+            e.blend(1f, x.compare(GT, 0f)).div(e.add(1)).intoMemorySegment(ALL, to + at, ORDER);
         }
     }
 
@@ -170,7 +170,7 @@ final class Curves {
         for (long at = 0; at < bytes; at += VECTOR_BYTES) {
             FloatVector x = FloatVector.fromMemorySegment(FLOATS, ALL, from + at, ORDER);
             FloatVector e = FloatVector.fromMemorySegment(FLOATS, ALL, to + at, ORDER);
-            FloatVector large = e.broadcast(1).sub(e.add(e).div(e.add(1)));
+            FloatVector large = e.broadcast(1f).sub(e.add(e).div(e.add(1)));
             large = large.blend(large.neg(), x.lt(0));
             FloatVector square = x.mul(x);
             FloatVector p = FloatVector.broadcast(FLOATS, TANH[0]);
@@ -178,7 +178,7 @@ final class Curves {
                 p = p.fma(square, p.broadcast(TANH[i]));
             }
             FloatVector z = large.blend(p.mul(square).fma(x, x), x.abs().lt(TANH_SERIES_END));
-            z.blend(0, z.abs().lt(Float.MIN_NORMAL)).intoMemorySegment(ALL, to + at, ORDER);
+            z.blend(0f, z.abs().lt(Float.MIN_NORMAL)).intoMemorySegment(ALL, to + at, ORDER);
         }
     }
 
@@ -189,7 +189,7 @@ final class Curves {
             FloatVector bell = FloatVector.fromMemorySegment(FLOATS, ALL, to + at, ORDER);
             FloatVector a = x.abs();
             a = a.blend(NORMAL_TAIL_END, a.compare(GT, NORMAL_TAIL_END));
-            FloatVector t = a.broadcast(4).div(a.add(4));
+            FloatVector t = a.broadcast(4f).div(a.add(4));
             FloatVector u = t.sub(0.5f);
             FloatVector p = FloatVector.broadcast(FLOATS, NORMAL_TAIL[0]);
             for (int i = 1; i < NORMAL_TAIL.length; i++) {
@@ -198,8 +198,8 @@ final class Curves {
             // The exponential has magnified the rounding error of x^2, which this takes back.
             bell = bell.mul(a.fma(a, a.mul(a).neg()).fma(-0.5f, 1));
             FloatVector tail = p.fma(t, a.mul(-densityFactor)).mul(bell);
-            FloatVector z = tail.blend(tail.broadcast(1).sub(tail), x.compare(GT, 0));
-            z.blend(0, z.abs().lt(Float.MIN_NORMAL)).intoMemorySegment(ALL, to + at, ORDER);
+            FloatVector z = tail.blend(tail.broadcast(1f).sub(tail), x.compare(GT, 0f));
+            z.blend(0f, z.abs().lt(Float.MIN_NORMAL)).intoMemorySegment(ALL, to + at, ORDER);
         }
     }
 
@@ -207,8 +207,8 @@ final class Curves {
         for (long at = 0; at < bytes; at += VECTOR_BYTES) {
             FloatVector x = FloatVector.fromMemorySegment(FLOATS, ALL, from + at, ORDER);
             FloatVector cumulative = FloatVector.fromMemorySegment(FLOATS, ALL, to + at, ORDER);
-            FloatVector z = x.blend(0, x.lt(-NORMAL_TAIL_END)).mul(cumulative);
-            z.blend(0, z.abs().lt(Float.MIN_NORMAL)).intoMemorySegment(ALL, to + at, ORDER);
+            FloatVector z = x.blend(0f, x.lt(-NORMAL_TAIL_END)).mul(cumulative);
+            z.blend(0f, z.abs().lt(Float.MIN_NORMAL)).intoMemorySegment(ALL, to + at, ORDER);
         }
     }
 }

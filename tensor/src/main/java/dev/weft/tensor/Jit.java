@@ -9,22 +9,27 @@ import javax.management.JMException;
 import javax.management.ObjectName;
 
 /**
- * Keeps HotSpot's first compiler, C1, away from the large kernels, with a compiler directive (JEP 165).
+ * Steers HotSpot's two compilers around two traps, with compiler directives (JEP 165).
  *
  * <p>While C2 is busy, C1 compiles a hot method without profiling, and later once more with it. A large vector kernel
  * fits C1's limits the first time but not the second, and then never reaches C2: it runs a hundred times slower for the
  * life of the process. Without C1, the interpreter gathers the profile and the kernel goes straight to C2.
+ *
+ * <p>Until a kernel is compiled, the hundreds of Vector API methods that it calls are hotter than it is, and C2 would
+ * spend seconds on them first. They are only ever of use inlined, which they still are.
  */
 final class Jit {
     private static final String DIRECTIVE = """
             [{match: ["dev/weft/tensor/Generated*.*", "dev/weft/tensor/Curves.*", "dev/weft/tensor/RandomStrips.*",
-                      "dev/weft/tensor/Fingerprint.ofRow", "dev/weft/tensor/Exponents.*"],
-              c1: {Exclude: true}}]
+                      "dev/weft/tensor/Fingerprint.ofRow", "dev/weft/tensor/TightRows.gatherTopBytes"],
+              c1: {Exclude: true}},
+             {match: ["jdk/incubator/vector/*.*", "jdk/internal/vm/vector/*.*"],
+              c2: {Exclude: true}}]
             """;
 
     private Jit() {}
 
-    static void spareKernelsFromC1() {
+    static void direct() {
         try {
             Path file = Files.createTempFile("weft-jit", ".json");
             try {

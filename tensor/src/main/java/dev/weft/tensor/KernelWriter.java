@@ -2,6 +2,7 @@ package dev.weft.tensor;
 
 import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_float;
+import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_long;
 import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
@@ -33,13 +34,14 @@ import jdk.incubator.vector.VectorSpecies;
  * spell out dozens of variables for each shape and vector width, we run those loops when the kernel is written.
  */
 final class KernelWriter {
-    static final ClassDesc FLOAT_VECTOR = describe(FloatVector.class);
-    static final ClassDesc VECTOR = describe(Vector.class);
+    private static final ClassDesc FLOAT_VECTOR = describe(FloatVector.class);
+    private static final ClassDesc VECTOR = describe(Vector.class);
     private static final ClassDesc RAW = describe(Raw.class);
     private static final ClassDesc SPECIES = describe(VectorSpecies.class);
     private static final ClassDesc SEGMENT = describe(MemorySegment.class);
     private static final ClassDesc ORDER = describe(ByteOrder.class);
     private static final ClassDesc FLOAT_LAYOUT = describe(ValueLayout.OfFloat.class);
+    private static final ClassDesc INT_LAYOUT = describe(ValueLayout.OfInt.class);
 
     final CodeBuilder code;
 
@@ -80,7 +82,7 @@ final class KernelWriter {
         }
     }
 
-    static ClassDesc describe(Class<?> type) {
+    private static ClassDesc describe(Class<?> type) {
         return type.describeConstable().orElseThrow();
     }
 
@@ -91,8 +93,13 @@ final class KernelWriter {
         return slot;
     }
 
-    /** Stores the address on the stack in a new variable, in such a way that accesses near it need no bounds check. */
-    int keepAddress() {
+    /** A copy of a long variable, made in such a way that accesses near that address need no bounds check. */
+    int address(int variable) {
+        code.lload(variable);
+        return keepAddress();
+    }
+
+    private int keepAddress() {
         int slot = code.allocateLocal(TypeKind.LONG);
         code.loadConstant(Raw.ADDRESS_MASK).land().lstore(slot);
         return slot;
@@ -115,11 +122,17 @@ final class KernelWriter {
         code.lload(address).loadConstant(bytes).ladd().lstore(address);
     }
 
-    void pushZero() {
-        species().invokestatic(FLOAT_VECTOR, "zero", MethodTypeDesc.of(FLOAT_VECTOR, SPECIES));
+    /** Loads consecutive vectors into new variables. */
+    int[] loadVectors(int address, int count) {
+        int[] slots = new int[count];
+        for (int i = 0; i < count; i++) {
+            pushVector(address, (long) i * Raw.VECTOR_BYTES);
+            slots[i] = keep();
+        }
+        return slots;
     }
 
-    void pushVector(int address, long offset) {
+    private void pushVector(int address, long offset) {
         species();
         memory().lload(address).loadConstant(offset).ladd().getstatic(RAW, "ORDER", ORDER);
         code.invokestatic(
@@ -135,6 +148,11 @@ final class KernelWriter {
                 .ladd();
         code.invokeinterface(SEGMENT, "get", MethodTypeDesc.of(CD_float, FLOAT_LAYOUT, CD_long));
         code.invokestatic(FLOAT_VECTOR, "broadcast", MethodTypeDesc.of(FLOAT_VECTOR, SPECIES, CD_float));
+    }
+
+    void pushInt(int address) {
+        memory().getstatic(RAW, "INT", INT_LAYOUT).lload(address);
+        code.invokeinterface(SEGMENT, "get", MethodTypeDesc.of(CD_int, INT_LAYOUT, CD_long));
     }
 
     /** Replaces a, b and c on the stack with {@code a * b + c}. */

@@ -12,10 +12,15 @@ import jdk.incubator.vector.FloatVector;
  * each row's values in turn. In a right operand it holds panels of {@link #PANEL} columns, row by row, padded with zeros.
  */
 final class Packing {
-    static final int DEPTH = 256;
+    static final int DEPTH = 512;
     static final int PANEL = (Raw.LANES >= 16 ? 4 : 2) * Raw.LANES;
-    static final int LEFT_ROW_BYTES = DEPTH * Float.BYTES;
+    /** One cache line more than a power of two, so that the rows of a tile fall on different cache sets. */
+    static final int LEFT_ROW_BYTES = DEPTH * Float.BYTES + Matrix.ALIGNMENT;
+
     static final int PANEL_ROW_BYTES = PANEL * Float.BYTES;
+
+    /** Rows of zeros after each left slab, for tiles that reach past its end. */
+    private static final int SPARE_ROWS = Products.ROW_ALIGN - 1;
 
     /** Products of values this large are never subnormal, which would be over a hundred times slower. */
     static final float SMALLEST = 0x1p-50f;
@@ -23,7 +28,7 @@ final class Packing {
     private Packing() {}
 
     static long leftBytes(int rows, int inner) {
-        return (long) Math.ceilDiv(inner, DEPTH) * rows * LEFT_ROW_BYTES;
+        return (long) Math.ceilDiv(inner, DEPTH) * (rows + SPARE_ROWS) * LEFT_ROW_BYTES;
     }
 
     static long rightBytes(int inner, int cols) {
@@ -32,7 +37,7 @@ final class Packing {
 
     /** Where a row starts in the slab that begins at inner index {@code k}. */
     static long leftOffset(int rows, int k, int row) {
-        return ((long) (k / DEPTH) * rows + row) * LEFT_ROW_BYTES;
+        return ((long) (k / DEPTH) * (rows + SPARE_ROWS) + row) * LEFT_ROW_BYTES;
     }
 
     /** Where the panel with first column {@code col} starts in the slab that begins at inner index {@code k}. */
@@ -48,6 +53,9 @@ final class Packing {
                 Transposes.copy(from + k * stride, stride, depth, rows, slab, LEFT_ROW_BYTES, SMALLEST);
             } else {
                 copyFlushed(from + (long) k * Float.BYTES, stride, rows, depth, slab, LEFT_ROW_BYTES);
+            }
+            for (int row = rows; row < rows + SPARE_ROWS; row++) {
+                Raw.fillVectors(slab + (long) row * LEFT_ROW_BYTES, (long) depth * Float.BYTES, 0);
             }
         }
     }
@@ -83,7 +91,7 @@ final class Packing {
         long at = 0;
         for (; at + VECTOR_BYTES <= bytes; at += VECTOR_BYTES) {
             FloatVector x = FloatVector.fromMemorySegment(FLOATS, ALL, from + at, ORDER);
-            x.blend(0, x.abs().lt(SMALLEST)).intoMemorySegment(ALL, to + at, ORDER);
+            x.blend(0f, x.abs().lt(SMALLEST)).intoMemorySegment(ALL, to + at, ORDER);
         }
         for (; at < bytes; at += Float.BYTES) {
             float x = Raw.getFloat(from + at);

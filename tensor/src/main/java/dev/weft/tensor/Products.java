@@ -70,7 +70,7 @@ public final class Products {
         Raw.address(left.data(), leftBytes(left.outer(), left.inner()));
         Raw.address(right.data(), rightBytes(right.inner(), right.outer()));
         if (left.inner() > 0) {
-            DenseProduct.multiply(left, rows, right, cols, Raw.address(c), Raw.strideBytes(c), accumulate);
+            new Tiling(left, right, accumulate).multiply(rows, cols, Raw.address(c), Raw.strideBytes(c));
         } else if (!accumulate) {
             c.clear();
         }
@@ -104,13 +104,13 @@ public final class Products {
         }
     }
 
-    /** Returns once the JIT has compiled the kernels of products. Later calls return at once. */
+    /** Returns once the JIT has compiled the kernels that training uses most, or after 20 s. Later calls return at once. */
     public static void warmUp() {
         requireFma();
         Calibration.warmUp();
     }
 
-    /** The floating-point operations a second that this thread achieves in a dense product, over 50 ms of wall time. */
+    /** The floating-point operations a second of this core in a product that fits its cache. Takes 50 ms. */
     public static double measureFlops() {
         warmUp();
         return Calibration.measureFlops();

@@ -3,6 +3,7 @@ package dev.weft.tensor;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
+import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
@@ -19,6 +20,7 @@ import jdk.incubator.vector.VectorSpecies;
 final class Raw {
     static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
     static final ByteOrder ORDER = ByteOrder.LITTLE_ENDIAN;
+    static final ValueLayout.OfByte BYTE = ValueLayout.JAVA_BYTE;
     static final ValueLayout.OfFloat FLOAT = ValueLayout.JAVA_FLOAT_UNALIGNED;
     static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED;
     static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED;
@@ -26,6 +28,7 @@ final class Raw {
     static final VectorSpecies<Float> FLOATS = FloatVector.SPECIES_PREFERRED;
     static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
     static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
+    static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_PREFERRED;
     static final int LANES = FLOATS.length();
     static final int VECTOR_BYTES = LANES * Float.BYTES;
 
@@ -33,7 +36,7 @@ final class Raw {
     static final long ADDRESS_MASK = (1L << 60) - 1;
 
     static {
-        Jit.spareKernelsFromC1();
+        Jit.direct();
     }
 
     private Raw() {}

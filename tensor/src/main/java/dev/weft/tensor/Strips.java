@@ -93,7 +93,7 @@ final class Strips {
     private static void sign(long from, long to, int bytes) {
         for (long at = 0; at < bytes; at += VECTOR_BYTES) {
             FloatVector x = FloatVector.fromMemorySegment(FLOATS, ALL, from + at, ORDER);
-            x.abs().blend(1, x.compare(GT, 0)).blend(-1, x.lt(0)).intoMemorySegment(ALL, to + at, ORDER);
+            x.abs().blend(1f, x.compare(GT, 0f)).blend(-1f, x.lt(0)).intoMemorySegment(ALL, to + at, ORDER);
         }
     }
 
@@ -101,21 +101,21 @@ final class Strips {
         for (long at = 0; at < bytes; at += VECTOR_BYTES) {
             FloatVector x = FloatVector.fromMemorySegment(FLOATS, ALL, from + at, ORDER);
             FloatVector z = x.sqrt();
-            z.blend(0, z.abs().lt(Float.MIN_NORMAL)).intoMemorySegment(ALL, to + at, ORDER);
+            z.blend(0f, z.abs().lt(Float.MIN_NORMAL)).intoMemorySegment(ALL, to + at, ORDER);
         }
     }
 
     private static void relu(long from, long to, int bytes) {
         for (long at = 0; at < bytes; at += VECTOR_BYTES) {
             FloatVector x = FloatVector.fromMemorySegment(FLOATS, ALL, from + at, ORDER);
-            x.blend(0, x.compare(LE, 0)).intoMemorySegment(ALL, to + at, ORDER);
+            x.blend(0f, x.compare(LE, 0f)).intoMemorySegment(ALL, to + at, ORDER);
         }
     }
 
     private static void step(long from, long to, int bytes) {
         for (long at = 0; at < bytes; at += VECTOR_BYTES) {
             FloatVector x = FloatVector.fromMemorySegment(FLOATS, ALL, from + at, ORDER);
-            FloatVector.zero(FLOATS).blend(1, x.compare(GT, 0)).intoMemorySegment(ALL, to + at, ORDER);
+            FloatVector.zero(FLOATS).blend(1f, x.compare(GT, 0f)).intoMemorySegment(ALL, to + at, ORDER);
         }
     }
 
@@ -124,7 +124,7 @@ final class Strips {
             FloatVector x = FloatVector.fromMemorySegment(FLOATS, ALL, left + at, ORDER);
             FloatVector y = FloatVector.fromMemorySegment(FLOATS, ALL, right + at, ORDER);
             FloatVector z = x.add(y);
-            z.blend(0, z.abs().lt(Float.MIN_NORMAL)).intoMemorySegment(ALL, to + at, ORDER);
+            z.blend(0f, z.abs().lt(Float.MIN_NORMAL)).intoMemorySegment(ALL, to + at, ORDER);
         }
     }
 
@@ -133,7 +133,7 @@ final class Strips {
             FloatVector x = FloatVector.fromMemorySegment(FLOATS, ALL, left + at, ORDER);
             FloatVector y = FloatVector.fromMemorySegment(FLOATS, ALL, right + at, ORDER);
             FloatVector z = x.sub(y);
-            z.blend(0, z.abs().lt(Float.MIN_NORMAL)).intoMemorySegment(ALL, to + at, ORDER);
+            z.blend(0f, z.abs().lt(Float.MIN_NORMAL)).intoMemorySegment(ALL, to + at, ORDER);
         }
     }
 
@@ -142,7 +142,7 @@ final class Strips {
             FloatVector x = FloatVector.fromMemorySegment(FLOATS, ALL, left + at, ORDER);
             FloatVector y = FloatVector.fromMemorySegment(FLOATS, ALL, right + at, ORDER);
             FloatVector z = x.mul(y);
-            z.blend(0, z.abs().lt(Float.MIN_NORMAL)).intoMemorySegment(ALL, to + at, ORDER);
+            z.blend(0f, z.abs().lt(Float.MIN_NORMAL)).intoMemorySegment(ALL, to + at, ORDER);
         }
     }
 
@@ -151,7 +151,7 @@ final class Strips {
             FloatVector x = FloatVector.fromMemorySegment(FLOATS, ALL, left + at, ORDER);
             FloatVector y = FloatVector.fromMemorySegment(FLOATS, ALL, right + at, ORDER);
             FloatVector z = x.div(y);
-            z.blend(0, z.abs().lt(Float.MIN_NORMAL)).intoMemorySegment(ALL, to + at, ORDER);
+            z.blend(0f, z.abs().lt(Float.MIN_NORMAL)).intoMemorySegment(ALL, to + at, ORDER);
         }
     }
 
@@ -175,7 +175,7 @@ final class Strips {
         for (long at = 0; at < bytes; at += VECTOR_BYTES) {
             FloatVector x = FloatVector.fromMemorySegment(FLOATS, ALL, left + at, ORDER);
             FloatVector y = FloatVector.fromMemorySegment(FLOATS, ALL, right + at, ORDER);
-            FloatVector.zero(FLOATS).blend(x, y.compare(GT, 0)).intoMemorySegment(ALL, to + at, ORDER);
+            FloatVector.zero(FLOATS).blend(x, y.compare(GT, 0f)).intoMemorySegment(ALL, to + at, ORDER);
         }
     }
 }

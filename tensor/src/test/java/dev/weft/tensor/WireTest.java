@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -58,6 +59,13 @@ final class WireTest {
             assertBits(out, out::get);
         }
         assertThat(refused).isGreaterThanOrEqualTo(16);
+    }
+
+    @Test
+    void tightActivationsTakeLittleMoreThanTheirEntropy() {
+        // Half are zeros: 1 bit for that, and for the others 23 bits of mantissa and 2.5 of exponent.
+        MemorySegment message = encode(Samples.of(16, 1000, kinds.get(1)), null, Wire.Effort.TIGHT);
+        assertThat(message.byteSize() * 8 / 16_000.0).isBetween(13.5, 14.3);
     }
 
     private static MemorySegment encode(Matrix in, Matrix gate, Wire.Effort effort) {

@@ -92,7 +92,7 @@ public final class KernelBenchmark {
         for (int[] shape : new int[][] {{SIDE, SIDE}, {2048, 2560}, {128, SIDE}, {512, 2048}}) {
             try (Arena arena = Arena.ofConfined()) {
                 Matrix matrix = fill(arena, shape[0], shape[1], NORMAL);
-                MemorySegment into = bytes(arena, 2 * matrix.data().byteSize() + (1 << 22));
+                MemorySegment into = bytes(arena, 2 * matrix.data().byteSize() + (1 << 24));
                 for (boolean transpose : new boolean[] {false, true}) {
                     String suffix = transpose ? ", transposed" : "";
                     perElement("left" + suffix, matrix, () -> Products.packLeft(matrix, transpose, into));

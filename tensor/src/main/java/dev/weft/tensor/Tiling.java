@@ -1,0 +1,175 @@
+package dev.weft.tensor;
+
+import static dev.weft.tensor.Packing.DEPTH;
+import static dev.weft.tensor.Packing.LEFT_ROW_BYTES;
+import static dev.weft.tensor.Packing.PANEL;
+import static dev.weft.tensor.Packing.PANEL_ROW_BYTES;
+import static dev.weft.tensor.Raw.LANES;
+import static dev.weft.tensor.Raw.VECTOR_BYTES;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+
+/**
+ * Cuts a product into register tiles, in an order that suits the caches. A slab of a block of left rows stays in the
+ * second-level cache while the right operand streams past it from memory, one panel at a time.
+ */
+final class Tiling {
+    /** With 32 registers, 6 x 4 sums and their operands fill them. With 16, the JIT spills any tile beyond 4 x 2. */
+    private static final int TALL_ROWS = LANES >= 16 ? 6 : 4;
+
+    private static final int SHORT_ROWS = 2;
+    private static final int NARROW_ROWS = Products.ROW_ALIGN;
+    private static final int BLOCK_ROWS = 528;
+    private static final int BLOCK_COLS = 1024;
+    /** The sums of this many rows are fetched at once, so that their cache misses overlap. */
+    private static final int FETCH_ROWS = 48;
+
+    private static final int LINE_BYTES = 64;
+
+    /**
+     * Java cannot prefetch, but a slow trickle of reads sets off the prefetcher of Intel's processors. On AMD's the same
+     * reads stall the kernel.
+     */
+    private static final boolean READS_AHEAD = isIntel();
+
+    private static final ProductKernel TALL = ProductKernel.of(TALL_ROWS, PANEL / LANES, READS_AHEAD);
+    private static final ProductKernel SHORT = ProductKernel.of(SHORT_ROWS, PANEL / LANES, false);
+    private static final ProductKernel NARROW = ProductKernel.of(NARROW_ROWS, 1, false);
+
+    private static final long ZEROS =
+            Arena.global().allocate(PANEL_ROW_BYTES, Matrix.ALIGNMENT).address();
+    private static final long SINK =
+            Arena.global().allocate(LINE_BYTES, LINE_BYTES).address();
+    private static final Scratch EDGE = new Scratch();
+
+    private final Packed left;
+    private final Packed right;
+    private final boolean accumulate;
+
+    Tiling(Packed left, Packed right, boolean accumulate) {
+        this.left = left;
+        this.right = right;
+        this.accumulate = accumulate;
+    }
+
+    void multiply(Span rows, Span cols, long out, long stride) {
+        int blocks = Math.ceilDiv(rows.length(), BLOCK_ROWS);
+        int height = Math.ceilDiv(rows.length(), Math.max(1, blocks) * TALL_ROWS) * TALL_ROWS;
+        for (int top = rows.from(); top < rows.to(); top += height) {
+            for (int first = cols.from(); first < cols.to(); first += BLOCK_COLS) {
+                long corner = out + (top - rows.from()) * stride + (long) (first - cols.from()) * Float.BYTES;
+                block(
+                        top,
+                        Math.min(height, rows.to() - top),
+                        first,
+                        Math.min(cols.to(), first + BLOCK_COLS),
+                        corner,
+                        stride);
+            }
+        }
+    }
+
+    private void block(int top, int height, int first, int last, long out, long stride) {
+        for (int k = 0; k < left.inner(); k += DEPTH) {
+            long a = left.data().address() + Packing.leftOffset(left.outer(), k, top);
+            int depth = Math.min(DEPTH, left.inner() - k);
+            boolean resume = accumulate || k > 0;
+            for (int col = first; col < last; col += PANEL) {
+                long b = panelAt(k, col);
+                long next = col + PANEL < last
+                        ? panelAt(k, col + PANEL)
+                        : k + DEPTH < left.inner() ? panelAt(k + DEPTH, first) : panelAt(0, col + PANEL);
+                long c = out + (long) (col - first) * Float.BYTES;
+                if (last - col >= PANEL) {
+                    panel(a, height, b, depth, next, c, stride, resume);
+                } else {
+                    edge(a, height, b, depth, next, c, stride, resume, (last - col) * Float.BYTES);
+                }
+            }
+        }
+    }
+
+    private long panelAt(int k, int col) {
+        return right.data().address() + Packing.rightOffset(right.inner(), right.outer(), k, col);
+    }
+
+    private void panel(long a, int height, long b, int depth, long next, long c, long stride, boolean resume) {
+        long bytes = (long) depth * PANEL_ROW_BYTES;
+        // The tall tiles share the reading of the next panel, which must not stray outside the operand.
+        long ahead = Math.min(next, right.data().address() + Packing.rightBytes(right.inner(), right.outer()) - bytes);
+        long step = PANEL_ROW_BYTES / Math.max(1, height / TALL_ROWS);
+        int rubbish = 0;
+        for (int row = 0; row < height; ) {
+            long rows = a + (long) row * LEFT_ROW_BYTES;
+            long to = c + row * stride;
+            long from = resume ? to : ZEROS;
+            if (resume && row % FETCH_ROWS == 0) {
+                rubbish ^= fetch(to, stride, Math.min(FETCH_ROWS, height - row));
+            }
+            if (height - row >= TALL_ROWS) {
+                rubbish ^= TALL.run(rows, b, b + bytes, from, resume ? stride : 0, to, stride, ahead, step);
+                ahead += step * depth;
+                row += TALL_ROWS;
+            } else {
+                long toStride = height - row >= SHORT_ROWS ? stride : 0;
+                SHORT.run(rows, b, b + bytes, from, resume ? toStride : 0, to, toStride, 0, 0);
+                row += SHORT_ROWS;
+            }
+        }
+        // The JIT would drop reads that seem to be of no use.
+        Raw.ALL.set(Raw.INT, SINK, rubbish);
+    }
+
+    /** Computes the last columns, which do not fill a panel, in a copy that does. */
+    private void edge(
+            long a, int height, long b, int depth, long next, long c, long stride, boolean resume, int rowBytes) {
+        long copy =
+                EDGE.take((long) (BLOCK_ROWS + NARROW_ROWS) * PANEL_ROW_BYTES).address();
+        Raw.fillVectors(copy, (long) (height + NARROW_ROWS) * PANEL_ROW_BYTES, 0);
+        for (int row = 0; resume && row < height; row++) {
+            Raw.copy(c + row * stride, copy + (long) row * PANEL_ROW_BYTES, rowBytes);
+        }
+        if (rowBytes > PANEL_ROW_BYTES / 2) {
+            panel(a, height, b, depth, next, copy, PANEL_ROW_BYTES, true);
+        } else {
+            for (int at = 0; at < rowBytes; at += VECTOR_BYTES) {
+                narrow(a, height, b + at, depth, copy + at);
+            }
+        }
+        for (int row = 0; row < height; row++) {
+            Raw.copy(copy + (long) row * PANEL_ROW_BYTES, c + row * stride, rowBytes);
+        }
+    }
+
+    private static void narrow(long a, int height, long b, int depth, long copy) {
+        long end = b + (long) depth * PANEL_ROW_BYTES;
+        for (long row = 0; row < height; row += NARROW_ROWS) {
+            long tile = copy + row * PANEL_ROW_BYTES;
+            NARROW.run(a + row * LEFT_ROW_BYTES, b, end, tile, PANEL_ROW_BYTES, tile, PANEL_ROW_BYTES, 0, 0);
+        }
+    }
+
+    private static int fetch(long from, long stride, int rows) {
+        int seen = 0;
+        for (int row = 0; row < rows; row++) {
+            long start = (from + row * stride) & Raw.ADDRESS_MASK;
+            for (int at = 0; at < PANEL_ROW_BYTES; at += LINE_BYTES) {
+                seen ^= Raw.ALL.get(Raw.INT, start + at);
+            }
+            seen ^= Raw.ALL.get(Raw.INT, start + PANEL_ROW_BYTES - Float.BYTES);
+        }
+        return seen;
+    }
+
+    private static boolean isIntel() {
+        try (Stream<String> lines = Files.lines(Path.of("/proc/cpuinfo"))) {
+            return lines.limit(5).anyMatch(line -> line.endsWith("GenuineIntel"));
+        } catch (IOException _) {
+            return false;
+        }
+    }
+}
