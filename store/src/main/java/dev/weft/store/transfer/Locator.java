@@ -35,7 +35,7 @@ public final class Locator {
                 .handle(
                         Wire.HAS,
                         asked -> new Files(
-                                asked.files().stream().filter(copies::has).toList()));
+                                asked.files().stream().filter(copies::confirm).toList()));
         cluster.rpc().handle(Wire.DISCARD, file -> {
             copies.delete(file);
             return null;

@@ -101,7 +101,23 @@ final class StoreNodeTest {
     }
 
     @Test
-    void piecesOfTwoDamagedCopiesMakeTwoGoodOnes() throws IOException {
+void aGroupThatMovesDuringAWriteRefusesTheFile() throws IOException {
+    start(4);
+    Lease lease = store(0).openLease("test").lease();
+    var messages = new AtomicInteger();
+    cluster.network().deliverIf((_, _) -> {
+        if (messages.incrementAndGet() == 1) {
+            nodes.getFirst().cluster().membership().setState(id(2), Member.State.DRAINING);
+            nodes.getFirst().cluster().membership().setState(id(3), Member.State.DRAINING);
+            upkeep();
+        }
+        return true;
+    });
+    StoredFile stored = store(2).write(lease, Placement.modelVersion(), ByteBuffer.wrap(bytes));
+    assertThat(stored.machines()).containsExactly("machine-0", "machine-1");
+}
+
+@Test void piecesOfTwoDamagedCopiesMakeTwoGoodOnes() throws IOException {
         start(2);
         FileRef file = commit("t", Placement.modelVersion());
         byte[] sound = Files.readAllBytes(copy(0, file));
@@ -238,7 +254,7 @@ final class StoreNodeTest {
 
     private Node open(ClusterNode node) throws IOException {
         Path path = directory.resolve(node.self().id());
-        return new Node(node, new StoreNode(node, new DirectoryDisk(path), Thread::startVirtualThread, random), path);
+        return new Node(node, new StoreNode(node, new DirectoryDisk(path), Runnable::run, random), path);
     }
 
     /** As many rounds as the longest chain of consequences takes. */

@@ -1,0 +1,101 @@
+package dev.weft.acceptance.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.harness.Await;
+import dev.weft.harness.LocalCluster;
+import dev.weft.harness.Sql;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Damages only the files of its own tables, so it can share a cluster. */
+final class UpkeepTest {
+    private final LocalCluster cluster = LocalCluster.shared();
+    private final Disks disks = new Disks(cluster);
+    private final Sql sql = cluster.connect();
+
+    @AfterEach
+    void disconnect() {
+        sql.close();
+    }
+
+    @Test
+    void flippedBitsAreReadAroundAndRepaired() throws IOException {
+        List<Path> copies = copiesOfNewTable("upkeep_flipped");
+        byte[] sound = Files.readAllBytes(copies.getFirst());
+        flipBit(copies.get(0));
+        flipBit(copies.get(1));
+
+        assertThat(sql.longValue("SELECT sum(n) FROM upkeep_flipped")).isEqualTo(500_500);
+        Await.until("all copies are sound", () -> {
+            for (Path copy : copies) {
+                if (!Arrays.equals(Files.readAllBytes(copy), sound)) {
+                    return false;
+                }
+            }
+            return true;
+        });
+        sql.execute("DROP TABLE upkeep_flipped");
+    }
+
+    @Test
+    void aFileWithNoGoodCopyIsAnErrorThatNamesIt() throws IOException {
+        List<Path> copies = copiesOfNewTable("upkeep_lost");
+        for (Path copy : copies) {
+            flipBit(copy);
+        }
+        assertThatThrownBy(() -> sql.value("SELECT sum(n) FROM upkeep_lost"))
+                .hasMessageContaining("File " + copies.getFirst().getFileName() + " is lost");
+        sql.execute("DROP TABLE upkeep_lost");
+    }
+
+    @Test
+    void aDroppedTableIsCollectedButNotUnderAReader() throws SQLException {
+        List<String> beingRead = createTable("upkeep_read");
+        try (Sql reader = cluster.connect(1);
+                Statement statement = reader.connection().createStatement();
+                // Far more rows than any buffer holds, so the query runs until we close it.
+                ResultSet rows = statement.executeQuery("SELECT n * a + b FROM upkeep_read,"
+                        + " UNNEST(sequence(1, 10000)) x(a), UNNEST(sequence(1, 1000)) y(b)")) {
+            assertThat(rows.next()).isTrue();
+            sql.execute("DROP TABLE upkeep_read");
+
+            // When a table that was dropped later has gone, collection has had its chance.
+            List<String> unread = createTable("upkeep_unread");
+            sql.execute("DROP TABLE upkeep_unread");
+            disks.awaitCopies(unread, 0);
+            assertThat(beingRead).allMatch(file -> disks.holders(file).size() == Disks.COPIES);
+        }
+        disks.awaitCopies(beingRead, 0);
+    }
+
+    private List<String> createTable(String table) {
+        sql.execute("CREATE TABLE " + table + " AS SELECT n FROM UNNEST(sequence(1, 1000)) t(n)");
+        List<String> files = disks.filesOf(table);
+        assertThat(files).isNotEmpty();
+        disks.awaitCopies(files, Disks.COPIES);
+        return files;
+    }
+
+    private List<Path> copiesOfNewTable(String table) {
+        String file = createTable(table).getFirst();
+        return disks.holders(file).stream().map(node -> Disks.copy(node, file)).toList();
+    }
+
+    /** In place, since a copy that was briefly short would be caught by its length instead. */
+    private static void flipBit(Path copy) throws IOException {
+        byte[] bytes = Files.readAllBytes(copy);
+        bytes[100] ^= 1;
+        Files.write(copy, bytes, StandardOpenOption.WRITE);
+    }
+}

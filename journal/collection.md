@@ -1,0 +1,67 @@
+# Collecting files without ever taking one that is needed
+
+## The problem
+
+A node with an 8 GB disk may write a model version every minute, so garbage must go within seconds. Yet a file that no
+catalog entry names may be about to be committed, or may be under a reader on any gateway. And the rule cannot rest on
+time: a process can pause for minutes between any two instructions.
+
+## Options
+
+None of the rejected ones was built; they fail on paper.
+
+| Option | Why not |
+|---|---|
+| Delete what has been unreferenced for an hour | An hour of versions fills the disk, and a longer query still loses its files |
+| Record each reader in the catalog | Two log writes for every statement |
+| Keep everything since the oldest reader's revision | One long query keeps every model version written meanwhile |
+| Count references in the catalog | A million files in the log, and a dead writer's files are never counted |
+| **Leases in the catalog, pins in memory, and a steward that marks** | Chosen |
+
+## The rule
+
+Every two seconds the steward, on the leading gateway, takes a linearizable snapshot at some revision R, asks every node
+with pins for their roots, and follows manifests from all the roots. A file is garbage if it was not reached, and its
+lease had begun and ended by R. A file's id carries its lease's number, so each node can apply this to its own disk.
+
+**Garbage stays garbage.** A commit can name a file in only three ways.
+
+1. Under the file's lease, which the commit requires to be present. It has ended.
+2. From another entry, which the commit requires to be unchanged. By induction, no entry from R on has the file.
+3. From a pinned snapshot, with `PinnedSnapshot.guard`. That opens a lease which the commit requires, and the pin is
+   reported, even after it is closed, until the steward's own snapshot lacks that lease. So either the steward saw the
+   pin, or its snapshot has the commit.
+
+**No reader is missed.** A node that pins has one lease for all its pins, and the steward collects nothing unless the
+owner of each such lease has answered. A pin is granted only if its snapshot contains that lease, and is no older than
+the last R that the node answered. So a pin that the steward did not hear of is at R or later, where no entry has the file.
+
+Time decides only when to end a silent node's leases, after a minute. That is a commit like any other: the node's later
+commits fail their condition, and its readers get an error.
+
+Two stewards at once do no harm, since what is garbage at one revision is garbage at all later ones. The exception is
+that a node also deletes live files of groups it does not belong to, and it may have joined one since. So it refuses an
+order older than the last it obeyed, or than the catalog was when it started.
+
+If a manifest cannot be read, its children are unknown. Stopping would let one lost file fill every disk, so the steward
+spares only the files of leases that had begun by then.
+
+## Cost
+
+Manifests never change, so the steward keeps reference counts and a round costs as much as has changed. Each node holds
+the list of live files of its own groups and is sent the difference; a round without changes is one call to each node.
+The same list tells the node what it lacks, so repair needs no protocol of its own. The price is memory in proportion
+to the number of files, on the steward and on their holders.
+
+## How it is tested
+
+`SimulationTest` runs the real store on a fake clock, network and disk, with writers, readers and restorers on every
+node, and fourteen kinds of fault. A watcher checks all along that every file that is committed, pinned or under a lease
+has a good, synced copy where readers would look. After the faults end, every disk must hold exactly what it should.
+
+10,000 schedules pass, with 567,984 committed writes, 4,280,762 verified reads and about 351,000 faults. The one bug that it
+found is told in [copy-placement.md](copy-placement.md).
+
+To see that the simulation can fail, we removed one safeguard at a time.
+
+MUTATIONS

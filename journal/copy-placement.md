@@ -1,0 +1,85 @@
+# Where copies go, and how they get there
+
+## The problem
+
+Every file needs two or three copies on distinct machines. A cluster of 400 nodes holds hundreds of thousands of files,
+a disk fails every so often, and a one-core node must ship up to 200 MB for each model version while it trains.
+
+## Fixed groups, not random partners
+
+The chance that some file loses every copy when f of n nodes fail together is about 1 − (1 − C(f,r)/C(n,r))^G, for r
+copies and G distinct sets of holders. These figures are computed from it for n = 400; they are not measurements.
+
+| Placement | 2 fail | 4 fail | 8 fail |
+|---|---|---|---|
+| 625,000 files, 2 random copies | 99.96% | ~100% | ~100% |
+| 200 fixed pairs | 0.25% | 1.5% | 6.9% |
+| 625,000 files, 3 random copies | 0 | 21% | 96% |
+| 133 fixed triples | 0 | 0.005% | 0.07% |
+
+So copies go to a few fixed groups, the idea of the Copysets paper (Cidon and others, 2013). The price is that a loss is
+larger when it comes, and that a lost disk is refilled from two peers rather than from all.
+
+## A reference names a group
+
+If a reference named machines, repairing one disk would rewrite every manifest with a file on it, under readers who hold
+the old ones. A reference names a group instead, and the group's members are one small catalog entry. Repair and drain
+change that entry and nothing else.
+
+## Who forms the groups
+
+We considered three ways and built the last.
+
+- **The leader, as nodes join.** Nodes join one at a time, so each newcomer would have to borrow partners from a full
+  group, and the first nodes would end up in most groups.
+- **A hash ring.** It needs no state, but makes n groups rather than n / r, and moves data whenever a node comes or goes.
+- **A pure function that every writer evaluates** (`HomeGroups`): keep the recorded groups whose members are all up,
+  oldest first, and split the other nodes into new ones. A writer records its group when it first needs it. When a node
+  goes down its partners fall into another group at once, with nobody to wait for; when it returns, the older group
+  wins again.
+
+When n is not a multiple of r, a leftover node could borrow partners, but with four nodes and triples one disk would then
+take four times as much as another. Instead the leftover nodes join the last group in a ring, each writing to the next
+ones. `HomeGroupsTest` shows that every node then receives exactly as much as it sends, with 200 pairs or 136 triples
+on 400 nodes.
+
+## Write locally, then ship
+
+Streaming to all members at once overlaps the network with the writer. But when a peer dies half way, the bytes already
+sent must come from somewhere, so it needs the local copy anyway, and a second path to use it. We kept only that path: a
+file goes to the writer's disk, and `finish()` picks the group and sends from the page cache while the local sync runs.
+A failure is just another attempt with another group.
+
+Checksums are a table at the end of a copy, not interleaved, so that large buffers pass between the caller and the disk
+without being copied.
+
+Measured with real processes over loopback, each pinned to one core of a busy machine, for 200 MiB in a pair. The range
+is over the last five of ten files.
+
+| | Processor time |
+|---|---|
+| A plain write and sync, for comparison (one run) | 90 ms |
+| The writer: checksums and the local write | 70 to 100 ms |
+| The writer: sync, reading back and sending | 160 to 280 ms |
+| The partner: receiving, checksums, write and sync | 210 to 310 ms |
+
+A node that does both spends about 0.6 s on such a version, or 1% at one version a minute. The first file cost 2.4 s in
+all, since the code was still being compiled. A file of 2 kB took 8 ms.
+
+## Moving a group
+
+A move marks holders as joining or leaving, and the group takes no new file until it is over. The hard part is files that
+are written but not committed: the steward does not know of them. Waiting for all older leases to end is simple, but a
+training job holds one all night, and a drain would wait as long. So the holders of a moving group report the files that
+the steward did not list, and the newcomers fetch those too. A holder first makes sure that it will refuse later writes
+to the group (`Inbox.fence`), so its report is final.
+
+**A wrong guess.** Every holder must acknowledge a write, so we first took the report of any one old holder as complete.
+The simulation lost files in 9 of its first 1,500 schedules. In the ones we looked into, a holder had come back with an
+old disk or a flipped bit, and we concluded that it had reported less than it had once acknowledged, while the holder
+with the last good copy was silent. Now a silent holder stays in the group until it answers, or until every lease from
+before the move has ended and the steward's own list is complete. With that one change all 10,000 schedules pass.
+
+## Not done
+
+Old files do not move to new nodes unless a node drains or fails. Placement ignores how full a disk is until it refuses a file.

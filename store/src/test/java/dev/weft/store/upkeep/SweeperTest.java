@@ -1,0 +1,60 @@
+package dev.weft.store.upkeep;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.catalog.Transaction;
+import dev.weft.cluster.memory.MemoryCluster;
+import dev.weft.store.FileRef;
+import dev.weft.store.Lease;
+import dev.weft.store.Placement;
+import dev.weft.store.node.StoreNode;
+import dev.weft.store.simulation.FakeDisk;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+final class SweeperTest {
+    private final MemoryCluster cluster = new MemoryCluster();
+    private final FakeDisk disk = new FakeDisk();
+    private ClusterNode node = cluster.addNode();
+
+    @Test
+    void obeysNoOrderFromBeforeItsRestartOrBeforeTheLastOne() {
+        StoreNode store = start();
+        Lease lease = store.openLease("test").lease();
+        FileRef file = store.write(lease, Placement.table(), ByteBuffer.allocate(1)).ref();
+        long beforeRestart = advance();
+        advance();
+
+        node = cluster.start(node.self());
+        start();
+        assertThatThrownBy(() -> sweep(beforeRestart, Set.of())).hasMessage("The order to sweep is out of date");
+
+        long overtaken = advance();
+        sweep(advance(), Set.of(lease.number()));
+        assertThatThrownBy(() -> sweep(overtaken, Set.of())).hasMessage("The order to sweep is out of date");
+        assertThat(disk.names()).containsExactly(file.toString());
+
+        sweep(advance(), Set.of());
+        assertThat(disk.names()).isEmpty();
+    }
+
+    private StoreNode start() {
+        return new StoreNode(node, disk.mount(), Runnable::run, new Random(1));
+    }
+
+    private long advance() {
+        return cluster.catalog().update(snapshot -> Transaction.on(snapshot).put("tick", "").build());
+    }
+
+    /** An order that lists no file as alive. */
+    private void sweep(long revision, Set<Long> openLeases) {
+        var sweep = new Sweep(Sweep.EMPTY_LIST, new Horizon(revision, openLeases, 0), 0, List.of(), List.of());
+        node.rpc().call(node.self(), Sweep.RUN, sweep, Duration.ofMinutes(1));
+    }
+}
