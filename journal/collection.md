@@ -64,4 +64,19 @@ found is told in [copy-placement.md](copy-placement.md).
 
 To see that the simulation can fail, we removed one safeguard at a time.
 
-MUTATIONS
+| Safeguard removed | Schedules that fail, of 300 |
+|---|---|
+| Syncing a received copy | 300 |
+| Syncing the directory | 300 |
+| Sparing leases that began after R | 208 |
+| Waiting for every node with pins | 155 |
+| Checking chunks on a read | 141 |
+| Reporting a guarded pin after it is closed | 11 |
+| Moving uncommitted files with their group | 6 |
+| Refusing a pin older than the last R | 2 |
+| Refusing a write to a group that has moved | 0 |
+| Refusing an old order to sweep | 0 |
+| Sparing what an unreadable manifest may list | 0 |
+
+The last three guard against coincidences too rare for 300 schedules, so each has a test that arranges it, in
+`StoreNodeTest` and `SweeperTest`, and that fails without it.

@@ -18,13 +18,17 @@ record Disks(LocalCluster cluster) {
 
     List<String> filesOf(String table) {
         try (Sql sql = cluster.connect()) {
-            return sql.column("SELECT file FROM \"" + table + "$files\"").stream().map(String::valueOf).toList();
+            return sql.column("SELECT file FROM \"" + table + "$files\"").stream()
+                    .map(String::valueOf)
+                    .toList();
         }
     }
 
     /** The running nodes that have the file. */
     List<LocalNode> holders(String file) {
-        return cluster.nodes().stream().filter(node -> Files.exists(copy(node, file)) && node.isRunning()).toList();
+        return cluster.nodes().stream()
+                .filter(node -> Files.exists(copy(node, file)) && node.isRunning())
+                .toList();
     }
 
     void awaitCopies(List<String> files, int copies) {

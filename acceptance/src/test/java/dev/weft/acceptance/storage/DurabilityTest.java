@@ -106,14 +106,20 @@ final class DurabilityTest {
 
     private static void awaitNoMissingCopies() {
         try (Sql sql = cluster.connect()) {
-            Await.until("no copy is missing", () -> sql.longValue("SELECT sum(missing_copies) FROM weft.system.nodes") == 0);
+            Await.until(
+                    "no copy is missing",
+                    () -> sql.longValue("SELECT sum(missing_copies) FROM weft.system.nodes") == 0);
         }
     }
 
     private static LocalNode leader() {
         try (Sql sql = cluster.connect()) {
-            String address = Await.value("a gateway leads", () -> (String) sql.value("SELECT address FROM weft.system.nodes WHERE leader"));
-            return cluster.nodes().stream().filter(node -> address.endsWith(":" + node.port())).findAny().orElseThrow();
+            String address = Await.value(
+                    "a gateway leads", () -> (String) sql.value("SELECT address FROM weft.system.nodes WHERE leader"));
+            return cluster.nodes().stream()
+                    .filter(node -> address.endsWith(":" + node.port()))
+                    .findAny()
+                    .orElseThrow();
         }
     }
 }

@@ -46,7 +46,9 @@ final class Inserters implements AutoCloseable {
         for (int index = 0; index < cluster.gateways(); index++) {
             int gateway = index;
             if (cluster.node(gateway).isRunning()) {
-                Await.until("gateway " + gateway + " takes an INSERT", () -> lastAcknowledgedByGateway.get(gateway) > before);
+                Await.until(
+                        "gateway " + gateway + " takes an INSERT",
+                        () -> lastAcknowledgedByGateway.get(gateway) > before);
             }
         }
     }
@@ -55,8 +57,10 @@ final class Inserters implements AutoCloseable {
     void checkTable() {
         Set<Long> owed = Set.copyOf(acknowledged);
         try (Sql sql = cluster.connect()) {
-            List<List<Object>> batches = sql.rows("SELECT batch, count(*), count(DISTINCT part) FROM " + table + " GROUP BY batch");
-            assertThat(batches).allSatisfy(batch -> assertThat(batch.subList(1, 3)).containsOnly(ROWS_PER_BATCH));
+            List<List<Object>> batches =
+                    sql.rows("SELECT batch, count(*), count(DISTINCT part) FROM " + table + " GROUP BY batch");
+            assertThat(batches)
+                    .allSatisfy(batch -> assertThat(batch.subList(1, 3)).containsOnly(ROWS_PER_BATCH));
             assertThat(batches.stream().map(batch -> (Long) batch.getFirst()))
                     .containsAll(owed)
                     .allMatch(batch -> batch <= sent.get());

@@ -65,9 +65,11 @@ public final class LocalCopies {
     }
 
     /** Like {@link #has}, but looks at the disk: the copy is there, and has the right length. */
-public boolean confirm(FileRef file) { return has(file) && read(file, 0, ByteBuffer.allocate(0)); }
+    public boolean confirm(FileRef file) {
+        return has(file) && read(file, 0, ByteBuffer.allocate(0));
+    }
 
-/** A live view of the copies believed to be good. */
+    /** A live view of the copies believed to be good. */
     public Set<FileRef> good() {
         return Collections.unmodifiableSet(present);
     }

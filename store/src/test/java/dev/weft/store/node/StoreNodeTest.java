@@ -101,23 +101,24 @@ final class StoreNodeTest {
     }
 
     @Test
-void aGroupThatMovesDuringAWriteRefusesTheFile() throws IOException {
-    start(4);
-    Lease lease = store(0).openLease("test").lease();
-    var messages = new AtomicInteger();
-    cluster.network().deliverIf((_, _) -> {
-        if (messages.incrementAndGet() == 1) {
-            nodes.getFirst().cluster().membership().setState(id(2), Member.State.DRAINING);
-            nodes.getFirst().cluster().membership().setState(id(3), Member.State.DRAINING);
-            upkeep();
-        }
-        return true;
-    });
-    StoredFile stored = store(2).write(lease, Placement.modelVersion(), ByteBuffer.wrap(bytes));
-    assertThat(stored.machines()).containsExactly("machine-0", "machine-1");
-}
+    void aGroupThatMovesDuringAWriteRefusesTheFile() throws IOException {
+        start(4);
+        Lease lease = store(0).openLease("test").lease();
+        var messages = new AtomicInteger();
+        cluster.network().deliverIf((_, _) -> {
+            if (messages.incrementAndGet() == 1) {
+                nodes.getFirst().cluster().membership().setState(id(2), Member.State.DRAINING);
+                nodes.getFirst().cluster().membership().setState(id(3), Member.State.DRAINING);
+                upkeep();
+            }
+            return true;
+        });
+        StoredFile stored = store(2).write(lease, Placement.modelVersion(), ByteBuffer.wrap(bytes));
+        assertThat(stored.machines()).containsExactly("machine-0", "machine-1");
+    }
 
-@Test void piecesOfTwoDamagedCopiesMakeTwoGoodOnes() throws IOException {
+    @Test
+    void piecesOfTwoDamagedCopiesMakeTwoGoodOnes() throws IOException {
         start(2);
         FileRef file = commit("t", Placement.modelVersion());
         byte[] sound = Files.readAllBytes(copy(0, file));

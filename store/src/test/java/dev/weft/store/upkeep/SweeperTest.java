@@ -27,7 +27,8 @@ final class SweeperTest {
     void obeysNoOrderFromBeforeItsRestartOrBeforeTheLastOne() {
         StoreNode store = start();
         Lease lease = store.openLease("test").lease();
-        FileRef file = store.write(lease, Placement.table(), ByteBuffer.allocate(1)).ref();
+        FileRef file =
+                store.write(lease, Placement.table(), ByteBuffer.allocate(1)).ref();
         long beforeRestart = advance();
         advance();
 
@@ -49,7 +50,8 @@ final class SweeperTest {
     }
 
     private long advance() {
-        return cluster.catalog().update(snapshot -> Transaction.on(snapshot).put("tick", "").build());
+        return cluster.catalog()
+                .update(snapshot -> Transaction.on(snapshot).put("tick", "").build());
     }
 
     /** An order that lists no file as alive. */
