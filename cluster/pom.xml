@@ -9,6 +9,10 @@
   <artifactId>weft-cluster</artifactId>
   <description>Identity, membership, transport and the replicated catalog</description>
 
+  <properties>
+    <test.jvm.flags>-Dweft.catalog.entries-per-image=64</test.jvm.flags>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>

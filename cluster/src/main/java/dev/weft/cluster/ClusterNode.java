@@ -43,9 +43,7 @@ public interface ClusterNode extends AutoCloseable {
     Secret secret();
 
     /** Authenticates links that others open for themselves. */
-    default Handshake handshake() {
-        return new Handshake(secret(), self().id());
-    }
+    Handshake handshake();
 
     /** Where all of this node's ports should listen: loopback if the cluster is there, or else every interface. */
     InetAddress bindAddress();

@@ -40,6 +40,7 @@ final class NetworkNode implements ClusterNode {
     private final Closer parts = Closer.create();
     private final String bootId = Identity.randomId();
     private final Identity identity;
+    private final Handshake handshake;
     private final SocketRpc rpc;
     private final Catalog catalog;
     private final Membership membership;
@@ -52,7 +53,7 @@ final class NetworkNode implements ClusterNode {
             Path directory = settings.directory().resolve("cluster");
             identity = Identity.open(directory);
             parts.register(identity::close);
-            Handshake handshake = new Handshake(settings.secret(), identity.nodeId());
+            handshake = new Handshake(settings.secret(), identity.nodeId(), settings.encrypt());
             rpc = new SocketRpc(handshake, Address::rpcPort);
             parts.register(rpc::close);
             rpc.listen(
@@ -63,7 +64,7 @@ final class NetworkNode implements ClusterNode {
             Liveness liveness;
             Optional<Hearsay> hearsay = Optional.empty();
             if (location.gateway()) {
-                RaftCatalog replicated = startReplica(directory.resolve("raft"), handshake, gatewayLinks);
+                RaftCatalog replicated = startReplica(directory.resolve("raft"), gatewayLinks);
                 catalog = replicated;
                 joiner.join(replicated, () -> replicated.claimSeat(settings.gateways()));
                 liveness = startMonitor(replicated);
@@ -99,7 +100,7 @@ final class NetworkNode implements ClusterNode {
                 Member.State.ACTIVE);
     }
 
-    private RaftCatalog startReplica(Path directory, Handshake handshake, UnaryOperator<Rpc> gatewayLinks) {
+    private RaftCatalog startReplica(Path directory, UnaryOperator<Rpc> gatewayLinks) {
         SocketRpc links = new SocketRpc(handshake, Address::raftPort);
         parts.register(links::close);
         links.listen(
@@ -182,6 +183,11 @@ final class NetworkNode implements ClusterNode {
     @Override
     public Secret secret() {
         return settings.secret();
+    }
+
+    @Override
+    public Handshake handshake() {
+        return handshake;
     }
 
     @Override

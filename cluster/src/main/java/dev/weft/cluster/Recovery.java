@@ -21,7 +21,12 @@ public final class Recovery {
      * @return a line to print for each gateway
      */
     public static List<String> force(List<Address> gateways, Secret secret) {
-        try (SocketRpc rpc = new SocketRpc(new Handshake(secret, "operator"), Address::raftPort)) {
+        return force(gateways, secret, false);
+    }
+
+    /** The same, for a cluster whose links may be encrypted. */
+    public static List<String> force(List<Address> gateways, Secret secret, boolean encrypt) {
+        try (SocketRpc rpc = new SocketRpc(new Handshake(secret, "operator", encrypt), Address::raftPort)) {
             return gateways.stream().map(gateway -> force(rpc, gateway)).toList();
         }
     }

@@ -15,6 +15,7 @@ import java.util.Optional;
  *     the local address from which the gateways are reached
  * @param machine by default, the host
  * @param computes false for a dedicated gateway
+ * @param encrypt whether links between nodes are encrypted; the same on every node
  */
 public record Settings(
         Path directory,
@@ -26,7 +27,8 @@ public record Settings(
         boolean computes,
         int cores,
         long memoryBytes,
-        Secret secret) {
+        Secret secret,
+        boolean encrypt) {
     public static Builder builder(Path directory, List<Address> gateways, int port) {
         return new Builder(directory, gateways, port);
     }
@@ -42,6 +44,7 @@ public record Settings(
         private int cores = Runtime.getRuntime().availableProcessors();
         private long memoryBytes = Runtime.getRuntime().maxMemory();
         private Secret secret = Secret.NONE;
+        private boolean encrypt;
 
         private Builder(Path directory, List<Address> gateways, int port) {
             this.directory = directory;
@@ -86,6 +89,11 @@ public record Settings(
             return this;
         }
 
+        public Builder encrypt(boolean encrypt) {
+            this.encrypt = encrypt;
+            return this;
+        }
+
         public Settings build() {
             return new Settings(
                     directory,
@@ -97,7 +105,8 @@ public record Settings(
                     computes,
                     cores,
                     memoryBytes,
-                    secret);
+                    secret,
+                    encrypt);
         }
     }
 }

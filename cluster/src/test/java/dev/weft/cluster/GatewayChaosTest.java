@@ -33,6 +33,9 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 @Execution(ExecutionMode.CONCURRENT)
 final class GatewayChaosTest {
+    /** Fills the log, so that its start is dropped and gateways must catch up from images. */
+    private static final String PADDING = "x".repeat(30_000);
+
     private final AtomicInteger acknowledged = new AtomicInteger();
     private final Map<Integer, String> winners = new ConcurrentHashMap<>();
     private final Random random = new Random(Long.getLong("chaos.seed", 1));
@@ -113,6 +116,7 @@ final class GatewayChaosTest {
         Transaction raise = Transaction.on(snapshot)
                 .requireUnchanged("counter")
                 .put("counter", value + 1)
+                .put("padding", PADDING)
                 .build();
         if (catalog.commit(raise).committed()) {
             assertThat(winners.put(value + 1, raise.requestId()))

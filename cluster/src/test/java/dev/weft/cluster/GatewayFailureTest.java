@@ -104,7 +104,7 @@ final class GatewayFailureTest {
         cluster.launch(leader, second);
         assertThatThrownBy(() -> cluster.catalog(third).snapshot()).isInstanceOf(CatalogUnavailable.class);
 
-        assertThat(Recovery.force(cluster.gateways(), TestCluster.SECRET).get(second))
+        assertThat(Recovery.force(cluster.gateways(), TestCluster.SECRET, true).get(second))
                 .contains("have lost their disks");
         assertThat(cluster.get(second, "key")).contains("old");
     }
@@ -185,8 +185,8 @@ final class GatewayFailureTest {
             for (int writer = 0; writer < 60; writer++) {
                 String key = "filler/" + writer;
                 threads.execute(() -> {
-                    for (int round = 0; round < 75; round++) {
-                        cluster.put(leader, key, "x".repeat(800) + round);
+                    for (int round = 0; round < 5; round++) {
+                        cluster.put(leader, key, "x".repeat(20_000) + round);
                     }
                 });
             }

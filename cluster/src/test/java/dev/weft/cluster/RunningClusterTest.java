@@ -160,6 +160,9 @@ final class RunningClusterTest {
         assertThatThrownBy(() -> ClusterNode.start(
                         cluster.settings(7).secret(Secret.of("x".repeat(32))).build()))
                 .hasMessageEndingWith("it has a different secret");
+        assertThatThrownBy(() ->
+                        ClusterNode.start(cluster.settings(7).encrypt(false).build()))
+                .hasMessageEndingWith("it encrypts, and this node does not");
         assertThatThrownBy(() -> ClusterNode.start(cluster.settings(7)
                         .secret(Secret.NONE)
                         .host("192.0.2.1")
@@ -192,6 +195,7 @@ final class RunningClusterTest {
         Settings settings = Settings.builder(
                         foreign, cluster.gateways(), cluster.address(7).port())
                 .secret(TestCluster.SECRET)
+                .encrypt(true)
                 .build();
         assertThatThrownBy(() -> ClusterNode.start(settings)).hasMessageContaining("belongs to cluster");
     }

@@ -67,7 +67,9 @@ final class TestCluster implements AutoCloseable {
     }
 
     Settings.Builder settings(int number) {
-        return Settings.builder(directory(number), gateways, basePort + number).secret(SECRET);
+        return Settings.builder(directory(number), gateways, basePort + number)
+                .secret(SECRET)
+                .encrypt(true);
     }
 
     /** Begins to start nodes, which may have to wait for others. */

@@ -16,7 +16,7 @@ import java.util.function.Supplier;
 
 /** The catalog on a worker: calls go to any gateway, and the followed prefixes arrive with heartbeats. */
 public final class RemoteCatalog implements Catalog {
-    private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(2);
 
     private final Rpc rpc;
     private final Supplier<List<Address>> gateways;

@@ -170,7 +170,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     private Optional<Outcome> submit(byte[] transaction, Deadline deadline) throws InterruptedException {
         Address leader = requireLeader();
         if (leader.equals(self)) {
-            return replica().submit(transaction, deadline);
+            return replica().submit(transaction, Deadline.after(deadline.remainingUpTo(LEADER_TIMEOUT)));
         }
         Parcel<Void> request = new Parcel<>(null, ByteBuffer.wrap(transaction));
         return Optional.ofNullable(

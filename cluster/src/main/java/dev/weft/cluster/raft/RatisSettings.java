@@ -20,7 +20,8 @@ import org.apache.ratis.util.TimeDuration;
 
 /** Where we depart from Ratis's defaults, and why. */
 final class RatisSettings {
-    static final int ENTRIES_PER_IMAGE = 4096;
+    /** Tests lower it, so that images are taken and sent in the midst of their faults. */
+    private static final int ENTRIES_PER_IMAGE = Integer.getInteger("weft.catalog.entries-per-image", 4096);
 
     /** Ratis narrates every step, and every retry to a dead peer. Held here, because loggers are held weakly. */
     private static final List<Logger> QUIETED = List.of(
@@ -56,6 +57,7 @@ final class RatisSettings {
         Snapshot.setTriggerWhenStopEnabled(properties, false);
         // Otherwise the log grows for as long as any gateway is down.
         Log.setPurgeUptoSnapshotIndex(properties, true);
+        Log.setPurgeGap(properties, ENTRIES_PER_IMAGE / 4);
         Log.setPurgePreservationLogNum(properties, ENTRIES_PER_IMAGE / 4);
         // Recording each commit in the log would double the syncs. Followers hear of commits from the transport.
         Log.setLogMetadataEnabled(properties, false);

@@ -1,7 +1,9 @@
 package dev.weft.cluster.raft;
+import com.google.common.util.concurrent.Uninterruptibles;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.weft.cluster.base.Clock;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.base.DurableFiles;
@@ -14,6 +16,7 @@ import io.airlift.log.Logger;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -52,8 +55,12 @@ final class Replica implements AutoCloseable {
     private static final Logger log = Logger.get(Replica.class);
     private static final RaftGroupId GROUP = RaftGroupId.valueOf(new UUID(0x57454654, 1));
 
+    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
+private static final Duration LOAD_TIMEOUT = Duration.ofSeconds(15);
+
     private final Address self;
     private final VoterGate gate = new VoterGate();
+    private final StallDetector stalls = new StallDetector(Clock.SYSTEM);
     private final ClientId clientId = ClientId.randomId();
     private final CatalogMachine machine;
     private final RaftServer server;
@@ -64,7 +71,10 @@ final class Replica implements AutoCloseable {
             throws IOException {
         this.self = self;
         RatisTransport transport = new RatisTransport(rpc, self, this::mayVote);
-        machine = new CatalogMachine(onSnapshot, transport::announceCommit);
+        machine = new CatalogMachine(onSnapshot, index -> {
+            stalls.progressed();
+            transport.announceCommit(index);
+        });
         DurableFiles.createDirectories(directory);
         server = RaftServer.newBuilder()
                 .setServerId(Voters.id(self))
@@ -97,8 +107,9 @@ final class Replica implements AutoCloseable {
         return gate;
     }
 
-    boolean isAlive() {
-        return division.getInfo().isAlive();
+    /** False once it has closed itself, as after a disk error, or has got stuck. */
+    boolean isWorking() {
+        return division.getInfo().isAlive() && !stalls.isStalled();
     }
 
     /** Whether it leads, and has committed an entry of its own term. */
@@ -140,7 +151,11 @@ final class Replica implements AutoCloseable {
     }
 
     boolean awaitApplied(long index, Deadline deadline) throws InterruptedException {
-        return machine.awaitApplied(index, deadline);
+        boolean applied = machine.awaitApplied(index, deadline);
+        if (!applied) {
+            stalls.fellShort();
+        }
+        return applied;
     }
 
     /** On the leader, orders and applies a transaction. Empty if it is too old to judge. */
@@ -217,7 +232,12 @@ final class Replica implements AutoCloseable {
         return server.appendEntries(request);
     }
 
-    InstallSnapshotReplyProto install(InstallSnapshotRequestProto request) throws IOException {
+    /**
+     * Ratis loads an installed image in the background, and a second image that arrives meanwhile is deleted under it or
+     * never loaded. So images are taken one at a time, and the last chunk is answered only after the load.
+     */
+    synchronized InstallSnapshotReplyProto install(InstallSnapshotRequestProto request)
+            throws IOException, InterruptedException {
         if (isSuperseded(request.getLeaderTerm())) {
             return InstallSnapshotReplyProto.newBuilder()
                     .setServerReply(RatisTransport.refusal(request.getServerRequest()))
@@ -225,7 +245,15 @@ final class Replica implements AutoCloseable {
                     .setTerm(term())
                     .build();
         }
-        return server.installSnapshot(request);
+        InstallSnapshotReplyProto reply = server.installSnapshot(request);
+        if (reply.getResult() == InstallSnapshotResult.SUCCESS) {
+            stalls.progressed();
+            if (request.getSnapshotChunk().getDone()) {
+                machine.awaitApplied(
+                        request.getSnapshotChunk().getTermIndex().getIndex(), Deadline.after(LOAD_TIMEOUT));
+            }
+        }
+        return reply;
     }
 
     private boolean isSuperseded(long leaderTerm) throws IOException {
@@ -251,10 +279,13 @@ final class Replica implements AutoCloseable {
         }
     }
 
-    @Override
-    public void close() {
-        try {
-            server.close();
+    /** Ratis waits for all commits to be applied, which a stuck replica never does; so we wait only so long for Ratis. */
+@Override public void close() {
+Thread closing = Thread.ofPlatform().daemon().name("catalog-close").start(this::closeServer);
+Uninterruptibles.joinUninterruptibly(closing, CLOSE_TIMEOUT);
+}
+
+private void closeServer() { try { server.close();
         } catch (IOException e) {
             log.warn(e, "The catalog's replica did not close cleanly");
         }

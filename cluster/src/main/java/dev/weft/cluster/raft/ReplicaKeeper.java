@@ -17,7 +17,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
-/** Keeps a replica running: opens it, sees it through the rejoin rule, and opens another if a disk error closes it. */
+/** Keeps a replica running: opens it, sees it through the rejoin rule, and opens another if it stops working. */
 final class ReplicaKeeper implements AutoCloseable {
     private static final Logger log = Logger.get(ReplicaKeeper.class);
     private static final Duration TICK = Duration.ofMillis(50);
@@ -66,7 +66,7 @@ final class ReplicaKeeper implements AutoCloseable {
     }
 
     private void tick() {
-        if (!replica.isAlive()) {
+        if (!replica.isWorking()) {
             publisher.setLeader(false);
             reopen();
         } else if (!replica.isCaughtUp()) {

@@ -85,16 +85,17 @@ final class Acceptor implements AutoCloseable {
         String caller = null;
         try (channel) {
             channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
-            caller = handshake.accept(channel);
+            Session session = handshake.accept(channel);
+            caller = session.peerId();
             callers.add(caller);
             while (true) {
                 Frame request;
                 try (Alarm _ = Alarm.closing(channel, SILENCE_MAX)) {
-                    request = Frame.readFrom(channel);
+                    request = Frame.readFrom(session);
                 }
                 Frame response = answer.apply(request);
                 try (Alarm _ = Alarm.closing(channel, SILENCE_MAX)) {
-                    response.writeTo(channel);
+                    response.writeTo(session);
                 }
             }
         } catch (IOException e) {

@@ -19,13 +19,14 @@ public final class Handshake {
     private static final int VERSION = 1;
     private static final int NONCE_BYTES = 16;
     private static final int ID_BYTES = 40;
-    private static final int HELLO_BYTES = 2 * Integer.BYTES + NONCE_BYTES + ID_BYTES;
+    private static final int HELLO_BYTES = 2 * Integer.BYTES + 1 + NONCE_BYTES + ID_BYTES;
     private static final int PROOF_BYTES = 32;
     private static final Duration TIMEOUT = Duration.ofSeconds(20);
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private final Secret secret;
     private final String selfId;
+    private final boolean encrypt;
 
     /** The other side is not who it should be. Trying again will not help. */
     public static final class Refused extends IOException {
@@ -34,16 +35,23 @@ public final class Handshake {
         }
     }
 
+    /** For links in the clear. */
     public Handshake(Secret secret, String selfId) {
+        this(secret, selfId, false);
+    }
+
+    /** @param encrypt whether sessions are encrypted, on which both sides must agree */
+    public Handshake(Secret secret, String selfId, boolean encrypt) {
         if (selfId.getBytes(UTF_8).length > ID_BYTES) {
             throw new IllegalArgumentException("The node id is too long: " + selfId);
         }
         this.secret = secret;
         this.selfId = selfId;
+        this.encrypt = encrypt;
     }
 
     /** The connecting side. Fails unless the other is the node {@code expectedId}, which may be Peer.ANYONE. */
-    public String initiate(SocketChannel channel, String expectedId) throws IOException {
+    public Session initiate(SocketChannel channel, String expectedId) throws IOException {
         try (Alarm _ = Alarm.closing(channel, TIMEOUT)) {
             byte[] mine = hello();
             write(channel, mine);
@@ -52,25 +60,27 @@ public final class Handshake {
             if (!expectedId.equals(Peer.ANYONE) && !expectedId.equals(id)) {
                 throw new Refused("node %s has taken the place of node %s".formatted(id, expectedId));
             }
-            write(channel, proof('C', mine, theirs));
-            verify(read(channel, PROOF_BYTES), proof('S', mine, theirs));
-            return id;
+            write(channel, sign('C', mine, theirs));
+            verify(read(channel, PROOF_BYTES), sign('S', mine, theirs));
+            return new Session(
+                    id, channel, encrypt ? new Sealer(sign('>', mine, theirs), sign('<', mine, theirs)) : null);
         }
     }
 
-    /** The accepting side. Returns the id of the node that connected. */
-    public String accept(SocketChannel channel) throws IOException {
+    /** The accepting side. */
+    public Session accept(SocketChannel channel) throws IOException {
         try (Alarm _ = Alarm.closing(channel, TIMEOUT)) {
             byte[] mine = hello();
             write(channel, mine);
             byte[] theirs = read(channel, HELLO_BYTES);
             String id = idIn(theirs);
             byte[] offered = read(channel, PROOF_BYTES);
-            byte[] expected = proof('C', theirs, mine);
+            byte[] expected = sign('C', theirs, mine);
             // A stranger learns that it was refused, but gets no signature to guess the secret from.
-            write(channel, MessageDigest.isEqual(offered, expected) ? proof('S', theirs, mine) : new byte[PROOF_BYTES]);
+            write(channel, MessageDigest.isEqual(offered, expected) ? sign('S', theirs, mine) : new byte[PROOF_BYTES]);
             verify(offered, expected);
-            return id;
+            return new Session(
+                    id, channel, encrypt ? new Sealer(sign('<', theirs, mine), sign('>', theirs, mine)) : null);
         }
     }
 
@@ -80,12 +90,13 @@ public final class Handshake {
         return ByteBuffer.allocate(HELLO_BYTES)
                 .putInt(MAGIC)
                 .putInt(VERSION)
+                .put((byte) (encrypt ? 1 : 0))
                 .put(nonce)
                 .put(selfId.getBytes(UTF_8))
                 .array();
     }
 
-    private static String idIn(byte[] hello) throws Refused {
+    private String idIn(byte[] hello) throws Refused {
         ByteBuffer buffer = ByteBuffer.wrap(hello);
         if (buffer.getInt() != MAGIC) {
             throw new Refused("it is not a Weft node");
@@ -94,13 +105,17 @@ public final class Handshake {
         if (version != VERSION) {
             throw new Refused("it speaks protocol version %d, and this node %d".formatted(version, VERSION));
         }
+        if ((buffer.get() != 0) != encrypt) {
+            throw new Refused(
+                    encrypt ? "it does not encrypt, and this node does" : "it encrypts, and this node does not");
+        }
         return new String(hello, HELLO_BYTES - ID_BYTES, ID_BYTES, UTF_8).trim();
     }
 
-    /** The side is signed too, so that a proof cannot be reflected to its maker. */
-    private byte[] proof(char side, byte[] clientHello, byte[] serverHello) {
+    /** A proof or a key. Its use is signed too, so that a proof cannot be reflected, and tells nothing of a key. */
+    private byte[] sign(char use, byte[] clientHello, byte[] serverHello) {
         return secret.sign(ByteBuffer.allocate(1 + 2 * HELLO_BYTES)
-                .put((byte) side)
+                .put((byte) use)
                 .put(clientHello)
                 .put(serverHello)
                 .array());

@@ -19,39 +19,39 @@ final class LinkPool implements AutoCloseable {
     private final Map<Peer, Deque<Idle>> idle = new HashMap<>();
     private boolean closed;
 
-    private record Idle(SocketChannel channel, Deadline expiry) {}
+    private record Idle(Session session, Deadline expiry) {}
 
     /** A connection that the peer has not closed, as it has all of them if it restarted. */
-    Optional<SocketChannel> take(Peer peer) {
+    Optional<Session> take(Peer peer) {
         for (Idle link = pop(peer); link != null; link = pop(peer)) {
-            if (!link.expiry().passed() && isQuiet(link.channel())) {
-                return Optional.of(link.channel());
+            if (!link.expiry().passed() && isQuiet(link.session().socket())) {
+                return Optional.of(link.session());
             }
-            Alarm.closeQuietly(link.channel());
+            Alarm.closeQuietly(link.session());
         }
         return Optional.empty();
     }
 
-    synchronized void giveBack(Peer peer, SocketChannel channel) {
+    synchronized void giveBack(Peer peer, Session session) {
         Deque<Idle> links = idle.computeIfAbsent(key(peer), _ -> new ArrayDeque<>());
         if (closed || links.size() == IDLE_PER_PEER_MAX) {
-            Alarm.closeQuietly(channel);
+            Alarm.closeQuietly(session);
         } else {
-            links.push(new Idle(channel, Deadline.after(IDLE_MAX)));
+            links.push(new Idle(session, Deadline.after(IDLE_MAX)));
         }
     }
 
     /** After a power loss a peer's connections all look sound, and each would cost a call to find out. */
     void discard(Peer peer) {
         for (Idle link = pop(peer); link != null; link = pop(peer)) {
-            Alarm.closeQuietly(link.channel());
+            Alarm.closeQuietly(link.session());
         }
     }
 
     synchronized void closeExpired() {
         for (Deque<Idle> links : idle.values()) {
             while (!links.isEmpty() && (closed || links.getLast().expiry().passed())) {
-                Alarm.closeQuietly(links.removeLast().channel());
+                Alarm.closeQuietly(links.removeLast().session());
             }
         }
         idle.values().removeIf(Deque::isEmpty);

@@ -75,34 +75,32 @@ public final class SocketRpc implements Rpc, AutoCloseable {
     }
 
     private Frame roundTrip(Peer peer, Frame request, Duration timeout) throws IOException {
-        Optional<SocketChannel> pooled = pool.take(peer);
-        SocketChannel channel = pooled.isPresent() ? pooled.get() : SocketChannel.open();
-        boolean reusable = false;
+        Optional<Session> pooled = pool.take(peer);
+        SocketChannel channel = pooled.isPresent() ? pooled.get().socket() : SocketChannel.open();
+        Session reusable = null;
         Alarm alarm = Alarm.closing(channel, timeout);
         try {
-            if (pooled.isEmpty()) {
-                connect(channel, peer);
-            }
-            request.writeTo(channel);
-            Frame response = Frame.readFrom(channel);
-            reusable = true;
+            Session session = pooled.isPresent() ? pooled.get() : connect(channel, peer);
+            request.writeTo(session);
+            Frame response = Frame.readFrom(session);
+            reusable = session;
             return response;
         } finally {
-            if (alarm.disarm() && reusable) {
-                pool.giveBack(peer, channel);
+            if (alarm.disarm() && reusable != null) {
+                pool.giveBack(peer, reusable);
             } else {
                 Alarm.closeQuietly(channel);
             }
         }
     }
 
-    private void connect(SocketChannel channel, Peer peer) throws IOException {
+    private Session connect(SocketChannel channel, Peer peer) throws IOException {
         InetSocketAddress address = peer.address().socket(portOf.applyAsInt(peer.address()));
         if (address.isUnresolved()) {
             throw new UnknownHostException("its name is unknown");
         }
         channel.setOption(StandardSocketOptions.TCP_NODELAY, true).connect(address);
-        handshake.initiate(channel, peer.id());
+        return handshake.initiate(channel, peer.id());
     }
 
     @Override
