@@ -43,7 +43,9 @@ public interface ClusterNode extends AutoCloseable {
     Secret secret();
 
     /** Authenticates links that others open for themselves. */
-    Handshake handshake();
+    default Handshake handshake() {
+        return new Handshake(secret(), self().id());
+    }
 
     /** Where all of this node's ports should listen: loopback if the cluster is there, or else every interface. */
     InetAddress bindAddress();

@@ -15,7 +15,6 @@ import dev.weft.cluster.membership.Pulse;
 import dev.weft.cluster.membership.Reports;
 import dev.weft.cluster.membership.Roster;
 import dev.weft.cluster.rpc.Address;
-import dev.weft.cluster.rpc.Handshake;
 import dev.weft.cluster.rpc.MemoryNetwork;
 import dev.weft.cluster.rpc.Rpc;
 import dev.weft.cluster.rpc.Secret;
@@ -184,11 +183,6 @@ public final class MemoryCluster {
         @Override
         public Secret secret() {
             return Secret.NONE;
-        }
-
-        @Override
-        public Handshake handshake() {
-            return new Handshake(secret(), member.id());
         }
 
         @Override

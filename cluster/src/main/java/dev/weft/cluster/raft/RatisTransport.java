@@ -23,6 +23,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
@@ -124,8 +125,10 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
     public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
         AppendEntriesReplyProto reply =
                 AppendEntriesReplyProto.parseFrom(send(request.getServerRequest(), APPEND, request, APPEND_TIMEOUT));
-        LogAppender appender =
-                appenders.get(RaftPeerId.valueOf(request.getServerRequest().getReplyId()));
+        LogAppender appender = appenderOf(request.getServerRequest());
+        if (reply.getResult() == AppendResult.NOT_LEADER) {
+            throw stepDown(appender, reply.getTerm());
+        }
         // Ratis never lowers its idea of what a follower holds, so one that has lost entries needs a fresh appender.
         if (reply.getResult() == AppendResult.INCONSISTENCY
                 && appender.isRunning()
@@ -139,13 +142,30 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
     @Override
     public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
         try {
-            return InstallSnapshotReplyProto.parseFrom(
+            InstallSnapshotReplyProto reply = InstallSnapshotReplyProto.parseFrom(
                     send(request.getServerRequest(), INSTALL, request, INSTALL_TIMEOUT));
+            if (reply.getResult() == InstallSnapshotResult.NOT_LEADER) {
+                throw stepDown(appenderOf(request.getServerRequest()), reply.getTerm());
+            }
+            return reply;
         } catch (IOException e) {
             // Ratis retries an image without a pause, which would spin for as long as the follower is down.
             LockSupport.parkNanos(Duration.ofMillis(200).toNanos());
             throw e;
         }
+    }
+
+    /**
+     * Left to Ratis, the second appender to hear of a later term waits for a lock, whose holder waits five seconds for
+     * that appender. Ratis also counts the refusal as a sign of support; a failure it does not.
+     */
+    private static IOException stepDown(LogAppender appender, long laterTerm) {
+        appender.getLeaderState().onFollowerTerm(appender.getFollower(), laterTerm);
+        return new IOException("The follower has seen term " + laterTerm);
+    }
+
+    private LogAppender appenderOf(RaftRpcRequestProto header) {
+        return appenders.get(RaftPeerId.valueOf(header.getReplyId()));
     }
 
     @Override

@@ -1,8 +1,8 @@
 package dev.weft.cluster.raft;
-import com.google.common.util.concurrent.Uninterruptibles;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.weft.cluster.base.Clock;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Deadline;
@@ -56,7 +56,7 @@ final class Replica implements AutoCloseable {
     private static final RaftGroupId GROUP = RaftGroupId.valueOf(new UUID(0x57454654, 1));
 
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
-private static final Duration LOAD_TIMEOUT = Duration.ofSeconds(15);
+    private static final Duration LOAD_TIMEOUT = Duration.ofSeconds(15);
 
     private final Address self;
     private final VoterGate gate = new VoterGate();
@@ -280,12 +280,15 @@ private static final Duration LOAD_TIMEOUT = Duration.ofSeconds(15);
     }
 
     /** Ratis waits for all commits to be applied, which a stuck replica never does; so we wait only so long for Ratis. */
-@Override public void close() {
-Thread closing = Thread.ofPlatform().daemon().name("catalog-close").start(this::closeServer);
-Uninterruptibles.joinUninterruptibly(closing, CLOSE_TIMEOUT);
-}
+    @Override
+    public void close() {
+        Thread closing = Thread.ofPlatform().daemon().name("catalog-close").start(this::closeServer);
+        Uninterruptibles.joinUninterruptibly(closing, CLOSE_TIMEOUT);
+    }
 
-private void closeServer() { try { server.close();
+    private void closeServer() {
+        try {
+            server.close();
         } catch (IOException e) {
             log.warn(e, "The catalog's replica did not close cleanly");
         }

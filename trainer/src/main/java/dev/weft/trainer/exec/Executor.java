@@ -68,7 +68,7 @@ public final class Executor implements AutoCloseable {
 
     private void admit(SocketChannel channel) {
         try {
-            String peerId = handshake.accept(channel);
+            String peerId = handshake.accept(channel).peerId();
             Link.Greeting greeting = Link.readGreeting(channel);
             if (awaitRun(greeting.runId())
                     .filter(run -> run.accept(channel, greeting.node(), peerId))
