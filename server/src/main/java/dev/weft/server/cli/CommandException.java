@@ -2,7 +2,6 @@ package dev.weft.server.cli;
 
 import com.google.common.base.Throwables;
 import dev.weft.cluster.base.ClusterException;
-import dev.weft.store.StoreException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;

@@ -12,6 +12,7 @@ import org.jline.reader.LineReaderBuilder;
 import org.jline.reader.ParsedLine;
 import org.jline.reader.UserInterruptException;
 import org.jline.reader.impl.DefaultParser;
+import org.jline.terminal.Size;
 import org.jline.terminal.Terminal;
 import org.jline.terminal.TerminalBuilder;
 
@@ -26,10 +27,16 @@ public final class Shell {
               quit                                         leave (or Ctrl-D)
             """;
 
+    /** For a terminal that does not say, such as that of a container. */
+    private static final Size USUAL_SIZE = Size.of(80, 24);
+
     private Shell() {}
 
     public static void run(Session session) throws IOException, SQLException {
         try (Terminal terminal = TerminalBuilder.builder().system(true).build()) {
+            if (terminal.getSize().getColumns() == 0) {
+                terminal.setSize(USUAL_SIZE);
+            }
             var completions = new Completions(session.gateway());
             LineReader reader = reader(terminal, completions);
             terminal.handle(Terminal.Signal.INT, _ -> session.cancel());

@@ -17,8 +17,8 @@ CREATE MODEL late WITH (label = 'was_late', id = 'shipment_id', hidden = ARRAY[5
 AS SELECT shipment_id, weight_kg, carrier, service, distance_km, was_late FROM trips WHERE shipped < DATE '2026-12-01';
 
 -- Training runs on the nodes, as joins and sums over blocks of weights.
-TRAIN MODEL late FOR 500 ITERATIONS;
-SELECT (iteration + 99) / 100 * 100 AS up_to_iteration, round(avg(loss), 4) AS loss
+TRAIN MODEL late FOR 1000 ITERATIONS;
+SELECT (iteration + 199) / 200 * 200 AS up_to_iteration, round(avg(loss), 4) AS loss
 FROM late.history GROUP BY 1 ORDER BY 1;
 
 -- The weights are rows like any others.
@@ -29,4 +29,5 @@ FROM late.weights GROUP BY layer ORDER BY layer;
 -- Scoring is a query too.
 SELECT shipment_id, carrier, distance_km, was_late, prediction, probabilities
 FROM TABLE(predict(model => 'late', input => TABLE(december))) ORDER BY shipment_id LIMIT 5;
-SELECT * FROM TABLE(evaluate(model => 'late', input => TABLE(december)));
+SELECT round(accuracy, 3) AS accuracy, round(auc, 3) AS auc, round(log_loss, 3) AS log_loss, row_count
+FROM TABLE(evaluate(model => 'late', input => TABLE(december)));

@@ -1,0 +1,31 @@
+package dev.weft.acceptance.commands;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.harness.Distribution;
+import dev.weft.harness.PortRange;
+import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+
+final class DemoTest {
+    @Test
+    void trainsAModelThatBeatsGuessingAndLeavesNothingBehind() {
+        try (var ports = PortRange.claim(2)) {
+            String tour = Distribution.weft("demo", "--exit", "--nodes=2", "--port=" + ports.first()).orThrow().out();
+
+            // Always answering "on time" would score 0.67.
+            assertThat(Double.parseDouble(find("accuracy.*\\n[-+]+\\n +([0-9.]+)", tour))).isGreaterThan(0.85);
+            String dir = find("a process of its own, in (\\S+)", tour);
+            assertThat(Path.of(dir)).doesNotExist();
+            assertThat(ProcessHandle.allProcesses()).noneMatch(process -> process.info().commandLine().orElse("").contains(dir));
+        }
+    }
+
+    private static String find(String regex, String text) {
+        Matcher matcher = Pattern.compile(regex).matcher(text);
+        assertThat(matcher.find()).as("%s in %s", regex, text).isTrue();
+        return matcher.group(1);
+    }
+}
