@@ -13,13 +13,18 @@ final class DemoTest {
     @Test
     void trainsAModelThatBeatsGuessingAndLeavesNothingBehind() {
         try (var ports = PortRange.claim(2)) {
-            String tour = Distribution.weft("demo", "--exit", "--nodes=2", "--port=" + ports.first()).orThrow().out();
+            String tour = Distribution.weft("demo", "--exit", "--nodes=2", "--port=" + ports.first())
+                    .orThrow()
+                    .out();
 
             // Always answering "on time" would score 0.67.
-            assertThat(Double.parseDouble(find("accuracy.*\\n[-+]+\\n +([0-9.]+)", tour))).isGreaterThan(0.85);
+            assertThat(Double.parseDouble(find("accuracy.*\\n[-+]+\\n +([0-9.]+)", tour)))
+                    .isGreaterThan(0.85);
             String dir = find("a process of its own, in (\\S+)", tour);
             assertThat(Path.of(dir)).doesNotExist();
-            assertThat(ProcessHandle.allProcesses()).noneMatch(process -> process.info().commandLine().orElse("").contains(dir));
+            assertThat(ProcessHandle.allProcesses())
+                    .noneMatch(
+                            process -> process.info().commandLine().orElse("").contains(dir));
         }
     }
 

@@ -1,7 +1,6 @@
 package dev.weft.server.cli;
 
 import com.google.common.base.Throwables;
-import dev.weft.cluster.base.ClusterException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
