@@ -9,7 +9,8 @@ import java.util.Map;
 
 /**
  * A transcript: comments, statements that end with a semicolon at the end of a line, and after each statement what it
- * printed, in lines that start with {@code >}. Rows are compared in order, so queries need ORDER BY.
+ * printed, in lines that start with {@code >}. Rows are compared in order, so queries need ORDER BY. After the
+ * comment {@code -- quiet}, the next statement prints only errors: that is for rows that hold timings.
  */
 final class Script {
     private Script() {}
@@ -18,23 +19,26 @@ final class Script {
     static String replay(String script, Sql sql) {
         var transcript = new StringBuilder();
         var statement = new StringBuilder();
+        boolean quiet = false;
         for (String line : script.lines().toList()) {
             if (statement.isEmpty() && line.startsWith(">")) {
                 continue;
             }
             transcript.append(line).append('\n');
             if (statement.isEmpty() && (line.isBlank() || line.startsWith("--"))) {
+                quiet |= line.equals("-- quiet");
                 continue;
             }
             String code = line.stripTrailing();
             if (code.endsWith(";")) {
                 statement.append(code, 0, code.length() - 1);
-                output(statement.toString(), sql)
+                output(statement.toString(), sql, quiet)
                         .lines()
                         .forEach(printed -> transcript
                                 .append(("> " + printed).stripTrailing())
                                 .append('\n'));
                 statement.setLength(0);
+                quiet = false;
             } else {
                 statement.append(line).append('\n');
             }
@@ -45,12 +49,15 @@ final class Script {
         return transcript.toString();
     }
 
-    private static String output(String statement, Sql sql) {
+    private static String output(String statement, Sql sql, boolean quiet) {
         Sql.Result result;
         try {
             result = sql.run(statement);
         } catch (Sql.Failure failure) {
             return "ERROR: " + failure.getMessage();
+        }
+        if (quiet) {
+            return "";
         }
         if (result.columns().isEmpty()) {
             return result.updateCount() > 0 ? "changed: " + result.updateCount() : "";

@@ -3,6 +3,7 @@ package dev.weft.sql.connector;
 import static io.trino.spi.StandardErrorCode.INVALID_ARGUMENTS;
 import static io.trino.spi.StandardErrorCode.NOT_SUPPORTED;
 
+import dev.weft.sql.extension.TableFunction;
 import dev.weft.sql.extension.TableProvider;
 import dev.weft.sql.table.Relation;
 import dev.weft.sql.table.Relation.Table;
@@ -50,6 +51,9 @@ final class Names {
     }
 
     Optional<Relation.View> view(SchemaTableName name) {
+        if (isSystem(name)) {
+            return Optional.empty();
+        }
         scope.noteRead(Tables.key(name));
         return Tables.view(scope.snapshot(), name);
     }
@@ -80,7 +84,15 @@ final class Names {
         }
     }
 
+    /** Nothing is stored there, so its tables can be found while the catalog cannot be read. */
+    private static boolean isSystem(SchemaTableName name) {
+        return name.getSchemaName().equals(TableFunction.SCHEMA);
+    }
+
     private Optional<Source> findStored(SchemaTableName name, OptionalLong version) {
+        if (isSystem(name)) {
+            return Optional.empty();
+        }
         scope.noteRead(Tables.key(name));
         return Tables.table(scope.snapshot(), name)
                 .map(table -> new Source.Stored(
@@ -127,7 +139,7 @@ final class Names {
 
     private List<TableProvider> providersOf(String schema) {
         return providers.stream()
-                .filter(provider -> schemasOf(provider).contains(schema))
+                .filter(provider -> provider.lists(scope, schema))
                 .toList();
     }
 

@@ -65,6 +65,7 @@ final class CommandFunction extends AbstractConnectorTableFunction
         List<Descriptor.Field> fields = commands.parse(values.get(0)).columns().stream()
                 .map(column -> new Descriptor.Field(column.getName(), Optional.of(column.getType())))
                 .toList();
+        commands.announce(session);
         return TableFunctionAnalysis.builder()
                 .returnedType(new Descriptor(fields))
                 .handle(Commands.Call.of(values.get(0), values.get(1), values.get(2)))

@@ -4,6 +4,8 @@ import static io.trino.spi.StandardErrorCode.GENERIC_USER_ERROR;
 import static io.trino.spi.StandardErrorCode.SYNTAX_ERROR;
 import static io.trino.spi.type.VarcharType.VARCHAR;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import dev.weft.sql.connector.Scope;
 import dev.weft.sql.connector.WeftConnector;
 import dev.weft.sql.extension.Command;
@@ -37,6 +39,10 @@ final class Commands {
     private final List<Extension> extensions;
     private final Store store;
     private final Map<String, CompletableFuture<List<List<Object>>>> running = new ConcurrentHashMap<>();
+    /** The most recently used are kept, and a client that waits keeps asking. */
+    private final Cache<String, Boolean> queriesOfCommands =
+            CacheBuilder.newBuilder().maximumSize(10_000).build();
+
     private volatile Queries queries;
     private volatile DispatchManager dispatcher;
 
@@ -94,6 +100,15 @@ final class Commands {
         } catch (ReflectiveOperationException e) {
             throw new AssertionError(e);
         }
+    }
+
+    /** Notes, while it is being analysed, that a query returns a command's rows. */
+    void announce(ConnectorSession session) {
+        queriesOfCommands.put(session.getQueryId(), true);
+    }
+
+    boolean isCommand(String queryId) {
+        return queriesOfCommands.getIfPresent(queryId) != null;
     }
 
     /** If Trino restarts the query, the same call arrives again and joins the first. */

@@ -56,13 +56,12 @@ public final class Engine implements AutoCloseable {
         prepare(node, settings);
         Scopes scopes = new Scopes(store);
         Commands commands = new Commands(extensions, store);
-        Engine engine =
-                new Engine(new Bootstrap(TrinoModules.of(node, new Dialect(extensions, commands), scopes, extensions))
-                        .doNotInitializeLogging()
-                        .setRequiredConfigurationProperties(TrinoConfig.of(
-                                node, settings, Runtime.getRuntime().maxMemory()))
-                        .quiet()
-                        .initialize());
+        Engine engine = new Engine(new Bootstrap(TrinoModules.of(node, commands, scopes, extensions))
+                .doNotInitializeLogging()
+                .setRequiredConfigurationProperties(
+                        TrinoConfig.of(node, settings, Runtime.getRuntime().maxMemory()))
+                .quiet()
+                .initialize());
 
         List<TableProvider> providers = extensions.stream()
                 .flatMap(extension -> extension.tableProviders().stream())

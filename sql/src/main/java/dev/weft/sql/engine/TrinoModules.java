@@ -1,5 +1,7 @@
 package dev.weft.sql.engine;
 
+import static io.airlift.jaxrs.JaxrsBinder.jaxrsBinder;
+
 import com.google.inject.Binder;
 import com.google.inject.Module;
 import com.google.inject.Singleton;
@@ -52,9 +54,9 @@ import org.weakref.jmx.guice.MBeanModule;
 final class TrinoModules {
     private TrinoModules() {}
 
-    static List<Module> of(ClusterNode node, Dialect dialect, Scopes scopes, List<Extension> extensions) {
+    static List<Module> of(ClusterNode node, Commands commands, Scopes scopes, List<Extension> extensions) {
         Module replacements = binder -> {
-            binder.bind(SqlParser.class).toInstance(dialect);
+            binder.bind(SqlParser.class).toInstance(new Dialect(extensions, commands));
             binder.bind(LocalExecutionPlanner.class).to(StreamingPlanner.class).in(Singleton.class);
             Multibinder.newSetBinder(binder, SystemSessionPropertiesProvider.class)
                     .addBinding()
@@ -62,6 +64,7 @@ final class TrinoModules {
             if (node.self().gateway()) {
                 bindGateway(binder, node, scopes);
                 binder.install(WebResource.serving(extensions));
+                jaxrsBinder(binder).bindInstance(new LateColumns(commands));
             } else {
                 binder.bind(InternalNodeManager.class).toInstance(new WorkerInternalNodeManager());
             }

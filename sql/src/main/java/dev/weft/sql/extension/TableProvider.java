@@ -19,6 +19,11 @@ public interface TableProvider {
 
     List<String> schemas(StatementScope scope);
 
+    /** Must not look at the snapshot for the schema {@code system}, whose tables say why the catalog is down. */
+    default boolean lists(StatementScope scope, String schema) {
+        return schemas(scope).contains(schema);
+    }
+
     /** Called only for a schema that this provider lists. */
     List<String> tables(StatementScope scope, String schema);
 

@@ -22,6 +22,7 @@ import dev.weft.store.OpenLease;
 import dev.weft.store.Placement;
 import dev.weft.store.Store;
 import dev.weft.trainer.feed.Feeds;
+import dev.weft.trainer.feed.Source;
 import dev.weft.trainer.feed.SourceQuery;
 import dev.weft.trainer.feed.encoding.Encoding;
 import dev.weft.trainer.job.ledger.Definitions;
@@ -72,7 +73,7 @@ final class DefiningStatements {
 
     List<List<Object>> create(Statement.CreateModel create, Context context) {
         SourceQuery source = new SourceQuery(
-                create.query(),
+                create.query().text(),
                 context.catalog(),
                 context.schema(),
                 context.session().getUser());
@@ -83,8 +84,8 @@ final class DefiningStatements {
         if (!isWanted(create, before)) {
             return List.of();
         }
-        Encoding encoding =
-                feeds.fit(feeds.freeze(source, before), definition.options().encoding());
+        Encoding encoding = feeds.fit(
+                freeze(source, before, create.query()), definition.options().encoding());
         try (OpenLease open = store.openLease("CREATE MODEL " + create.model())) {
             FileRef file = store.write(open.lease(), Placement.table(), ByteBuffer.wrap(Json.toBytes(encoding)))
                     .ref();
@@ -125,13 +126,22 @@ final class DefiningStatements {
         return "schema/" + name;
     }
 
+    /** Reports a mistake at its place in the statement, rather than in the query. */
+    private Source freeze(SourceQuery query, Snapshot snapshot, Excerpt written) {
+        try {
+            return feeds.freeze(query, snapshot);
+        } catch (TrinoException e) {
+            Optional<Location> location = e.getLocation().map(at -> written.locate(at.lineNumber(), at.columnNumber()));
+            throw new TrinoException(e::getErrorCode, location, e.getRawMessage(), e);
+        }
+    }
+
     /** Reports a mistake at its place in the statement, rather than in the program. */
     private static void bind(Model model, Optional<Excerpt> written) {
         try {
             model.program();
         } catch (ProgramException e) {
-            Optional<Location> location = written.map(program -> new Location(
-                    program.line() + e.line() - 1, e.line() == 1 ? program.column() + e.column() - 1 : e.column()));
+            Optional<Location> location = written.map(program -> program.locate(e.line(), e.column()));
             throw new TrinoException(GENERIC_USER_ERROR, location, e.problem(), e);
         }
     }

@@ -46,10 +46,20 @@ final class TrainingStatements {
     List<List<Object>> train(Statement.Train train, Context context) throws InterruptedException {
         boolean wait = new OptionValues(train.options(), OPTIONS).flag("wait").orElse(true);
         return List.of(
-                switch (training.submit(train.model(), orderOf(train, context))) {
+                switch (submit(train.model(), orderOf(train, context))) {
                     case Training.AlreadyThere(var latest) -> nothingDone(train.model(), Optional.of(latest));
                     case Training.Accepted(var job) -> wait ? outcomeOf(awaitSuccess(job)) : underWay(job);
                 });
+    }
+
+    private Training.Receipt submit(String model, Order order) {
+        try {
+            return training.submit(model, order);
+        } catch (TrinoException e) {
+            // Its position, if it has one, is not in the statement that the user is looking at.
+            throw new TrinoException(
+                    e::getErrorCode, Optional.empty(), "Cannot run the model's query: " + e.getRawMessage(), e);
+        }
     }
 
     /** Stopping a model that is not being trained does nothing, since its job may have ended a moment ago. */

@@ -76,7 +76,7 @@ public final class Parser {
         String model = model();
         Map<String, Object> options = tokens.accept("WITH") ? options() : Map.of();
         tokens.expect("AS");
-        String query = tokens.excerpt("a query", "USING", "RECURSIVE").text();
+        Excerpt query = tokens.excerpt("a query", "USING", "RECURSIVE");
         Optional<Excerpt> program =
                 tokens.accept("USING", "RECURSIVE") ? Optional.of(tokens.excerpt("a definition")) : Optional.empty();
         return new Statement.CreateModel(model, ifExists, options, query, program);

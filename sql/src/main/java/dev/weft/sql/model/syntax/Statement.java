@@ -1,13 +1,14 @@
 package dev.weft.sql.model.syntax;
 
 import dev.weft.trainer.job.ledger.Order.Extent;
+import io.trino.spi.Location;
 import java.util.Map;
 import java.util.Optional;
 
 /** A statement about models. Names are in lower case, and options are as {@code OptionValues} takes them. */
 public sealed interface Statement {
     record CreateModel(
-            String model, IfExists ifExists, Map<String, Object> options, String query, Optional<Excerpt> program)
+            String model, IfExists ifExists, Map<String, Object> options, Excerpt query, Optional<Excerpt> program)
             implements Statement {}
 
     record AlterModel(String model, Map<String, Object> options) implements Statement {}
@@ -31,5 +32,10 @@ public sealed interface Statement {
     }
 
     /** A part of the statement, and where in the statement it begins. */
-    record Excerpt(String text, int line, int column) {}
+    record Excerpt(String text, int line, int column) {
+        /** Where in the statement a place in this text is. */
+        public Location locate(int lineInText, int columnInText) {
+            return new Location(line + lineInText - 1, lineInText == 1 ? column + columnInText - 1 : columnInText);
+        }
+    }
 }

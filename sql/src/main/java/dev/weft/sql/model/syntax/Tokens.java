@@ -84,7 +84,10 @@ final class Tokens {
 
     /** Passes everything up to the end, a semicolon, or the given words outside parentheses. */
     Excerpt excerpt(String what, String... stop) {
-        int start = peek().start;
+        int start = position;
+        while (start < sql.length() && Character.isWhitespace(sql.charAt(start))) {
+            start++;
+        }
         int end = start;
         int depth = 0;
         while (peek().kind != Kind.END && !peek().is(";") && !(depth == 0 && stop.length > 0 && comesNext(stop))) {

@@ -11,6 +11,7 @@ import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.sql.extension.ProvidedTable;
 import dev.weft.sql.extension.StatementScope;
+import dev.weft.sql.extension.TableFunction;
 import dev.weft.sql.extension.TableProvider;
 import dev.weft.store.Store;
 import dev.weft.trainer.model.Model;
@@ -75,6 +76,12 @@ public final class ModelTables implements TableProvider {
     @Override
     public List<String> schemas(StatementScope scope) {
         return Models.all(scope.snapshot()).stream().map(Model::name).toList();
+    }
+
+    @Override
+    public boolean lists(StatementScope scope, String schema) {
+        return !schema.equals(TableFunction.SCHEMA)
+                && Models.find(scope.snapshot(), schema).isPresent();
     }
 
     @Override

@@ -91,12 +91,12 @@ public final class Jobs {
 
     /** @throws ModelException if the model is being trained */
     public static Transaction.Builder requireIdle(Transaction.Builder transaction, Model model) {
-        activeOn(transaction.snapshot(), model).ifPresent(job -> {
+        if (activeOn(transaction.snapshot(), model).isPresent()) {
             throw new ModelException(
                     Reason.BUSY,
-                    "Model '%1$s' is being trained by job %2$d; wait for it, or STOP TRAINING %1$s"
-                            .formatted(model.name(), job.id()));
-        });
+                    "Model '%1$s' is being trained; wait for that to end, or STOP TRAINING %1$s"
+                            .formatted(model.name()));
+        }
         return transaction.requireUnchanged(Models.key(model.name()));
     }
 
