@@ -7,7 +7,6 @@ import dev.weft.planner.frame.cut.Cutter;
 import dev.weft.planner.frame.cut.Dependencies;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +29,7 @@ final class Split {
     private final Map<Integer, Slot> carriers = new HashMap<>();
 
     static List<Frame> of(Frame whole, Cutter cutter) {
-        Dependencies work = dependencies(whole);
+        Dependencies work = Dependencies.of(whole.operators(), whole.exports());
         int[] assigned = cutter.assign(work);
         int count = Arrays.stream(assigned).max().orElse(0) + 1;
         if (count == 1) {
@@ -39,13 +38,6 @@ final class Split {
         int[] partOf = new int[whole.operators().size()];
         IntStream.range(0, work.size()).forEach(node -> partOf[work.position(node)] = assigned[node]);
         return new Split(whole, partOf, count).frames();
-    }
-
-    /** State is kept for its version wherever the cuts fall, so carrying it over one costs nothing more. */
-    static Dependencies dependencies(Frame frame) {
-        BitSet kept = new BitSet();
-        frame.exports().values().forEach(kept::set);
-        return Dependencies.of(frame.operators(), kept);
     }
 
     private Split(Frame whole, int[] partOf, int count) {

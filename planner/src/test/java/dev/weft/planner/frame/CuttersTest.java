@@ -25,8 +25,7 @@ final class CuttersTest {
         long greedy = 0;
         for (int cases = 0; cases < 300; ) {
             Program program = Samples.random(random, 6 + random.nextInt(5));
-            int size = Split.dependencies(Frames.oneIterationEach(program, 1).next())
-                    .size();
+            long size = size(Frames.oneIterationEach(program, 1).next());
             if (size >= 10 && size <= ExactCutter.NODES_MAX) {
                 cases++;
                 int limit = 3 + random.nextInt(6);
@@ -46,6 +45,16 @@ final class CuttersTest {
         assertThat(Stream.generate(Frames.from(program, 0)::next).limit(9))
                 .allSatisfy(frame -> assertThat(frame.exports().keySet())
                         .isEqualTo(program.step(1).state().keySet()));
+    }
+
+    @Test
+    void aCutInsideAnIterationCarriesActivationsButNeverASecondCopyOfTheWeights() {
+        List<Frame> frames = oneIteration(Samples.largeNetwork(Optimizer.SGD), new ByteCutter(40, 1));
+        assertThat(frames).hasSizeGreaterThan(2).allSatisfy(frame -> {
+            assertThat(size(frame)).isLessThanOrEqualTo(40);
+            frame.exports().forEach((slot, id) -> assertThat(slot.family().equals("weights")
+                    || frame.operators().get(id).shape().rows() <= 8192).as("%s is small", slot).isTrue());
+        });
     }
 
     @Test

@@ -81,8 +81,8 @@ final class FramesTest {
     void iterationZeroStandsAloneAndThenOneFrameRepeats() {
         Iterator<Frame> frames = Frames.from(Samples.largeNetwork(Optimizer.ADAM), 0);
         assertThat(frames.next().completes()).isEqualTo(1);
-        assertThat(frames.next().completes()).isEqualTo(4);
         Frame steady = frames.next();
+        assertThat(steady.completes()).isEqualTo(4);
         assertThat(Stream.generate(frames::next).limit(10_000)).allMatch(frame -> frame == steady);
         assertThat(steady.drops()).isEmpty();
         assertThat(steady.exports().keySet())

@@ -11,13 +11,13 @@ import java.util.stream.IntStream;
  * over orders. Each round shuffles the operators within the present frames, which keeps the present cuts possible, and
  * cuts again; now and then it starts afresh. Its effort is counted in steps, not in time, so it is deterministic.
  *
- * @param operatorsMax that compute, in one frame
+ * @param operatorsMax that compute, in one frame, besides a copy for each slot whose old value is read after its new one is made
  */
 public record ByteCutter(int operatorsMax, int iterationsMax) implements Cutter {
     public static final ByteCutter DEFAULT = new ByteCutter(2_000, 4);
 
     private static final long STEPS_MAX = 200_000_000;
-    private static final int ROUNDS_MAX = 400;
+    private static final int ROUNDS_MAX = 1_500;
     private static final int ROUNDS_PER_START = 10;
 
     public ByteCutter {

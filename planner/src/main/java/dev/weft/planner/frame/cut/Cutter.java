@@ -5,6 +5,6 @@ public interface Cutter {
     /** Whether so many iterations, with so many computing operators, may be unrolled together. One always may. */
     boolean admits(int iterations, int operators);
 
-    /** The frame of each node, counted from 0 without gaps. No node is in an earlier frame than its inputs. */
+    /** The frame of each node, counted from 0 without gaps. No node is in an earlier frame than its predecessors. */
     int[] assign(Dependencies graph);
 }

@@ -1,50 +1,49 @@
 package dev.weft.planner.frame.cut;
 
 import dev.weft.algebra.Operator;
+import dev.weft.algebra.Slot;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
- * The operators that compute, as nodes numbered so that each comes after its inputs. Reading a slot or a batch is left
- * out, because any frame can do that again for free.
+ * The operators that compute, as nodes numbered so that each comes after its predecessors. Reading a slot or a batch is
+ * left out, because any frame can do that again for free.
+ *
+ * <p>A node's predecessors are its inputs and, if it fills a slot, the earlier nodes that read the slot's old value.
+ * Otherwise a cut could leave both values alive, and the larger part of a model is such slots.
  */
 public final class Dependencies {
     private final List<Operator> operators;
     private final int[] positions;
     private final long[] prices;
-    private final int[][] inputs;
     private final int[][] consumers;
+    private final int[][] predecessors;
+    private final int[][] successors;
 
-    private Dependencies(List<Operator> operators, BitSet free) {
+    private Dependencies(List<Operator> operators, Map<Slot, Integer> exports) {
         this.operators = operators;
-        positions = IntStream.range(0, operators.size())
-                .filter(id -> computes(operators.get(id)))
-                .toArray();
-        prices = Arrays.stream(positions)
-                .mapToLong(id -> free.get(id) ? 0 : operators.get(id).shape().bytes())
-                .toArray();
-        inputs = Arrays.stream(positions)
-                .mapToObj(id -> operators.get(id).inputs().stream()
-                        .mapToInt(input -> Arrays.binarySearch(positions, input))
-                        .filter(node -> node >= 0)
-                        .distinct()
-                        .toArray())
-                .toArray(int[][]::new);
-        int[] counts = new int[size()];
-        Arrays.stream(inputs).flatMapToInt(Arrays::stream).forEach(input -> counts[input]++);
-        consumers = Arrays.stream(counts).mapToObj(int[]::new).toArray(int[][]::new);
-        for (int node = size() - 1; node >= 0; node--) {
-            for (int input : inputs[node]) {
-                consumers[input][--counts[input]] = node;
-            }
-        }
+        positions = IntStream.range(0, operators.size()).filter(id -> computes(operators.get(id))).toArray();
+        // What is exported outlives its frame wherever the cuts fall, so it costs nothing more.
+        Set<Integer> exported = Set.copyOf(exports.values());
+        prices = Arrays.stream(positions).mapToLong(id -> exported.contains(id) ? 0 : operators.get(id).shape().bytes()).toArray();
+        int[][] inputs = Arrays.stream(positions).mapToObj(id -> nodes(operators.get(id).inputs())).toArray(int[][]::new);
+        consumers = reversed(inputs);
+        predecessors = inputs.clone();
+        earlierReaders(exports).forEach((writer, readers) -> {
+            readers.addAll(operators.get(writer).inputs());
+            predecessors[Arrays.binarySearch(positions, writer)] = nodes(readers);
+        });
+        successors = reversed(predecessors);
     }
 
-    /** @param free the operators whose values cost nothing to carry over a cut */
-    public static Dependencies of(List<Operator> operators, BitSet free) {
-        return new Dependencies(operators, free);
+    /** @param exports each slot that is filled, and the operator that computes its value */
+    public static Dependencies of(List<Operator> operators, Map<Slot, Integer> exports) {
+        return new Dependencies(operators, exports);
     }
 
     public static boolean computes(Operator operator) {
@@ -76,11 +75,43 @@ public final class Dependencies {
         return prices[node];
     }
 
-    int[] inputs(int node) {
-        return inputs[node];
-    }
-
     int[] consumers(int node) {
         return consumers[node];
+    }
+
+    int[] predecessors(int node) {
+        return predecessors[node];
+    }
+
+    int[] successors(int node) {
+        return successors[node];
+    }
+
+    private Map<Integer, List<Integer>> earlierReaders(Map<Slot, Integer> exports) {
+        Map<Integer, List<Integer>> readers = new HashMap<>();
+        for (int id : positions) {
+            for (int input : operators.get(id).inputs()) {
+                if (operators.get(input) instanceof Operator.Read read && exports.getOrDefault(read.slot(), id) > id) {
+                    readers.computeIfAbsent(exports.get(read.slot()), _ -> new ArrayList<>()).add(id);
+                }
+            }
+        }
+        return readers;
+    }
+
+    private int[] nodes(List<Integer> ids) {
+        return ids.stream().mapToInt(id -> Arrays.binarySearch(positions, id)).filter(node -> node >= 0).distinct().toArray();
+    }
+
+    private static int[][] reversed(int[][] edges) {
+        int[] counts = new int[edges.length];
+        Arrays.stream(edges).flatMapToInt(Arrays::stream).forEach(target -> counts[target]++);
+        int[][] reversed = Arrays.stream(counts).mapToObj(int[]::new).toArray(int[][]::new);
+        for (int node = edges.length - 1; node >= 0; node--) {
+            for (int target : edges[node]) {
+                reversed[target][--counts[target]] = node;
+            }
+        }
+        return reversed;
     }
 }

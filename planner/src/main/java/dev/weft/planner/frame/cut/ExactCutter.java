@@ -19,14 +19,14 @@ public record ExactCutter(int operatorsMax) implements Cutter {
             throw new IllegalArgumentException(
                     "an exact search takes at most " + NODES_MAX + " operators, not " + size);
         }
-        int[] inputs =
-                IntStream.range(0, size).map(node -> mask(graph.inputs(node))).toArray();
+        int[] predecessors =
+                IntStream.range(0, size).map(node -> mask(graph.predecessors(node))).toArray();
         int[] consumers = IntStream.range(0, size)
                 .map(node -> mask(graph.consumers(node)))
                 .toArray();
         // Ascending order puts every set after its subsets.
         int[] closedSets = IntStream.range(0, 1 << size)
-                .filter(set -> members(set).allMatch(node -> (inputs[node] & ~set) == 0))
+                .filter(set -> members(set).allMatch(node -> (predecessors[node] & ~set) == 0))
                 .toArray();
         long[] cheapest = new long[1 << size];
         int[] previous = new int[1 << size];

@@ -87,7 +87,7 @@ public record GreedyCutter(int operatorsMin, int operatorsMax, int iterationsMax
         while (!wanted.isEmpty() && grown.size() <= operatorsMax) {
             int node = wanted.pop();
             if (frames[node] == UNASSIGNED && grown.add(node)) {
-                Arrays.stream(graph.inputs(node)).forEach(wanted::push);
+                Arrays.stream(graph.predecessors(node)).forEach(wanted::push);
             }
         }
         return grown;

@@ -6,14 +6,14 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 
-/** Random orders in which every node follows its inputs. */
+/** Random orders in which every node follows its predecessors. */
 final class Orders {
     private Orders() {}
 
     /** An order that keeps each frame's nodes together, and mostly runs a node as soon as its last input is there. */
     static int[] shuffled(Dependencies graph, int[] frames, Random random) {
         int[] missing = IntStream.range(0, graph.size())
-                .map(node -> graph.inputs(node).length)
+                .map(node -> graph.predecessors(node).length)
                 .toArray();
         List<List<Integer>> ready = new ArrayList<>();
         for (int node = 0; node < graph.size(); node++) {
@@ -35,9 +35,9 @@ final class Orders {
                 }
                 int node = candidates.removeLast();
                 order[placed++] = node;
-                for (int consumer : graph.consumers(node)) {
-                    if (--missing[consumer] == 0) {
-                        ready.get(frames[consumer]).add(consumer);
+                for (int successor : graph.successors(node)) {
+                    if (--missing[successor] == 0) {
+                        ready.get(frames[successor]).add(successor);
                     }
                 }
             }
