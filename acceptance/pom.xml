@@ -18,6 +18,11 @@
       <groupId>dev.weft</groupId>
       <artifactId>weft-harness</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.weft</groupId>
+      <artifactId>weft-algebra</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>
