@@ -31,42 +31,63 @@ final class PlainQueriesTest {
 
     @Test
     void theStandardClassifierWithAdam() {
-        Options options = new Options(Task.CLASSIFICATION, List.of(131), Activation.RELU, Optimizer.ADAM, 0.01, 0, false);
-        compare("plain_adam", "label = 'y',", "id % 3", 3, StandardNetwork.text(options));
+        Options options =
+                new Options(Task.CLASSIFICATION, List.of(131), Activation.RELU, Optimizer.ADAM, 0.01, 0, false);
+        compare("plain_adam", "label = 'y',", "id % 3", 3, StandardNetwork.text(options), 2);
     }
 
     @Test
     void skipConnections() {
         String program = Example.named("skip_connections").program();
-        compare("plain_skip", "label = 'y', task = 'regression',", "cos(id)", 1, program);
+        compare("plain_skip", "label = 'y', task = 'regression',", "cos(id)", 1, program, 2);
     }
 
+    /** Its running mean changes only in the first step, since every batch is the same. */
     @Test
     void powerIteration() {
-        compare("plain_power", "label = 'y', task = 'regression',", "0e0", 1, Example.named("power_iteration").program());
+        compare(
+                "plain_power",
+                "label = 'y', task = 'regression',",
+                "0e0",
+                1,
+                Example.named("power_iteration").program(),
+                1);
     }
 
-    private static void compare(String model, String options, String label, int labelWidth, String program) {
+    private static void compare(
+            String model, String options, String label, int labelWidth, String program, int iteration) {
         try (Sql sql = LocalCluster.shared().connectToNewSchema(model + "_tables")) {
             createBatch(sql, label, labelWidth);
             sql.run("""
                     CREATE MODEL %s WITH (%s batch_size = %d, learning_rate = %s, seed = 7, standardize = false)
                     AS SELECT x, y FROM examples USING RECURSIVE %s""".formatted(model, options, ROWS, RATE, program));
-            sql.run("TRAIN MODEL " + model + " TO VERSION 2 WITH (nodes = 3, commit_every = 1)");
+            sql.run("TRAIN MODEL " + model + " TO VERSION " + iteration + " WITH (nodes = 3, commit_every = 1)");
 
             Signature signature = new Signature(ROWS, FEATURES, labelWidth, 7, Map.of("learning_rate", RATE));
-            Map<Member, String> queries = PlainQueries.of(program, signature, 2, member -> member.iteration() == 2 ? table(member.slot()) : stored(model, member.slot(), 1));
+            Map<Member, String> queries = PlainQueries.of(
+                    program,
+                    signature,
+                    iteration,
+                    member -> member.iteration() == iteration
+                            ? table(member.slot())
+                            : stored(model, member.slot(), iteration - 1));
             queries.forEach((member, query) -> sql.run("CREATE TABLE " + table(member.slot()) + " AS " + query));
 
             String loss = program.replaceAll("(?s).*LOSS (\\w+).*", "$1");
             assertThat(sql.doubleValue("SELECT m FROM " + table(new Slot(loss, List.of()))))
-                    .isCloseTo(sql.doubleValue("SELECT loss FROM " + model + ".history WHERE iteration = 2"), withinPercentage(0.01));
-            for (Slot slot : Programs.bind(program, signature).step(2).state().keySet()) {
+                    .isCloseTo(
+                            sql.doubleValue("SELECT loss FROM " + model + ".history WHERE iteration = " + iteration),
+                            withinPercentage(0.01));
+            for (Slot slot :
+                    Programs.bind(program, signature).step(iteration).state().keySet()) {
                 // A block that is missing on either side counts as a huge error.
-                double error = sql.doubleValue("""
+                double error = sql.doubleValue(
+                        """
                         SELECT sum(coalesce(norm(plain.m - after.m), 1e9)) / sum(norm(after.m - before.m))
-                        FROM %s plain FULL JOIN %s after USING (r, c) FULL JOIN %s before USING (r, c)""".formatted(table(slot), stored(model, slot, 2), stored(model, slot, 1)));
-                assertThat(error).as("the error in %s, as a share of its change", slot).isLessThan(1e-3);
+                        FROM %s plain FULL JOIN %s after USING (r, c) FULL JOIN %s before USING (r, c)""".formatted(table(slot), stored(model, slot, iteration), stored(model, slot, iteration - 1)));
+                assertThat(error)
+                        .as("the error in %s, as a share of its change", slot)
+                        .isLessThan(1e-3);
             }
         }
     }
@@ -80,22 +101,30 @@ final class PlainQueriesTest {
                 CREATE TABLE t_features AS
                 SELECT id / 16 AS r, c, to_matrix(array_agg(slice(x, 1 + 128 * c, 128) ORDER BY id)) AS m
                 FROM examples, UNNEST(ARRAY[0, 1]) t(c) GROUP BY 1, 2""");
-        sql.run("CREATE TABLE t_labels AS SELECT id / 16 AS r, 0 AS c, to_matrix(array_agg(%s ORDER BY id)) AS m FROM examples GROUP BY 1"
-                .formatted(labelWidth == 1 ? "ARRAY[y]" : "transform(sequence(0, " + (labelWidth - 1) + "), k -> if(k = y, 1e0, 0e0))"));
+        sql.run(
+                "CREATE TABLE t_labels AS SELECT id / 16 AS r, 0 AS c, to_matrix(array_agg(%s ORDER BY id)) AS m FROM examples GROUP BY 1"
+                        .formatted(
+                                labelWidth == 1
+                                        ? "ARRAY[y]"
+                                        : "transform(sequence(0, " + (labelWidth - 1)
+                                                + "), k -> if(k = y, 1e0, 0e0))"));
     }
 
     private static String table(Slot slot) {
-        return "t_" + slot.family() + slot.indices().stream().map(index -> "_" + index).collect(Collectors.joining());
+        return "t_" + slot.family()
+                + slot.indices().stream().map(index -> "_" + index).collect(Collectors.joining());
     }
 
     private static String stored(String model, Slot slot, int version) {
         String[] moment = slot.family().split("_moment");
-        String condition = slot.indices().isEmpty() ? "true" : "layer = " + slot.indices().getFirst();
-        return "(SELECT row_block AS r, col_block AS c, block AS m FROM %s.%s FOR VERSION AS OF %d WHERE %s%s)".formatted(
-                model,
-                moment.length > 1 ? "optimizer_state" : slot.family(),
-                version,
-                condition,
-                moment.length > 1 ? " AND parameter = '" + moment[0] + "' AND moment = " + moment[1] : "");
+        String condition =
+                slot.indices().isEmpty() ? "true" : "layer = " + slot.indices().getFirst();
+        return "(SELECT row_block AS r, col_block AS c, block AS m FROM %s.%s FOR VERSION AS OF %d WHERE %s%s)"
+                .formatted(
+                        model,
+                        moment.length > 1 ? "optimizer_state" : slot.family(),
+                        version,
+                        condition,
+                        moment.length > 1 ? " AND parameter = '" + moment[0] + "' AND moment = " + moment[1] : "");
     }
 }

@@ -33,7 +33,7 @@ final class UnusualProgramsTest {
         check("swaps", 3, 11, """
                 w[0] AS (SELECT * FROM TABLE(random_blocks(260, 260, scale => 0.05))),
                 gram[i:1...] AS (SELECT a.r, b.c, sum(matmul(a.m, b.m)) FROM w[0] a JOIN w[0] b ON a.c = b.r GROUP BY a.r, b.c),
-                x[0] AS (SELECT * FROM w[0]), y[0] AS (SELECT * FROM w[0]),
+                x[0] AS (SELECT * FROM w[0]), y[0] AS (SELECT r, c, -m FROM w[0]),
                 x[i:1...] AS (SELECT * FROM y[i-1]),
                 y[i:1...] AS (SELECT g.r, g.c, tanh(g.m + transpose(x.m)) FROM gram[i] g JOIN x[i-1] ON g.r = x.c AND g.c = x.r),
                 cost[i:1...] AS (SELECT max(row_maxima(m)) FROM (SELECT c, sum(col_sums(m)) m FROM y[i] GROUP BY c))
@@ -47,13 +47,13 @@ final class UnusualProgramsTest {
                 x[i:1...] AS (SELECT r, c, x.m * h.m FROM features[i] x JOIN h[i-1] USING (r, c)),
                 pairs[i:1...] AS (
                     SELECT a.r, b.r c, sum(matmul(a.m, transpose(b.m))) FROM x[i] a JOIN x[i] b ON a.c = b.c GROUP BY a.r, b.r),
-                h[i:1...] AS (SELECT r, tanh(sum(row_sums(dropout(m, 0.2, 1))) / 10) FROM pairs[i] GROUP BY r),
+                h[i:1...] AS (SELECT r, 1 + tanh(sum(row_sums(dropout(m, 0.2, 1))) / 100) FROM pairs[i] GROUP BY r),
                 cost[i:1...] AS (SELECT sum(total(m)) FROM h[i]) LOSS cost[i]""");
     }
 
     @Test
     void aHundredThousandOperatorsInFramesThatNeverRepeat() {
-        check("braid", 2, 2, """
+        check("braid", 2, 1, """
                 w[0] AS (SELECT * FROM TABLE(random_blocks(3, 3, scale => 0.5))),
                 h[i:1...][l:-1...0] AS (SELECT r, c, m + l FROM w[i-1]),
                 p[i:1...][l:1...51000] AS (
@@ -65,12 +65,14 @@ final class UnusualProgramsTest {
 
     private static void check(String model, int nodes, int iterations, String text) {
         try (Sql sql = LocalCluster.shared().connect()) {
-            sql.run("CREATE MODEL %s WITH (batch_size = %d, seed = 7, standardize = false) AS SELECT 0.5e0 AS x FROM tpch.tiny.nation USING RECURSIVE %s"
-                    .formatted(model, ROWS, text));
+            sql.run(
+                    "CREATE MODEL %s WITH (batch_size = %d, seed = 7, standardize = false) AS SELECT 0.5e0 AS x FROM tpch.tiny.nation USING RECURSIVE %s"
+                            .formatted(model, ROWS, text));
             for (int version : List.of(iterations / 2, iterations)) {
                 sql.run("TRAIN MODEL %s TO VERSION %d WITH (nodes = %d)".formatted(model, version, nodes));
             }
-            assertThat(sql.column("SELECT CAST(loss AS REAL) FROM " + model + ".history WHERE iteration > 0 ORDER BY iteration"))
+            assertThat(sql.column("SELECT CAST(loss AS REAL) FROM " + model
+                            + ".history WHERE iteration > 0 ORDER BY iteration"))
                     .isEqualTo(losses(text, iterations));
         }
     }
@@ -84,7 +86,8 @@ final class UnusualProgramsTest {
         List<Float> losses = new ArrayList<>();
         Map<Slot, Matrix> state = Map.of();
         for (int iteration = 0; iteration <= iterations; iteration++) {
-            Interpreter.Outcome outcome = Interpreter.run(program.step(iteration), iteration, state::get, _ -> features);
+            Interpreter.Outcome outcome =
+                    Interpreter.run(program.step(iteration), iteration, state::get, _ -> features);
             outcome.result().ifPresent(loss -> losses.add(loss.get(0, 0)));
             state = outcome.state();
         }

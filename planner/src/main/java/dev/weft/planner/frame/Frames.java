@@ -112,9 +112,10 @@ public final class Frames implements Iterator<Frame> {
             List<Turn> turns = nextWindow();
             Step before = nextIteration == 0 ? null : program.step(nextIteration - 1);
             if (!turns.equals(window) || before != beforeWindow) {
-                List<Frame> planned = plan(turns, before == null ? Set.of() : before.state().keySet());
-// The start of a run is often no different from the rest of it.
-frames = planned.equals(frames) ? frames : planned;
+                List<Frame> planned =
+                        plan(turns, before == null ? Set.of() : before.state().keySet());
+                // The start of a run is often no different from the rest of it.
+                frames = planned.equals(frames) ? frames : planned;
                 window = turns;
                 beforeWindow = before;
             }

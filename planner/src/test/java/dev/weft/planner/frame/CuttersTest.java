@@ -52,8 +52,11 @@ final class CuttersTest {
         List<Frame> frames = oneIteration(Samples.largeNetwork(Optimizer.SGD), new ByteCutter(40, 1));
         assertThat(frames).hasSizeGreaterThan(2).allSatisfy(frame -> {
             assertThat(size(frame)).isLessThanOrEqualTo(40);
-            frame.exports().forEach((slot, id) -> assertThat(slot.family().equals("weights")
-                    || frame.operators().get(id).shape().rows() <= 8192).as("%s is small", slot).isTrue());
+            frame.exports()
+                    .forEach((slot, id) -> assertThat(slot.family().equals("weights")
+                                    || frame.operators().get(id).shape().rows() <= 8192)
+                            .as("%s is small", slot)
+                            .isTrue());
         });
     }
 

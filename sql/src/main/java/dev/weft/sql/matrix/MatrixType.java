@@ -7,11 +7,18 @@ import io.trino.spi.block.Block;
 import io.trino.spi.block.BlockBuilder;
 import io.trino.spi.type.AbstractVariableWidthType;
 import io.trino.spi.type.TypeDescriptor;
+import io.trino.spi.type.TypeOperatorDeclaration;
+import io.trino.spi.type.TypeOperators;
 
 /** A block of float32 values. Pages and clients hold it as bytes, in the form of {@link MatrixValues}. */
 public final class MatrixType extends AbstractVariableWidthType {
     public static final String NAME = "matrix";
     public static final MatrixType MATRIX = new MatrixType();
+
+    private static final TypeOperatorDeclaration OPERATORS = TypeOperatorDeclaration.builder(Slice.class)
+            .addOperators(DEFAULT_READ_OPERATORS)
+            .addOperators(DEFAULT_COMPARABLE_OPERATORS)
+            .build();
 
     private MatrixType() {
         super(new TypeDescriptor(NAME), Slice.class);
@@ -20,6 +27,17 @@ public final class MatrixType extends AbstractVariableWidthType {
     @Override
     public String getDisplayName() {
         return NAME;
+    }
+
+    /** Equal means the same shape and bits. Trino cannot plan a join to a UNION ALL of a type that has no equality. */
+    @Override
+    public boolean isComparable() {
+        return true;
+    }
+
+    @Override
+    public TypeOperatorDeclaration getTypeOperatorDeclaration(TypeOperators typeOperators) {
+        return OPERATORS;
     }
 
     @Override

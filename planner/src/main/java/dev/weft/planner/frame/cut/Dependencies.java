@@ -27,11 +27,18 @@ public final class Dependencies {
 
     private Dependencies(List<Operator> operators, Map<Slot, Integer> exports) {
         this.operators = operators;
-        positions = IntStream.range(0, operators.size()).filter(id -> computes(operators.get(id))).toArray();
+        positions = IntStream.range(0, operators.size())
+                .filter(id -> computes(operators.get(id)))
+                .toArray();
         // What is exported outlives its frame wherever the cuts fall, so it costs nothing more.
         Set<Integer> exported = Set.copyOf(exports.values());
-        prices = Arrays.stream(positions).mapToLong(id -> exported.contains(id) ? 0 : operators.get(id).shape().bytes()).toArray();
-        int[][] inputs = Arrays.stream(positions).mapToObj(id -> nodes(operators.get(id).inputs())).toArray(int[][]::new);
+        prices = Arrays.stream(positions)
+                .mapToLong(id ->
+                        exported.contains(id) ? 0 : operators.get(id).shape().bytes())
+                .toArray();
+        int[][] inputs = Arrays.stream(positions)
+                .mapToObj(id -> nodes(operators.get(id).inputs()))
+                .toArray(int[][]::new);
         consumers = reversed(inputs);
         predecessors = inputs.clone();
         earlierReaders(exports).forEach((writer, readers) -> {
@@ -92,7 +99,8 @@ public final class Dependencies {
         for (int id : positions) {
             for (int input : operators.get(id).inputs()) {
                 if (operators.get(input) instanceof Operator.Read read && exports.getOrDefault(read.slot(), id) > id) {
-                    readers.computeIfAbsent(exports.get(read.slot()), _ -> new ArrayList<>()).add(id);
+                    readers.computeIfAbsent(exports.get(read.slot()), _ -> new ArrayList<>())
+                            .add(id);
                 }
             }
         }
@@ -100,7 +108,11 @@ public final class Dependencies {
     }
 
     private int[] nodes(List<Integer> ids) {
-        return ids.stream().mapToInt(id -> Arrays.binarySearch(positions, id)).filter(node -> node >= 0).distinct().toArray();
+        return ids.stream()
+                .mapToInt(id -> Arrays.binarySearch(positions, id))
+                .filter(node -> node >= 0)
+                .distinct()
+                .toArray();
     }
 
     private static int[][] reversed(int[][] edges) {

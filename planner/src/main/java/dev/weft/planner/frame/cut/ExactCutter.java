@@ -19,8 +19,9 @@ public record ExactCutter(int operatorsMax) implements Cutter {
             throw new IllegalArgumentException(
                     "an exact search takes at most " + NODES_MAX + " operators, not " + size);
         }
-        int[] predecessors =
-                IntStream.range(0, size).map(node -> mask(graph.predecessors(node))).toArray();
+        int[] predecessors = IntStream.range(0, size)
+                .map(node -> mask(graph.predecessors(node)))
+                .toArray();
         int[] consumers = IntStream.range(0, size)
                 .map(node -> mask(graph.consumers(node)))
                 .toArray();
