@@ -49,7 +49,18 @@ checks; an instance only fills in indices and compares lengths.
 Binding the 12-layer network takes 61 ms warm and 640 ms in a cold JVM. A program of 104,008 operators takes 1.2 s within a
 256 MB heap. (Single runs, on a 32-core machine with a load average near 30.)
 
-## A wrong guess
+Twelve rectified layers learn with plain SGD from He's initial scale, but wider ones want a smaller rate. On 16 Gaussian
+clusters at batch 128, the loss of iterations 1 and 30 was as follows. Wider networks were not tried here.
+
+| Width | Rate 0.03 | 0.003 | 0.0005 |
+|--:|--:|--:|--:|
+| 512 | 2.86, 1.29 | 2.86, 2.45 | 2.86, 2.77 |
+| 2,048 | 3.47, 1.86 (4.82 at iteration 3) | 3.47, 1.39 | 3.47, 2.61 |
+
+## Wrong guesses
+
+We had given `MATRIX` no equality, since nobody compares blocks. The plain queries of the network with skip connections then
+failed inside Trino's planner, which equates the columns of a `UNION ALL` below a join whatever their type.
 
 The first bound on unrolling was two million tables, picked with time in mind. A one-line endless recursion holds every one
 of them on its path, so the bound that matters is memory on a small gateway. It is now about 250,000, and long definitions
