@@ -112,7 +112,7 @@ CREATE TABLE definitions_b.t (x INTEGER);
 DROP SCHEMA main CASCADE;
 > ERROR: The default schema cannot be dropped or renamed
 CREATE TABLE system.mine (x INTEGER);
-> ERROR: Schema system not found
+> ERROR: Schema 'system' is read-only
 DROP CATALOG tpch;
 > ERROR: Access Denied: Cannot drop catalog tpch
 

@@ -1,0 +1,72 @@
+package dev.weft.acceptance.tables;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.harness.LocalCluster;
+import dev.weft.harness.Sql;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Statements that meet at one table, through different gateways. */
+final class ConcurrentWritesTest {
+    private static final int CLIENTS = 6;
+    private static final int ROUNDS = 8;
+
+    private final LocalCluster cluster = LocalCluster.shared();
+
+    @Test
+    void allAppendsSucceedAndAreSeenAtOnceEverywhere() throws Exception {
+        try (Sql sql = cluster.connectToNewSchema("appends")) {
+            sql.execute("CREATE TABLE log (client INTEGER, round INTEGER)");
+            onEachClient(client -> {
+                try (Sql writer = connect(client); Sql reader = connect(client + 1)) {
+                    for (int round = 1; round <= ROUNDS; round++) {
+                        writer.execute("INSERT INTO appends.log VALUES (%d, %d)".formatted(client, round));
+                        // Both scans see one snapshot, however many commits come between them.
+                        assertThat(reader.rows("SELECT count_if(client = %d), count(*) - (SELECT count(round) FROM appends.log) FROM appends.log".formatted(client)))
+                                .containsExactly(List.of((long) round, 0L));
+                    }
+                }
+            });
+            assertThat(sql.longValue("SELECT count(*) FROM log")).isEqualTo(CLIENTS * ROUNDS);
+        }
+    }
+
+    @Test
+    void noUpdateIsLostAndARefusedOneChangesNothing() throws Exception {
+        try (Sql sql = cluster.connectToNewSchema("updates")) {
+            sql.execute("CREATE TABLE counter AS SELECT 0 AS n");
+            AtomicLong acknowledged = new AtomicLong();
+            onEachClient(client -> {
+                try (Sql writer = connect(client)) {
+                    for (int round = 0; round < ROUNDS; round++) {
+                        try {
+                            acknowledged.addAndGet(writer.execute("UPDATE updates.counter SET n = n + 1"));
+                        } catch (Sql.Failure conflict) {
+                            assertThat(conflict).hasMessageContaining("nothing was changed, try again");
+                        }
+                    }
+                }
+            });
+            assertThat(sql.longValue("SELECT n FROM counter")).isEqualTo(acknowledged.get()).isGreaterThanOrEqualTo(ROUNDS);
+        }
+    }
+
+    private Sql connect(int client) {
+        return cluster.connect(client % cluster.gateways());
+    }
+
+    private static void onEachClient(IntConsumer work) throws Exception {
+        try (ExecutorService clients = Executors.newFixedThreadPool(CLIENTS)) {
+            for (Future<?> client : IntStream.range(0, CLIENTS).mapToObj(index -> clients.submit(() -> work.accept(index))).toList()) {
+                client.get();
+            }
+        }
+    }
+}

@@ -1,0 +1,79 @@
+package dev.weft.acceptance.tables;
+
+import static io.trino.spi.type.BigintType.BIGINT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.Settings;
+import dev.weft.cluster.rpc.Address;
+import dev.weft.cluster.rpc.Secret;
+import dev.weft.harness.LocalCluster;
+import dev.weft.harness.Sql;
+import dev.weft.sql.table.ColumnSummary;
+import dev.weft.sql.table.Committer;
+import dev.weft.sql.table.DistinctCounts;
+import dev.weft.sql.table.FileChanges;
+import dev.weft.sql.table.ManifestEntry;
+import dev.weft.sql.table.Manifests;
+import dev.weft.sql.table.Relation;
+import dev.weft.sql.table.Tables;
+import dev.weft.store.FileId;
+import dev.weft.store.FileRef;
+import dev.weft.store.OpenLease;
+import dev.weft.store.Placement;
+import dev.weft.store.Store;
+import dev.weft.store.node.StoreNode;
+import io.trino.spi.connector.SchemaTableName;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A table of a million files, all but a few of which exist only as entries. A query that failed to skip one would fail. */
+final class MillionFilesTest {
+    private static final int FILES = 1_000_000;
+    private static final int ROWS_PER_FILE = 1000;
+    private static final SchemaTableName NAME = new SchemaTableName("main", "readings");
+    private static final String LOOKUP = "SELECT reading FROM readings WHERE id = 500000123";
+
+    @Test
+    void commitsAnswersALookupAndSurvivesARestart(@TempDir Path directory) {
+        try (LocalCluster cluster = LocalCluster.of(1).start()) {
+            try (Sql sql = cluster.connect()) {
+                sql.execute("CREATE TABLE readings (id BIGINT, reading VARCHAR)");
+                addSyntheticFiles(cluster, directory);
+                sql.execute("INSERT INTO readings VALUES (500000123, 'real')");
+
+                assertThat(sql.value(LOOKUP)).isEqualTo("real");
+                assertThat(sql.longValue("SELECT max(file_count) FROM \"readings$versions\"")).isEqualTo(FILES + 1);
+            }
+            cluster.node(0).restart();
+            try (Sql sql = cluster.connect()) {
+                assertThat(sql.value(LOOKUP)).isEqualTo("real");
+                assertThat(sql.execute("UPDATE readings SET reading = 'changed' WHERE id = 500000123")).isEqualTo(1);
+                assertThat(sql.value(LOOKUP)).isEqualTo("changed");
+                assertThat(sql.rows("SHOW STATS FOR readings").getLast().get(4)).isEqualTo((double) FILES * ROWS_PER_FILE + 1);
+            }
+        }
+    }
+
+    /** Joins the cluster as a node that stores nothing, and commits as a gateway would. */
+    private static void addSyntheticFiles(LocalCluster cluster, Path directory) {
+        Settings settings = Settings.builder(directory, List.of(new Address("127.0.0.1", cluster.port())), cluster.port() + 100).secret(Secret.read(cluster.dir().resolve("secret"))).computes(false).build();
+        try (ClusterNode node = ClusterNode.start(settings); Store store = StoreNode.start(node, directory); OpenLease open = store.openLease("synthetic files")) {
+            FileRef real = store.write(open.lease(), Placement.table(), ByteBuffer.allocate(1)).ref();
+            List<ManifestEntry> files = IntStream.range(0, FILES).mapToObj(index -> {
+                // Each file covers the upper half of its thousand ids, which leaves room for the real row.
+                long last = (long) index * ROWS_PER_FILE + 999;
+                return ManifestEntry.ofFile(new FileRef(new FileId(open.lease().number(), index), real.group(), 40_000_000, 0, false), ROWS_PER_FILE, 0,
+                        Map.of("id", ColumnSummary.between(BIGINT, last - 499, last, ROWS_PER_FILE, 0, 8 * ROWS_PER_FILE)));
+            }).toList();
+            Relation.Table table = Tables.table(node.catalog().snapshot(), NAME).orElseThrow();
+            new Committer(node.catalog(), store, new Manifests(store, 0))
+                    .change(NAME, table, "INSERT", open.lease(), new FileChanges(files, DistinctCounts.NONE, List.of()), _ -> false);
+        }
+    }
+}

@@ -1,0 +1,57 @@
+package dev.weft.acceptance.tables;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.harness.LocalCluster;
+import dev.weft.harness.Sql;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Scans read no more than they must, on no more nodes than they must. */
+final class PruningTest {
+    private static Sql sql;
+
+    @BeforeAll
+    static void connect() {
+        sql = LocalCluster.shared().connectToNewSchema("pruning");
+    }
+
+    @AfterAll
+    static void close() {
+        sql.close();
+    }
+
+    @Test
+    void aLookupByBucketKeyReadsOneBucketOnOneNode() {
+        sql.execute("CREATE TABLE bucketed WITH (bucketed_by = ARRAY['custkey'], bucket_count = 16) AS SELECT * FROM tpch.tiny.orders");
+        sql.execute("INSERT INTO bucketed SELECT * FROM tpch.tiny.orders");
+        sql.execute("INSERT INTO bucketed SELECT * FROM tpch.tiny.orders");
+
+        Footprint lookup = Footprint.of(sql, "SELECT count(*) FROM bucketed WHERE custkey = 370");
+
+        assertThat(lookup.answer()).isEqualTo(3 * sql.longValue("SELECT count(*) FROM tpch.tiny.orders WHERE custkey = 370"));
+        assertThat(lookup.nodes()).isEqualTo(1);
+        assertThat(lookup.rowsRead()).isLessThan(45_000 / 10);
+    }
+
+    @Test
+    void aPartitionIsReadAlone() {
+        sql.execute("CREATE TABLE partitioned WITH (partitioned_by = ARRAY['orderstatus']) AS SELECT * FROM tpch.tiny.orders");
+
+        Footprint scan = Footprint.of(sql, "SELECT count(*) FROM partitioned WHERE orderstatus = 'P'");
+
+        assertThat(scan.splits()).isEqualTo(1);
+        assertThat(scan.rowsRead()).isEqualTo(scan.answer()).isEqualTo(363L);
+    }
+
+    @Test
+    void rowGroupsAreSkippedByTheirBounds() {
+        sql.execute("CREATE TABLE sorted AS SELECT a * 1000 + b AS n FROM UNNEST(sequence(0, 999)) s(a), UNNEST(sequence(0, 999)) t(b)");
+
+        Footprint lookup = Footprint.of(sql, "SELECT count(*) FROM sorted WHERE n = 500000");
+
+        assertThat(lookup.answer()).isEqualTo(1L);
+        assertThat(lookup.rowsRead()).isLessThan(1_000_000 / 2);
+    }
+}

@@ -1,0 +1,88 @@
+package dev.weft.acceptance.tables;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.harness.LocalCluster;
+import dev.weft.harness.LocalNode;
+import dev.weft.harness.Sql;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Statements whose workers die under them. The gateway is dedicated, so the workers do all the scanning and writing. */
+final class WorkerLossTest {
+    private static final String SOURCE = "SELECT orderkey, linenumber, comment FROM tpch.\"sf0.1\".lineitem";
+    private static final String DIGEST = "SELECT count(*), to_hex(checksum(ROW(orderkey, linenumber, comment))) FROM ";
+    private static final String WIDE = "SELECT rpad(comment, 200, '.') FROM tpch.sf1.orders";
+
+    private static LocalCluster cluster;
+    private static Sql sql;
+
+    @BeforeAll
+    static void start() {
+        cluster = LocalCluster.of(4).gateways(1).dedicatedGateways().start();
+        sql = cluster.connect();
+    }
+
+    @AfterAll
+    static void stop() {
+        sql.close();
+        cluster.close();
+    }
+
+    @Test
+    void anInsertIsAppliedOnceThoughItsOtherWritersHadFinished() throws Exception {
+        sql.execute("CREATE TABLE copy AS " + SOURCE + " WITH NO DATA");
+        List<List<Object>> expected = sql.rows(DIGEST + "(" + SOURCE + ")");
+        LocalNode victim = cluster.node(3);
+        try {
+            // A paused node still gets its share of the work, until its silence is noticed.
+            victim.pause();
+            sql.execute("/* interrupted */ INSERT INTO copy " + SOURCE);
+            victim.kill();
+
+            assertThat(sql.longValue("SELECT count(*) FROM system.runtime.tasks JOIN system.runtime.queries USING (query_id)"
+                    + " WHERE starts_with(query, '/* interrupted') AND task_id NOT LIKE '%.0'")).as("tasks of a second attempt").isPositive();
+            assertThat(sql.rows(DIGEST + "copy")).isEqualTo(expected);
+        } finally {
+            victim.restart();
+        }
+        cluster.node(1).kill();
+        try {
+            assertThat(sql.rows(DIGEST + "copy")).isEqualTo(expected);
+        } finally {
+            cluster.startAll();
+        }
+    }
+
+    @Test
+    void aResultTooLargeToHoldBackIsStreamed() throws SQLException {
+        long rows = 0;
+        try (Statement statement = sql.connection().createStatement(); ResultSet result = statement.executeQuery(WIDE + " WHERE orderkey % 4 = 0")) {
+            while (result.next()) {
+                rows++;
+            }
+        }
+        assertThat(rows).isEqualTo(375_000);
+    }
+
+    @Test
+    void aStreamThatLosesAWorkerFailsRatherThanRepeatRows() throws SQLException {
+        try (Statement statement = sql.connection().createStatement(); ResultSet result = statement.executeQuery(WIDE)) {
+            assertThat(result.next()).isTrue();
+            cluster.node(2).kill();
+            assertThatThrownBy(() -> {
+                while (result.next()) {
+                    result.getString(1);
+                }
+            }).hasMessageContaining("can be retried");
+        } finally {
+            cluster.startAll();
+        }
+    }
+}
