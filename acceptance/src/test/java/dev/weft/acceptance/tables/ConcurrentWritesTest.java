@@ -25,11 +25,14 @@ final class ConcurrentWritesTest {
         try (Sql sql = cluster.connectToNewSchema("appends")) {
             sql.execute("CREATE TABLE log (client INTEGER, round INTEGER)");
             onEachClient(client -> {
-                try (Sql writer = connect(client); Sql reader = connect(client + 1)) {
+                try (Sql writer = connect(client);
+                        Sql reader = connect(client + 1)) {
                     for (int round = 1; round <= ROUNDS; round++) {
                         writer.execute("INSERT INTO appends.log VALUES (%d, %d)".formatted(client, round));
                         // Both scans see one snapshot, however many commits come between them.
-                        assertThat(reader.rows("SELECT count_if(client = %d), count(*) - (SELECT count(round) FROM appends.log) FROM appends.log".formatted(client)))
+                        assertThat(reader.rows(
+                                        "SELECT count_if(client = %d), count(*) - (SELECT count(round) FROM appends.log) FROM appends.log"
+                                                .formatted(client)))
                                 .containsExactly(List.of((long) round, 0L));
                     }
                 }
@@ -54,7 +57,9 @@ final class ConcurrentWritesTest {
                     }
                 }
             });
-            assertThat(sql.longValue("SELECT n FROM counter")).isEqualTo(acknowledged.get()).isGreaterThanOrEqualTo(ROUNDS);
+            assertThat(sql.longValue("SELECT n FROM counter"))
+                    .isEqualTo(acknowledged.get())
+                    .isGreaterThanOrEqualTo(ROUNDS);
         }
     }
 
@@ -64,7 +69,9 @@ final class ConcurrentWritesTest {
 
     private static void onEachClient(IntConsumer work) throws Exception {
         try (ExecutorService clients = Executors.newFixedThreadPool(CLIENTS)) {
-            for (Future<?> client : IntStream.range(0, CLIENTS).mapToObj(index -> clients.submit(() -> work.accept(index))).toList()) {
+            for (Future<?> client : IntStream.range(0, CLIENTS)
+                    .mapToObj(index -> clients.submit(() -> work.accept(index)))
+                    .toList()) {
                 client.get();
             }
         }

@@ -48,32 +48,58 @@ final class MillionFilesTest {
                 sql.execute("INSERT INTO readings VALUES (500000123, 'real')");
 
                 assertThat(sql.value(LOOKUP)).isEqualTo("real");
-                assertThat(sql.longValue("SELECT max(file_count) FROM \"readings$versions\"")).isEqualTo(FILES + 1);
+                assertThat(sql.longValue("SELECT max(file_count) FROM \"readings$versions\""))
+                        .isEqualTo(FILES + 1);
             }
             cluster.node(0).restart();
             try (Sql sql = cluster.connect()) {
                 assertThat(sql.value(LOOKUP)).isEqualTo("real");
-                assertThat(sql.execute("UPDATE readings SET reading = 'changed' WHERE id = 500000123")).isEqualTo(1);
+                assertThat(sql.execute("UPDATE readings SET reading = 'changed' WHERE id = 500000123"))
+                        .isEqualTo(1);
                 assertThat(sql.value(LOOKUP)).isEqualTo("changed");
-                assertThat(sql.rows("SHOW STATS FOR readings").getLast().get(4)).isEqualTo((double) FILES * ROWS_PER_FILE + 1);
+                assertThat(sql.rows("SHOW STATS FOR readings").getLast().get(4))
+                        .isEqualTo((double) FILES * ROWS_PER_FILE + 1);
             }
         }
     }
 
-    /** Joins the cluster as a node that stores nothing, and commits as a gateway would. */
+    /** Joins the cluster as a node, commits as a gateway would, and leaves. */
     private static void addSyntheticFiles(LocalCluster cluster, Path directory) {
-        Settings settings = Settings.builder(directory, List.of(new Address("127.0.0.1", cluster.port())), cluster.port() + 100).secret(Secret.read(cluster.dir().resolve("secret"))).computes(false).build();
-        try (ClusterNode node = ClusterNode.start(settings); Store store = StoreNode.start(node, directory); OpenLease open = store.openLease("synthetic files")) {
-            FileRef real = store.write(open.lease(), Placement.table(), ByteBuffer.allocate(1)).ref();
-            List<ManifestEntry> files = IntStream.range(0, FILES).mapToObj(index -> {
-                // Each file covers the upper half of its thousand ids, which leaves room for the real row.
-                long last = (long) index * ROWS_PER_FILE + 999;
-                return ManifestEntry.ofFile(new FileRef(new FileId(open.lease().number(), index), real.group(), 40_000_000, 0, false), ROWS_PER_FILE, 0,
-                        Map.of("id", ColumnSummary.between(BIGINT, last - 499, last, ROWS_PER_FILE, 0, 8 * ROWS_PER_FILE)));
-            }).toList();
+        Settings settings = Settings.builder(
+                        directory, List.of(new Address("127.0.0.1", cluster.port())), cluster.port() + 100)
+                .secret(Secret.read(cluster.dir().resolve("secret")))
+                .computes(false)
+                .build();
+        try (ClusterNode node = ClusterNode.start(settings);
+                Store store = StoreNode.start(node, directory);
+                OpenLease open = store.openLease("synthetic files")) {
+            FileRef real = store.write(open.lease(), Placement.table(), ByteBuffer.allocate(1))
+                    .ref();
+            List<ManifestEntry> files = IntStream.range(0, FILES)
+                    .mapToObj(index -> {
+                        // Each file covers the upper half of its thousand ids, which leaves room for the real row.
+                        long last = (long) index * ROWS_PER_FILE + 999;
+                        return ManifestEntry.ofFile(
+                                new FileRef(
+                                        new FileId(open.lease().number(), index), real.group(), 40_000_000, 0, false),
+                                ROWS_PER_FILE,
+                                0,
+                                Map.of(
+                                        "id",
+                                        ColumnSummary.between(
+                                                BIGINT, last - 499, last, ROWS_PER_FILE, 0, 8 * ROWS_PER_FILE)));
+                    })
+                    .toList();
             Relation.Table table = Tables.table(node.catalog().snapshot(), NAME).orElseThrow();
             new Committer(node.catalog(), store, new Manifests(store, 0))
-                    .change(NAME, table, "INSERT", open.lease(), new FileChanges(files, DistinctCounts.NONE, List.of()), _ -> false);
+                    .change(
+                            NAME,
+                            table,
+                            "INSERT",
+                            open.lease(),
+                            new FileChanges(files, DistinctCounts.NONE, List.of()),
+                            _ -> false);
+            node.membership().remove(node.self().id());
         }
     }
 }

@@ -24,20 +24,23 @@ final class PruningTest {
 
     @Test
     void aLookupByBucketKeyReadsOneBucketOnOneNode() {
-        sql.execute("CREATE TABLE bucketed WITH (bucketed_by = ARRAY['custkey'], bucket_count = 16) AS SELECT * FROM tpch.tiny.orders");
+        sql.execute(
+                "CREATE TABLE bucketed WITH (bucketed_by = ARRAY['custkey'], bucket_count = 16) AS SELECT * FROM tpch.tiny.orders");
         sql.execute("INSERT INTO bucketed SELECT * FROM tpch.tiny.orders");
         sql.execute("INSERT INTO bucketed SELECT * FROM tpch.tiny.orders");
 
         Footprint lookup = Footprint.of(sql, "SELECT count(*) FROM bucketed WHERE custkey = 370");
 
-        assertThat(lookup.answer()).isEqualTo(3 * sql.longValue("SELECT count(*) FROM tpch.tiny.orders WHERE custkey = 370"));
+        assertThat(lookup.answer())
+                .isEqualTo(3 * sql.longValue("SELECT count(*) FROM tpch.tiny.orders WHERE custkey = 370"));
         assertThat(lookup.nodes()).isEqualTo(1);
         assertThat(lookup.rowsRead()).isLessThan(45_000 / 10);
     }
 
     @Test
     void aPartitionIsReadAlone() {
-        sql.execute("CREATE TABLE partitioned WITH (partitioned_by = ARRAY['orderstatus']) AS SELECT * FROM tpch.tiny.orders");
+        sql.execute(
+                "CREATE TABLE partitioned WITH (partitioned_by = ARRAY['orderstatus']) AS SELECT * FROM tpch.tiny.orders");
 
         Footprint scan = Footprint.of(sql, "SELECT count(*) FROM partitioned WHERE orderstatus = 'P'");
 
@@ -47,7 +50,8 @@ final class PruningTest {
 
     @Test
     void rowGroupsAreSkippedByTheirBounds() {
-        sql.execute("CREATE TABLE sorted AS SELECT a * 1000 + b AS n FROM UNNEST(sequence(0, 999)) s(a), UNNEST(sequence(0, 999)) t(b)");
+        sql.execute(
+                "CREATE TABLE sorted AS SELECT a * 1000 + b AS n FROM UNNEST(sequence(0, 999)) s(a), UNNEST(sequence(0, 999)) t(b)");
 
         Footprint lookup = Footprint.of(sql, "SELECT count(*) FROM sorted WHERE n = 500000");
 

@@ -34,7 +34,8 @@ final class TpcdsTest {
         Map<String, String> queries = new LinkedHashMap<>();
         for (int number = 1; number <= 99; number++) {
             for (String part : IN_TWO_PARTS.contains(number) ? List.of("a", "b") : List.of("")) {
-                queries.put("query " + number + part, inStandardSql(Resources.text("/tpcds/q" + number + part + ".sql")));
+                queries.put(
+                        "query " + number + part, inStandardSql(Resources.text("/tpcds/q" + number + part + ".sql")));
             }
         }
         assertThat(failuresOf(queries)).isEmpty();
@@ -42,9 +43,11 @@ final class TpcdsTest {
 
     /** The texts are in Spark's dialect, which quotes names differently and takes strings for dates. */
     private static String inStandardSql(String query) {
-        return query.replace('`', '"').replace("c_last_review_date", "c_last_review_date_sk")
-// At this scale two divisors are zero, which gives NULL in Spark and is an error in standard SQL.
-.replace("/ sum(sum(ws_ext_sales_price))", "/ sum(nullif(sum(ws_ext_sales_price), 0))").replace("cast(pmc AS", "cast(nullif(pmc, 0) AS")
+        return query.replace('`', '"')
+                .replace("c_last_review_date", "c_last_review_date_sk")
+                // At this scale two divisors are zero, which gives NULL in Spark and is an error in standard SQL.
+                .replace("/ sum(sum(ws_ext_sales_price))", "/ sum(nullif(sum(ws_ext_sales_price), 0))")
+                .replace("cast(pmc AS", "cast(nullif(pmc, 0) AS")
                 .replaceAll("(?i)interval (\\d+) days?", "INTERVAL '$1' DAY")
                 .replaceAll("(?i)(?<!cast\\()('\\d{4}-\\d\\d?-\\d\\d?')(?! AS DATE)", "DATE $1");
     }
@@ -52,16 +55,18 @@ final class TpcdsTest {
     private List<String> failuresOf(Map<String, String> statements) throws InterruptedException {
         Queue<String> names = new ConcurrentLinkedQueue<>(statements.keySet());
         List<String> failures = new CopyOnWriteArrayList<>();
-        List<Thread> clients = IntStream.range(0, cluster.gateways()).mapToObj(gateway -> Thread.ofPlatform().start(() -> {
-            for (String name = names.poll(); name != null; name = names.poll()) {
-                try (Sql sql = cluster.connect(gateway)) {
-                    sql.execute("USE weft." + SCHEMA);
-                    sql.run(statements.get(name));
-                } catch (RuntimeException e) {
-                    failures.add(name + ": " + e.getMessage());
-                }
-            }
-        })).toList();
+        List<Thread> clients = IntStream.range(0, cluster.gateways())
+                .mapToObj(gateway -> Thread.ofPlatform().start(() -> {
+                    for (String name = names.poll(); name != null; name = names.poll()) {
+                        try (Sql sql = cluster.connect(gateway)) {
+                            sql.execute("USE weft." + SCHEMA);
+                            sql.run(statements.get(name));
+                        } catch (RuntimeException e) {
+                            failures.add(name + ": " + e.getMessage());
+                        }
+                    }
+                }))
+                .toList();
         for (Thread client : clients) {
             client.join();
         }

@@ -26,7 +26,22 @@ import org.junit.jupiter.params.provider.MethodSource;
 final class TpchTest {
     private static final String SOURCE = "tpch.\"sf0.05\"";
     private static final Map<String, String> PREFIXES = Map.of(
-            "lineitem", "l", "orders", "o", "customer", "c", "part", "p", "partsupp", "ps", "supplier", "s", "nation", "n", "region", "r");
+            "lineitem",
+            "l",
+            "orders",
+            "o",
+            "customer",
+            "c",
+            "part",
+            "p",
+            "partsupp",
+            "ps",
+            "supplier",
+            "s",
+            "nation",
+            "n",
+            "region",
+            "r");
     private static final Map<String, String> LAYOUTS = Map.of(
             "lineitem", "WITH (partitioned_by = ARRAY['l_shipmode'])",
             "orders", "WITH (bucketed_by = ARRAY['o_custkey'], bucket_count = 8)",
@@ -44,7 +59,9 @@ final class TpchTest {
             List<String> declared = new ArrayList<>();
             for (List<Object> column : weft.rows("DESCRIBE " + SOURCE + "." + table)) {
                 // Money is exact, as the specification has it. Query 15 compares sums for equality.
-                String type = column.get(1).equals("double") && !column.get(0).equals("quantity") ? "DECIMAL(12, 2)" : (String) column.get(1);
+                String type = column.get(1).equals("double") && !column.get(0).equals("quantity")
+                        ? "DECIMAL(12, 2)"
+                        : (String) column.get(1);
                 String name = PREFIXES.get(table) + "_" + column.get(0);
                 selected.add("CAST(%s AS %s) AS %s".formatted(column.get(0), type, name));
                 declared.add(name + " " + type);
@@ -71,7 +88,8 @@ final class TpchTest {
     void answersAsDuckDbDoes(int number) throws Exception {
         List<List<Object>> actual = List.of();
         List<List<Object>> expected = List.of();
-        for (String statement : Resources.text("/io/trino/tpch/queries/q" + number + ".sql").split(";\\s*\n")) {
+        for (String statement :
+                Resources.text("/io/trino/tpch/queries/q" + number + ".sql").split(";\\s*\n")) {
             if (!statement.isBlank()) {
                 actual = weft.rows(statement);
                 expected = askDuckDb(statement);
@@ -90,7 +108,10 @@ final class TpchTest {
     /** DuckDB averages and divides decimals as doubles, where Trino rounds to a decimal. */
     private static void assertSame(Object actual, Object expected) {
         switch (expected) {
-            case Double number when actual instanceof BigDecimal rounded -> assertThat(rounded.doubleValue()).isCloseTo(number, within(rounded.ulp().doubleValue()));
+            case Double number
+            when actual instanceof BigDecimal rounded ->
+                assertThat(rounded.doubleValue())
+                        .isCloseTo(number, within(rounded.ulp().doubleValue()));
             case Double number -> assertThat((Double) actual).isCloseTo(number, within(Math.abs(number) * 1e-12));
             case Number number -> assertThat(new BigDecimal(actual.toString())).isEqualByComparingTo(number.toString());
             case null, default -> assertThat(String.valueOf(actual)).isEqualTo(String.valueOf(expected));

@@ -46,8 +46,11 @@ final class WorkerLossTest {
             sql.execute("/* interrupted */ INSERT INTO copy " + SOURCE);
             victim.kill();
 
-            assertThat(sql.longValue("SELECT count(*) FROM system.runtime.tasks JOIN system.runtime.queries USING (query_id)"
-                    + " WHERE starts_with(query, '/* interrupted') AND task_id NOT LIKE '%.0'")).as("tasks of a second attempt").isPositive();
+            assertThat(sql.longValue(
+                            "SELECT count(*) FROM system.runtime.tasks JOIN system.runtime.queries USING (query_id)"
+                                    + " WHERE starts_with(query, '/* interrupted') AND task_id NOT LIKE '%.0'"))
+                    .as("tasks of a second attempt")
+                    .isPositive();
             assertThat(sql.rows(DIGEST + "copy")).isEqualTo(expected);
         } finally {
             victim.restart();
@@ -63,7 +66,8 @@ final class WorkerLossTest {
     @Test
     void aResultTooLargeToHoldBackIsStreamed() throws SQLException {
         long rows = 0;
-        try (Statement statement = sql.connection().createStatement(); ResultSet result = statement.executeQuery(WIDE + " WHERE orderkey % 4 = 0")) {
+        try (Statement statement = sql.connection().createStatement();
+                ResultSet result = statement.executeQuery(WIDE + " WHERE orderkey % 4 = 0")) {
             while (result.next()) {
                 rows++;
             }
@@ -73,14 +77,16 @@ final class WorkerLossTest {
 
     @Test
     void aStreamThatLosesAWorkerFailsRatherThanRepeatRows() throws SQLException {
-        try (Statement statement = sql.connection().createStatement(); ResultSet result = statement.executeQuery(WIDE)) {
+        try (Statement statement = sql.connection().createStatement();
+                ResultSet result = statement.executeQuery(WIDE)) {
             assertThat(result.next()).isTrue();
             cluster.node(2).kill();
             assertThatThrownBy(() -> {
-                while (result.next()) {
-                    result.getString(1);
-                }
-            }).hasMessageContaining("can be retried");
+                        while (result.next()) {
+                            result.getString(1);
+                        }
+                    })
+                    .hasMessageContaining("can be retried");
         } finally {
             cluster.startAll();
         }

@@ -19,7 +19,7 @@ import java.util.stream.Collectors;
 final class RunningTasks extends NodeTaskMap {
     private static final Method STOP_WAITING = stopWaiting();
 
-private final LiveNodes nodes;
+    private final LiveNodes nodes;
     private final Map<RemoteTask, Start> tasks = new ConcurrentHashMap<>();
 
     private record Start(InternalNode node, Optional<String> bootId, long nanos) {}
@@ -41,10 +41,12 @@ private final LiveNodes nodes;
         tasks.forEach((task, start) -> {
             if (start.bootId().isEmpty() || !start.bootId().equals(nodes.bootId(task.getNodeId()))) {
                 tasks.remove(task);
-                giveUp(task, WeftError.NODE_FAILED.because(
-                        "Node %s failed; the statement can be retried"
-                                .formatted(start.node().getHostAndPort()),
-                        null));
+                giveUp(
+                        task,
+                        WeftError.NODE_FAILED.because(
+                                "Node %s failed; the statement can be retried"
+                                        .formatted(start.node().getHostAndPort()),
+                                null));
             }
         });
     }
@@ -54,17 +56,26 @@ private final LiveNodes nodes;
         return tasks.values().stream()
                 .filter(start -> now - start.nanos() >= duration.toNanos())
                 .map(Start::node)
-                .collect(Collectors.toSet()); }
+                .collect(Collectors.toSet());
+    }
 
-private static void giveUp(RemoteTask task, Throwable cause) {
- task.failLocallyImmediately(cause);
- try { STOP_WAITING.invoke(task, cause); } catch (ReflectiveOperationException e) { throw new IllegalStateException(e); }
-}
+    private static void giveUp(RemoteTask task, Throwable cause) {
+        task.failLocallyImmediately(cause);
+        try {
+            STOP_WAITING.invoke(task, cause);
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException(e);
+        }
+    }
 
-/** A query ends only when each of its tasks has made a last report, and Trino has no public way to stop waiting for one. */
-private static Method stopWaiting() {
- try { Method method = HttpRemoteTask.class.getDeclaredMethod("fatalUnacknowledgedFailure", Throwable.class);
- method.setAccessible(true); return method;
- } catch (NoSuchMethodException e) { throw new IllegalStateException("This version of Trino is not supported", e); }
-}
+    /** A query ends only when each of its tasks has made a last report, and Trino has no public way to stop waiting for one. */
+    private static Method stopWaiting() {
+        try {
+            Method method = HttpRemoteTask.class.getDeclaredMethod("fatalUnacknowledgedFailure", Throwable.class);
+            method.setAccessible(true);
+            return method;
+        } catch (NoSuchMethodException e) {
+            throw new IllegalStateException("This version of Trino is not supported", e);
+        }
+    }
 }

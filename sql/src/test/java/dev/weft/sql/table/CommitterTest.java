@@ -1,0 +1,176 @@
+package dev.weft.sql.table;
+
+import static io.trino.spi.type.BigintType.BIGINT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.memory.MemoryCluster;
+import dev.weft.sql.table.Relation.Table;
+import dev.weft.store.FileId;
+import dev.weft.store.FileRef;
+import dev.weft.store.OpenLease;
+import dev.weft.store.Placement;
+import dev.weft.store.Store;
+import dev.weft.store.node.StoreNode;
+import io.trino.spi.connector.SchemaTableName;
+import io.trino.spi.predicate.Domain;
+import io.trino.spi.predicate.TupleDomain;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Commits against the real catalog and store in one process. File {@code n} holds the one value {@code n}. */
+final class CommitterTest {
+    private static final SchemaTableName NAME = new SchemaTableName("main", "t");
+
+    private final ClusterNode node = new MemoryCluster().addNode();
+    private final Store store;
+    private final Committer committer;
+    private final Map<Long, FileRef> files = new TreeMap<>();
+    private long written;
+
+    CommitterTest(@TempDir Path directory) {
+        store = StoreNode.start(node, directory);
+        committer = new Committer(node.catalog(), store, new Manifests(store, 1 << 24));
+        create(false);
+    }
+
+    @AfterEach
+    void stop() {
+        store.close();
+        node.close();
+    }
+
+    @Test
+    void theTreeListsExactlyTheLiveFilesAndKeepsFewRoots() {
+        Random random = new Random(1);
+        for (int commit = 0; commit < 120; commit++) {
+            List<Long> removed = commit % 3 == 2
+                    ? files.keySet().stream()
+                            .filter(_ -> random.nextInt(200) == 0)
+                            .toList()
+                    : List.of();
+            change(table(), commit % 20 == 0 ? 700 : random.nextInt(1, 4), removed);
+        }
+
+        assertThat(list(TupleDomain.all())).containsExactlyInAnyOrderElementsOf(new HashSet<>(files.values()));
+        long last = written - 1;
+        assertThat(list(among(List.of(last)))).containsExactly(files.get(last));
+        assertThat(table().current().roots()).hasSizeLessThan(32);
+        assertThat(Tables.versions(node.catalog().snapshot(), table())).hasSize(3);
+    }
+
+    @Test
+    void anAppendSharesTheManifestsBeforeIt() {
+        change(table(), 2000, List.of());
+        List<Subtree> before = table().current().roots();
+
+        change(table(), 1, List.of());
+
+        assertThat(table().current().roots()).containsAll(before).hasSize(2);
+    }
+
+    @Test
+    void onlyRemovingTheSameFileConflicts() {
+        change(table(), 3, List.of());
+        Table seen = table();
+        FileRef first = files.get(0L);
+        change(seen, 1, List.of(0L));
+        change(seen, 1, List.of(1L));
+
+        files.put(0L, first);
+        assertThatThrownBy(() -> change(seen, 1, List.of(0L, 2L))).hasMessageContaining("changed the same files");
+        assertThat(table().current().files()).isEqualTo(3);
+    }
+
+    @Test
+    void rowsWrittenForATableThatWasReplacedAreRefused() {
+        Table seen = table();
+        create(true);
+
+        assertThatThrownBy(() -> change(seen, 1, List.of())).hasMessageContaining("replaced meanwhile");
+    }
+
+    @Test
+    void droppingATableLetsGoOfEveryVersion() {
+        change(table(), 1, List.of());
+        change(table(), 1, List.of());
+
+        committer.apply(change -> TableRules.drop(change, NAME));
+
+        assertThat(node.catalog().snapshot().scan("table")).isEmpty();
+    }
+
+    private void create(boolean replace) {
+        Definition definition = new Definition(
+                List.of(new Column("n", "n", "bigint", true, Optional.empty())),
+                List.of(),
+                List.of(),
+                1,
+                Optional.empty());
+        committer.createEmpty(
+                NAME,
+                new Table("id", 1, 3, new TableVersion(1, Instant.EPOCH, "CREATE", definition, List.of())),
+                replace);
+    }
+
+    private Table table() {
+        return Tables.table(node.catalog().snapshot(), NAME).orElseThrow();
+    }
+
+    private void change(Table seen, int added, List<Long> removed) {
+        try (OpenLease open = store.openLease("test")) {
+            int group = store.write(open.lease(), Placement.table(), ByteBuffer.allocate(1))
+                    .ref()
+                    .group();
+            List<ManifestEntry> entries = new ArrayList<>();
+            for (; entries.size() < added; written++) {
+                files.put(written, new FileRef(new FileId(open.lease().number(), written), group, 1, 0, false));
+                entries.add(ManifestEntry.ofFile(
+                        files.get(written),
+                        1,
+                        0,
+                        Map.of("n", ColumnSummary.between(BIGINT, written, written, 1, 0, 8))));
+            }
+            FileChanges changes = new FileChanges(
+                    entries,
+                    DistinctCounts.NONE,
+                    removed.stream().map(files::remove).toList());
+            committer.change(
+                    NAME,
+                    seen,
+                    "CHANGE",
+                    open.lease(),
+                    changes,
+                    new FileFilter(seen.current().definition(), among(removed)));
+        }
+    }
+
+    private static TupleDomain<String> among(List<Long> values) {
+        return values.isEmpty()
+                ? TupleDomain.none()
+                : TupleDomain.withColumnDomains(Map.of("n", Domain.multipleValues(BIGINT, values)));
+    }
+
+    private List<FileRef> list(TupleDomain<String> predicate) {
+        TableVersion version = table().current();
+        FileFilter filter = new FileFilter(version.definition(), predicate);
+        Manifests.Cursor uncached = new Manifests(store, 0).files(version);
+        return Stream.generate(() -> uncached.next(filter))
+                .takeWhile(Optional::isPresent)
+                .map(entry -> entry.get().ref())
+                .toList();
+    }
+}
