@@ -70,7 +70,7 @@ final class Joiner {
         Snapshot snapshot;
         Transaction joining;
         do {
-            snapshot = catalog.snapshot(Member.PREFIX, Roster.SEAT_PREFIX);
+            snapshot = catalog.snapshot(Member.key(self.id()), Roster.seatKey(self.address()));
             joining = Roster.join(snapshot, self);
         } while (!joining.writesNothing() && !catalog.commit(joining).committed());
         catalog.follow(Member.PREFIX);

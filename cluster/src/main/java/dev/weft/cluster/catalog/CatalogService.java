@@ -18,16 +18,18 @@ public final class CatalogService {
 
     public CatalogService(Catalog catalog, Rpc rpc) {
         this.catalog = catalog;
-        rpc.handle(READ, since -> delta(catalog.snapshot(), since));
+        rpc.handle(READ, this::read);
         rpc.handle(COMMIT, catalog::commit);
+    }
+
+    private Delta read(Delta.Since since) {
+        Snapshot snapshot = catalog.snapshot();
+        return Delta.of(snapshot.revision(), Delta.entriesUnder(snapshot, since.prefixes()), since.revision());
     }
 
     /** What a follower lacks of this gateway's latest snapshot. */
     public Delta news(Delta.Since since) {
-        return delta(catalog.latest(), since);
-    }
-
-    private Delta delta(Snapshot snapshot, Delta.Since since) {
+        Snapshot snapshot = catalog.latest();
         Scan scan = lastScan;
         if (scan.revision() != snapshot.revision() || !scan.prefixes().equals(since.prefixes())) {
             scan = new Scan(snapshot.revision(), since.prefixes(), Delta.entriesUnder(snapshot, since.prefixes()));

@@ -9,7 +9,7 @@ import java.util.Optional;
 /** The rules for the catalog's list of members, as pure functions. */
 public final class Roster {
     /** Who holds each address. Joins contend on these keys only, so that hundreds can join at once. */
-    public static final String SEAT_PREFIX = "seat/";
+    private static final String SEAT_PREFIX = "seat/";
 
     /** @param holder empty once a gateway has been removed, when another may have its vote */
     private record Seat(Optional<String> holder) {}
@@ -61,7 +61,8 @@ public final class Roster {
         return Member.in(snapshot, id).orElseThrow(() -> new ClusterException("There is no node " + id));
     }
 
-    private static String seatKey(Address address) {
+    /** With its own key, all that a joining node needs to read. */
+    public static String seatKey(Address address) {
         return SEAT_PREFIX + address;
     }
 }

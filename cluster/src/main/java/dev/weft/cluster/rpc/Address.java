@@ -35,6 +35,7 @@ public record Address(String host, int port) {
         return port + STEP;
     }
 
+    /** Calls between gateways. */
     public int raftPort() {
         return port + 2 * STEP;
     }
