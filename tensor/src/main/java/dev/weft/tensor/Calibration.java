@@ -3,6 +3,7 @@ package dev.weft.tensor;
 import com.sun.management.ThreadMXBean;
 import dev.weft.tensor.Formula.BinaryFunction;
 import dev.weft.tensor.Formula.UnaryFunction;
+import java.lang.System.Logger.Level;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.management.ManagementFactory;
@@ -45,7 +46,7 @@ final class Calibration {
         int m = 96;
         int k = 512;
         int n = 192;
-        Runnable product = product(m, k, n);
+        Runnable product = product(m, k, n, false);
         long[] nanos = new long[1000];
         int runs = 0;
         for (long end = System.nanoTime() + MEASURE_NANOS;
@@ -60,15 +61,17 @@ final class Calibration {
 
     private static boolean exerciseUntilCompiled() {
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-        long deadline = System.nanoTime() + WARM_UP_LIMIT_NANOS;
+        long start = System.nanoTime();
         List<Runnable> waiting = exercises();
-        while (!waiting.isEmpty() && System.nanoTime() < deadline) {
+        while (!waiting.isEmpty() && System.nanoTime() - start < WARM_UP_LIMIT_NANOS) {
             waiting.removeIf(exercise -> {
                 long before = threads.getCurrentThreadAllocatedBytes();
                 exercise.run();
                 return threads.getCurrentThreadAllocatedBytes() - before < GARBAGE_BYTES_MAX;
             });
         }
+        long millis = Duration.ofNanos(System.nanoTime() - start).toMillis();
+        System.getLogger(Calibration.class.getName()).log(Level.INFO, "Warmed up the kernels for {0} ms; {1} are still slow", millis, waiting.size());
         return waiting.isEmpty();
     }
 
@@ -78,8 +81,8 @@ final class Calibration {
         Matrix gate = apply(new Formula.Unary(UnaryFunction.RELU, NORMAL), 17, 150);
         Matrix out = Matrix.zeros(17, 150);
         MemorySegment buffer = bytes(Products.leftBytes(150, 150));
-        Runnable deep = product(15, 24, 80);
-        Runnable shallow = product(15, 1, 80);
+        Runnable deep = product(15, 24, 80, false);
+        Runnable shallow = product(15, 1, 120, true);
         List<Runnable> exercises = new ArrayList<>();
         exercises.add(() -> {
             deep.run();
@@ -98,24 +101,31 @@ final class Calibration {
         });
         Formula formula = NORMAL;
         for (BinaryFunction function :
-                List.of(BinaryFunction.MULTIPLY, BinaryFunction.ADD, BinaryFunction.SUBTRACT, BinaryFunction.GATE)) {
+                List.of(BinaryFunction.MULTIPLY, BinaryFunction.ADD, BinaryFunction.SUBTRACT, BinaryFunction.DIVIDE, BinaryFunction.GATE)) {
             formula = new Formula.Binary(function, formula, new Formula.Input(0));
         }
-        Elementwise layer = Elementwise.compile(new Formula.Unary(UnaryFunction.RELU, formula));
+        Elementwise layer = Elementwise.compile(new Formula.Unary(UnaryFunction.EXP, new Formula.Unary(UnaryFunction.RELU, formula)));
         exercises.add(() -> layer.apply(new Matrix[] {x}, KEY, out, 0, 0));
+        exercises.add(x::allFinite);
         return exercises;
     }
 
-    private static Runnable product(int m, int k, int n) {
-        Packed left = Products.packLeft(apply(NORMAL, m, k), false, bytes(Products.leftBytes(m, k)));
-        Packed right = Products.packRight(apply(NORMAL, k, n), false, bytes(Products.rightBytes(k, n)));
+    private static Runnable product(int m, int k, int n, boolean accumulate) {
+        Packed left = Products.packLeft(filled(m, k), false, bytes(Products.leftBytes(m, k)));
+        Packed right = Products.packRight(filled(k, n), false, bytes(Products.rightBytes(k, n)));
         Matrix c = Matrix.zeros(m, n);
-        return () -> Products.multiply(left, Span.of(m), right, Span.of(n), c, true);
+        return () -> Products.multiply(left, Span.of(m), right, Span.of(n), c, accumulate);
     }
 
     private static Matrix apply(Formula formula, int rows, int cols) {
         Matrix matrix = Matrix.zeros(rows, cols);
         Elementwise.compile(formula).apply(new Matrix[0], KEY, matrix, 0, 0);
+        return matrix;
+    }
+
+    private static Matrix filled(int rows, int cols) {
+        Matrix matrix = Matrix.zeros(rows, cols);
+        matrix.data().fill((byte) 0x3e);
         return matrix;
     }
 

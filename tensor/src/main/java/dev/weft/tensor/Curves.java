@@ -34,9 +34,9 @@ final class Curves {
 
     private static final float TANH_SERIES_END = 0.625f;
 
-    /** exp(r), for |r| up to ln(2) / 2. */
+    /** (exp(r) - 1) / r, for |r| up to ln(2) / 2. */
     private static final float[] EXP = {
-        1.989927550e-04f, 1.393364393e-03f, 8.333298378e-03f, 4.166646674e-02f, 1.666666716e-01f, 5.000000000e-01f, 1, 1
+        1.989927550e-04f, 1.393364393e-03f, 8.333298378e-03f, 4.166646674e-02f, 1.666666716e-01f, 5.000000000e-01f, 1
     };
     /** (ln(1 + f) - f + f^2 / 2) / f^3, for 1 + f from sqrt(1/2) to sqrt(2). */
     private static final float[] LN = {
@@ -80,11 +80,11 @@ final class Curves {
             FloatVector r = n.fma(n.broadcast(-LN2_LOW), n.fma(n.broadcast(-LN2_HIGH), x));
             FloatVector p = FloatVector.broadcast(FLOATS, EXP[0]);
             for (int i = 1; i < EXP.length; i++) {
-                p = p.fma(r, p.broadcast(EXP[i]));
+                p = r.fma(p, r.broadcast(EXP[i]));
             }
             // Scaling by 2^n is an addition to the exponent, which never takes the slow path of subnormal results.
             IntVector scale = rounded.reinterpretAsInts().lanewise(LSHL, MANTISSA_BITS);
-            FloatVector z = p.reinterpretAsInts().add(scale).reinterpretAsFloats();
+            FloatVector z = r.fma(p, r.broadcast(1f)).reinterpretAsInts().add(scale).reinterpretAsFloats();
             z = z.blend(0f, z.lt(Float.MIN_NORMAL)).blend(Float.POSITIVE_INFINITY, x.compare(GT, 88.72283f));
             z.blend(x, x.eq(x).not()).intoMemorySegment(ALL, to + at, ORDER);
         }
@@ -104,9 +104,9 @@ final class Curves {
                     .sub(ROUNDER);
             FloatVector p = FloatVector.broadcast(FLOATS, LN[0]);
             for (int i = 1; i < LN.length; i++) {
-                p = p.fma(f, p.broadcast(LN[i]));
+                p = f.fma(p, f.broadcast(LN[i]));
             }
-            FloatVector small = f.mul(f).fma(p.fma(f, p.broadcast(-0.5f)), n.mul(LN2_LOW));
+            FloatVector small = f.mul(f).fma(f.fma(p, f.broadcast(-0.5f)), n.mul(LN2_LOW));
             FloatVector z = n.fma(n.broadcast(LN2_HIGH), f.add(small));
             z = z.blend(Float.NEGATIVE_INFINITY, x.lt(Float.MIN_NORMAL)).blend(Float.NaN, x.lt(0));
             z.blend(x, x.lt(Float.POSITIVE_INFINITY).not()).intoMemorySegment(ALL, to + at, ORDER);
@@ -175,9 +175,9 @@ final class Curves {
             FloatVector square = x.mul(x);
             FloatVector p = FloatVector.broadcast(FLOATS, TANH[0]);
             for (int i = 1; i < TANH.length; i++) {
-                p = p.fma(square, p.broadcast(TANH[i]));
+                p = square.fma(p, square.broadcast(TANH[i]));
             }
-            FloatVector z = large.blend(p.mul(square).fma(x, x), x.abs().lt(TANH_SERIES_END));
+            FloatVector z = large.blend(square.mul(p).fma(x, x), x.abs().lt(TANH_SERIES_END));
             z.blend(0f, z.abs().lt(Float.MIN_NORMAL)).intoMemorySegment(ALL, to + at, ORDER);
         }
     }
@@ -193,11 +193,11 @@ final class Curves {
             FloatVector u = t.sub(0.5f);
             FloatVector p = FloatVector.broadcast(FLOATS, NORMAL_TAIL[0]);
             for (int i = 1; i < NORMAL_TAIL.length; i++) {
-                p = p.fma(u, p.broadcast(NORMAL_TAIL[i]));
+                p = u.fma(p, u.broadcast(NORMAL_TAIL[i]));
             }
             // The exponential has magnified the rounding error of x^2, which this takes back.
             bell = bell.mul(a.fma(a, a.mul(a).neg()).fma(-0.5f, 1));
-            FloatVector tail = p.fma(t, a.mul(-densityFactor)).mul(bell);
+            FloatVector tail = t.fma(p, a.mul(-densityFactor)).mul(bell);
             FloatVector z = tail.blend(tail.broadcast(1f).sub(tail), x.compare(GT, 0f));
             z.blend(0f, z.abs().lt(Float.MIN_NORMAL)).intoMemorySegment(ALL, to + at, ORDER);
         }

@@ -43,8 +43,8 @@ final class RandomStrips {
 
     /** The top 32 bits of each hash after it is shifted left. */
     private static void hash(long counter, int shift, long to, int bytes) {
-        LongVector steps = LongVector.fromArray(LONGS, Mixer.EVEN_LANE_STEPS, 0);
         for (long at = 0; at < bytes; at += VECTOR_BYTES, counter += Raw.LANES * Mixer.STEP) {
+        LongVector steps = LongVector.fromArray(LONGS, Mixer.EVEN_LANE_STEPS, 0);
             LongVector even = steps.add(counter);
             even = even.lanewise(XOR, even.lanewise(LSHR, 30)).mul(Mixer.FIRST);
             even = even.lanewise(XOR, even.lanewise(LSHR, 27)).mul(Mixer.SECOND);
@@ -76,9 +76,9 @@ final class RandomStrips {
             FloatVector square = turn.mul(turn);
             FloatVector p = FloatVector.broadcast(FLOATS, SINE[0]);
             for (int i = 1; i < SINE.length; i++) {
-                p = p.fma(square, p.broadcast(SINE[i]));
+                p = square.fma(p, square.broadcast(SINE[i]));
             }
-            logarithm.mul(-2).abs().sqrt().mul(p.mul(turn)).intoMemorySegment(ALL, to + at, ORDER);
+            logarithm.mul(-2).abs().sqrt().mul(turn.mul(p)).intoMemorySegment(ALL, to + at, ORDER);
         }
     }
 }

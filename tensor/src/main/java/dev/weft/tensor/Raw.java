@@ -16,6 +16,7 @@ import jdk.incubator.vector.VectorSpecies;
  * The loops then go through one constant segment, whose checks of type, owner and lifetime the JIT folds away.
  *
  * <p>No helper here takes or returns a vector: where the JIT declined to inline one, every vector would be boxed.
+ * For a like reason, no method is called on a vector that a loop carries: the JIT may not know its exact class.
  */
 final class Raw {
     static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
@@ -86,9 +87,8 @@ final class Raw {
 
     /** Fills whole vectors, so up to a vector more than {@code bytes}. */
     static void fillVectors(long to, long bytes, float value) {
-        FloatVector vector = FloatVector.broadcast(FLOATS, value);
         for (long at = 0; at < bytes; at += VECTOR_BYTES) {
-            vector.intoMemorySegment(ALL, to + at, ORDER);
+FloatVector.broadcast(FLOATS, value).intoMemorySegment(ALL, to + at, ORDER);
         }
     }
 }

@@ -72,9 +72,9 @@ public final class Transposes {
     }
 
     private static void interleave(long first, long second, long to, int bytes) {
+        for (long at = 0; at < bytes; at += VECTOR_BYTES) {
         IntVector low = IntVector.fromArray(INTS, ALTERNATING, 0);
         IntVector high = IntVector.fromArray(INTS, ALTERNATING, LANES);
-        for (long at = 0; at < bytes; at += VECTOR_BYTES) {
             IntVector x = IntVector.fromMemorySegment(INTS, ALL, first + at, ORDER);
             IntVector y = IntVector.fromMemorySegment(INTS, ALL, second + at, ORDER);
             low.selectFrom(x, y).intoMemorySegment(ALL, to + 2 * at, ORDER);
