@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Gets the kernels compiled, and times them. */
 final class Calibration {
-    private static final long WARM_UP_LIMIT_NANOS = Duration.ofSeconds(20).toNanos();
+    private static final long WARM_UP_LIMIT_NANOS = Duration.ofSeconds(60).toNanos();
     private static final long MEASURE_NANOS = Duration.ofMillis(50).toNanos();
 
     /** Until C2 has compiled a loop, each vector in it is an object. So no garbage means compiled, on any machine. */
@@ -71,7 +71,7 @@ final class Calibration {
             });
         }
         long millis = Duration.ofNanos(System.nanoTime() - start).toMillis();
-        System.getLogger(Calibration.class.getName()).log(Level.INFO, "Warmed up the kernels for {0} ms; {1} are still slow", millis, waiting.size());
+        System.getLogger(Calibration.class.getName()).log(Level.INFO, "Warmed up the kernels for %d ms; %d are still slow".formatted(millis, waiting.size()));
         return waiting.isEmpty();
     }
 

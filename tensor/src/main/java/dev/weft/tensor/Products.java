@@ -104,7 +104,7 @@ public final class Products {
         }
     }
 
-    /** Returns once the JIT has compiled the kernels that training uses most, or after 20 s. Later calls return at once. */
+    /** Returns once the JIT has compiled the kernels that training uses most, or after a minute. Later calls return at once. */
     public static void warmUp() {
         requireFma();
         Calibration.warmUp();
