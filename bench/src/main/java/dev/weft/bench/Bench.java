@@ -1,5 +1,6 @@
 package dev.weft.bench;
 
+import dev.weft.bench.kernels.KernelBenchmark;
 import dev.weft.harness.Sql;
 import picocli.CommandLine;
 
@@ -8,7 +9,7 @@ import picocli.CommandLine;
         name = "weft bench",
         mixinStandardHelpOptions = true,
         scope = CommandLine.ScopeType.INHERIT,
-        subcommands = {Training.class, Planning.class, Peak.class})
+        subcommands = {Training.class, Planning.class, Peak.class, KernelBenchmark.class})
 public final class Bench {
     private Bench() {}
 

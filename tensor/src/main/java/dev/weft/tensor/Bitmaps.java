@@ -11,6 +11,7 @@ import static dev.weft.tensor.Raw.VECTOR_BYTES;
 import static jdk.incubator.vector.VectorOperators.GT;
 import static jdk.incubator.vector.VectorOperators.NE;
 
+import java.lang.foreign.Arena;
 import java.lang.ref.Reference;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
@@ -18,6 +19,12 @@ import jdk.incubator.vector.VectorMask;
 
 /** Splits a matrix into a bitmap, with whole 64-bit words for each row, and the values that are not +0; and back. */
 final class Bitmaps {
+    /** A vector of positive numbers, which stands in for a missing gate. */
+    private static final long OPEN = Arena.global()
+            .allocate(VECTOR_BYTES, Matrix.ALIGNMENT)
+            .fill((byte) 1)
+            .address();
+
     private Bitmaps() {}
 
     static long bytes(int rows, int cols) {
@@ -65,14 +72,15 @@ final class Bitmaps {
             long word = 0;
             int bit = 0;
             for (; bit + LANES <= width; bit += LANES, at += VECTOR_BYTES) {
-                IntVector x = IntVector.fromMemorySegment(INTS, ALL, from + at, ORDER);
-                long kept = x.compare(NE, 0).toLong();
-                if (gates != 0) {
-                    kept &= FloatVector.fromMemorySegment(FLOATS, ALL, gates + at, ORDER)
-                            .compare(GT, 0f)
-                            .toLong();
-                }
-                x.compress(VectorMask.fromLong(INTS, kept)).intoMemorySegment(ALL, to, ORDER);
+                FloatVector gate = FloatVector.fromMemorySegment(FLOATS, ALL, gates == 0 ? OPEN : gates + at, ORDER);
+                FloatVector value = FloatVector.fromMemorySegment(FLOATS, ALL, from + at, ORDER);
+                IntVector x = FloatVector.zero(FLOATS)
+                        .blend(value, gate.compare(GT, 0f))
+                        .reinterpretAsInts();
+                // Do not rebuild this mask from its bits: JDK 25.0.3 miscompiles fromLong(mask.toLong()) for AVX2.
+                VectorMask<Integer> mask = x.compare(NE, 0);
+                x.compress(mask).intoMemorySegment(ALL, to, ORDER);
+                long kept = mask.toLong();
                 to += (long) Long.bitCount(kept) * Float.BYTES;
                 word |= kept << bit;
             }

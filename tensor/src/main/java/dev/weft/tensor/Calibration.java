@@ -71,7 +71,10 @@ final class Calibration {
             });
         }
         long millis = Duration.ofNanos(System.nanoTime() - start).toMillis();
-        System.getLogger(Calibration.class.getName()).log(Level.INFO, "Warmed up the kernels for %d ms; %d are still slow".formatted(millis, waiting.size()));
+        System.getLogger(Calibration.class.getName())
+                .log(
+                        Level.INFO,
+                        "Warmed up the kernels for %d ms; %d are still slow".formatted(millis, waiting.size()));
         return waiting.isEmpty();
     }
 
@@ -100,11 +103,16 @@ final class Calibration {
             Wire.decode(buffer, out);
         });
         Formula formula = NORMAL;
-        for (BinaryFunction function :
-                List.of(BinaryFunction.MULTIPLY, BinaryFunction.ADD, BinaryFunction.SUBTRACT, BinaryFunction.DIVIDE, BinaryFunction.GATE)) {
+        for (BinaryFunction function : List.of(
+                BinaryFunction.MULTIPLY,
+                BinaryFunction.ADD,
+                BinaryFunction.SUBTRACT,
+                BinaryFunction.DIVIDE,
+                BinaryFunction.GATE)) {
             formula = new Formula.Binary(function, formula, new Formula.Input(0));
         }
-        Elementwise layer = Elementwise.compile(new Formula.Unary(UnaryFunction.EXP, new Formula.Unary(UnaryFunction.RELU, formula)));
+        Elementwise layer = Elementwise.compile(
+                new Formula.Unary(UnaryFunction.EXP, new Formula.Unary(UnaryFunction.RELU, formula)));
         exercises.add(() -> layer.apply(new Matrix[] {x}, KEY, out, 0, 0));
         exercises.add(x::allFinite);
         return exercises;

@@ -84,7 +84,8 @@ final class Curves {
             }
             // Scaling by 2^n is an addition to the exponent, which never takes the slow path of subnormal results.
             IntVector scale = rounded.reinterpretAsInts().lanewise(LSHL, MANTISSA_BITS);
-            FloatVector z = r.fma(p, r.broadcast(1f)).reinterpretAsInts().add(scale).reinterpretAsFloats();
+            FloatVector z =
+                    r.fma(p, r.broadcast(1f)).reinterpretAsInts().add(scale).reinterpretAsFloats();
             z = z.blend(0f, z.lt(Float.MIN_NORMAL)).blend(Float.POSITIVE_INFINITY, x.compare(GT, 88.72283f));
             z.blend(x, x.eq(x).not()).intoMemorySegment(ALL, to + at, ORDER);
         }

@@ -36,7 +36,7 @@ public final class Fingerprint {
         LongVector sums = LongVector.zero(LONGS);
         long at = 0;
         for (; at + VECTOR_BYTES <= bytes; at += VECTOR_BYTES, counter += Raw.LANES * Mixer.STEP) {
-        LongVector steps = LongVector.fromArray(LONGS, Mixer.EVEN_LANE_STEPS, 0);
+            LongVector steps = LongVector.fromArray(LONGS, Mixer.EVEN_LANE_STEPS, 0);
             FloatVector x = FloatVector.fromMemorySegment(FLOATS, ALL, from + at, ORDER);
             LongVector pairs = x.blend(Float.NaN, x.eq(x).not()).reinterpretAsLongs();
             LongVector even = steps.add(counter).lanewise(XOR, pairs.and(0xffffffffL));
@@ -45,7 +45,9 @@ public final class Fingerprint {
             LongVector odd = steps.add(counter + Mixer.STEP).lanewise(XOR, pairs.lanewise(LSHR, 32));
             odd = odd.lanewise(XOR, odd.lanewise(LSHR, 30)).mul(Mixer.FIRST);
             odd = odd.lanewise(XOR, odd.lanewise(LSHR, 27)).mul(Mixer.SECOND);
-            sums = even.lanewise(XOR, even.lanewise(LSHR, 31)).add(odd.lanewise(XOR, odd.lanewise(LSHR, 31))).add(sums);
+            sums = even.lanewise(XOR, even.lanewise(LSHR, 31))
+                    .add(odd.lanewise(XOR, odd.lanewise(LSHR, 31)))
+                    .add(sums);
         }
         long sum = LongVector.zero(LONGS).add(sums).reduceLanes(ADD);
         for (; at < bytes; at += Float.BYTES, counter += Mixer.STEP) {

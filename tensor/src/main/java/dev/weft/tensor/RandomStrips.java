@@ -44,7 +44,7 @@ final class RandomStrips {
     /** The top 32 bits of each hash after it is shifted left. */
     private static void hash(long counter, int shift, long to, int bytes) {
         for (long at = 0; at < bytes; at += VECTOR_BYTES, counter += Raw.LANES * Mixer.STEP) {
-        LongVector steps = LongVector.fromArray(LONGS, Mixer.EVEN_LANE_STEPS, 0);
+            LongVector steps = LongVector.fromArray(LONGS, Mixer.EVEN_LANE_STEPS, 0);
             LongVector even = steps.add(counter);
             even = even.lanewise(XOR, even.lanewise(LSHR, 30)).mul(Mixer.FIRST);
             even = even.lanewise(XOR, even.lanewise(LSHR, 27)).mul(Mixer.SECOND);

@@ -88,7 +88,7 @@ final class Raw {
     /** Fills whole vectors, so up to a vector more than {@code bytes}. */
     static void fillVectors(long to, long bytes, float value) {
         for (long at = 0; at < bytes; at += VECTOR_BYTES) {
-FloatVector.broadcast(FLOATS, value).intoMemorySegment(ALL, to + at, ORDER);
+            FloatVector.broadcast(FLOATS, value).intoMemorySegment(ALL, to + at, ORDER);
         }
     }
 }

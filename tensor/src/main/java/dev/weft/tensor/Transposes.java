@@ -17,7 +17,8 @@ import jdk.incubator.vector.IntVector;
  * log2(lanes) times leaves each of its columns in one vector.
  */
 public final class Transposes {
-    private static final int BAND_COLS = Integer.getInteger("bc",128); static final int OUTER=Integer.getInteger("outer",128), TOUCH=Integer.getInteger("tt",0);
+    private static final int BAND_COLS = Integer.getInteger("bc", 128);
+    static final int OUTER = Integer.getInteger("outer", 128), TOUCH = Integer.getInteger("tt", 0);
     private static final int BAND_BYTES = BAND_COLS * VECTOR_BYTES;
     /** Picks lanes from two vectors in turn. */
     private static final int[] ALTERNATING =
@@ -44,19 +45,33 @@ public final class Transposes {
         long scratch = BANDS.take(2 * BAND_BYTES).address();
         // A ragged edge is covered by a last band that overlaps the one before it.
         for (int start = 0; start < cols; start += OUTER) {
-          int stop = Math.min(cols, start + OUTER);
-          for (int row = 0; row < rows; row += LANES) {
-            int top = Math.min(row, rows - LANES);
-            for (int done = start; done < stop; ) {
-            int left = Math.min(done, cols - LANES);
-            int width = Math.min(BAND_COLS, Math.max(LANES, (stop - left) / LANES * LANES));
-            if (TOUCH == 1) { int z = 0; for (int r = 0; r < LANES; r++) for (int c = 0; c < width; c += 16) z ^= ALL.get(Raw.INT, (from + (top + r) * fromStride + (left + c) * 4L) & Raw.ADDRESS_MASK); ALL.set(Raw.INT, scratch, z); }
-            if (TOUCH == 2 && row == 0) { int z = 0; for (int r = 0; r < width; r++) for (int c = 0; c < rows; c += 16) z ^= ALL.get(Raw.INT, (to + (left + r) * toStride + c * 4L) & Raw.ADDRESS_MASK); ALL.set(Raw.INT, scratch, z); }
-                long columns = shuffle(from + top * fromStride + (long) left * Float.BYTES, fromStride, width, scratch);
-                scatter(columns, width, to + left * toStride + (long) top * Float.BYTES, toStride, smallest);
-            done = left + width;
+            int stop = Math.min(cols, start + OUTER);
+            for (int row = 0; row < rows; row += LANES) {
+                int top = Math.min(row, rows - LANES);
+                for (int done = start; done < stop; ) {
+                    int left = Math.min(done, cols - LANES);
+                    int width = Math.min(BAND_COLS, Math.max(LANES, (stop - left) / LANES * LANES));
+                    if (TOUCH == 1) {
+                        int z = 0;
+                        for (int r = 0; r < LANES; r++)
+                            for (int c = 0; c < width; c += 16)
+                                z ^= ALL.get(
+                                        Raw.INT, (from + (top + r) * fromStride + (left + c) * 4L) & Raw.ADDRESS_MASK);
+                        ALL.set(Raw.INT, scratch, z);
+                    }
+                    if (TOUCH == 2 && row == 0) {
+                        int z = 0;
+                        for (int r = 0; r < width; r++)
+                            for (int c = 0; c < rows; c += 16)
+                                z ^= ALL.get(Raw.INT, (to + (left + r) * toStride + c * 4L) & Raw.ADDRESS_MASK);
+                        ALL.set(Raw.INT, scratch, z);
+                    }
+                    long columns =
+                            shuffle(from + top * fromStride + (long) left * Float.BYTES, fromStride, width, scratch);
+                    scatter(columns, width, to + left * toStride + (long) top * Float.BYTES, toStride, smallest);
+                    done = left + width;
+                }
             }
-          }
         }
     }
 
@@ -78,8 +93,8 @@ public final class Transposes {
 
     private static void interleave(long first, long second, long to, int bytes) {
         for (long at = 0; at < bytes; at += VECTOR_BYTES) {
-        IntVector low = IntVector.fromArray(INTS, ALTERNATING, 0);
-        IntVector high = IntVector.fromArray(INTS, ALTERNATING, LANES);
+            IntVector low = IntVector.fromArray(INTS, ALTERNATING, 0);
+            IntVector high = IntVector.fromArray(INTS, ALTERNATING, LANES);
             IntVector x = IntVector.fromMemorySegment(INTS, ALL, first + at, ORDER);
             IntVector y = IntVector.fromMemorySegment(INTS, ALL, second + at, ORDER);
             low.selectFrom(x, y).intoMemorySegment(ALL, to + 2 * at, ORDER);

@@ -20,32 +20,42 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
 
-/** Times the kernels on one thread, on the shapes that training gives them. Arguments name the groups to run. */
-public final class KernelBenchmark {
+/** {@code weft bench kernels}. */
+@Command(name = "kernels", description = "Times each kernel on one thread, on the shapes that training gives it.")
+public final class KernelBenchmark implements Runnable {
     private static final int SIDE = 3900;
     private static final long RUN_NANOS = 400_000_000;
     private static final Formula NORMAL = new Formula.Random(Formula.Distribution.NORMAL, 0);
     private static final Formula RELU = new Unary(UnaryFunction.RELU, NORMAL);
 
-    private KernelBenchmark() {}
+    private enum Group {
+        PRODUCTS,
+        THIN,
+        PACKING,
+        ELEMENTS,
+        WIRE
+    }
 
-    public static void main(String[] arguments) {
-        List<String> groups =
-                arguments.length > 0 ? List.of(arguments) : List.of("products", "thin", "packing", "elements", "wire");
+    @Parameters(paramLabel = "GROUP", description = "Any of ${COMPLETION-CANDIDATES}. Default: all.")
+    private List<Group> groups;
+
+    @Override
+    public void run() {
         long start = System.nanoTime();
         Products.warmUp();
         System.out.printf(
                 "warm-up %.2f s, then %.0f GFLOP/s in cache%n",
                 (System.nanoTime() - start) / 1e9, Products.measureFlops() / 1e9);
-        for (String group : groups) {
+        for (Group group : groups == null ? List.of(Group.values()) : groups) {
             switch (group) {
-                case "products" -> products();
-                case "thin" -> thin();
-                case "packing" -> packing();
-                case "elements" -> elements();
-                case "wire" -> wire();
-                default -> throw new IllegalArgumentException("there is no group " + group);
+                case PRODUCTS -> products();
+                case THIN -> thin();
+                case PACKING -> packing();
+                case ELEMENTS -> elements();
+                case WIRE -> wire();
             }
         }
     }
