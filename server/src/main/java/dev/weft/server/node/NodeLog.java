@@ -5,6 +5,8 @@ import io.airlift.log.Logging;
 import io.airlift.log.LoggingConfiguration;
 import io.airlift.units.DataSize;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -21,8 +23,12 @@ final class NodeLog {
     static Path start(Path nodeDirectory) throws IOException {
         Path file = Files.createDirectories(nodeDirectory.resolve("logs")).resolve("node.log");
         Path levels = nodeDirectory.resolve("log.properties");
+        // The library announces itself on the terminal before it can be told not to.
+        System.setErr(new PrintStream(OutputStream.nullOutputStream()));
         Logging logging = Logging.initialize();
         TALKATIVE.forEach(name -> logging.setLevel(name, Level.WARN));
+        // It repeats, for every task, what membership says once: that a node is down.
+        logging.setLevel("io.trino.server.remotetask.RequestErrorTracker", Level.ERROR);
         logging.configure(new LoggingConfiguration()
                 .setConsoleEnabled(false)
                 .setLogPath(file.toString())

@@ -65,15 +65,15 @@ record NodesTable(Membership membership, Store store) implements TableProvider {
     }
 
     private List<List<Object>> rows(StatementScope scope) {
-        Map<String, StoreStatus.Node> disks =
-                store.status().nodes().stream().collect(toMap(StoreStatus.Node::id, disk -> disk));
+        StoreStatus status = store.status();
+        Map<String, StoreStatus.Node> disks = status.nodes().stream().collect(toMap(StoreStatus.Node::id, disk -> disk));
         return Member.allIn(scope.snapshot()).stream()
                 .sorted(comparing(member -> member.address().toString()))
-                .map(member -> row(member, Optional.ofNullable(disks.get(member.id()))))
+                .map(member -> row(member, Optional.ofNullable(disks.get(member.id())), status))
                 .toList();
     }
 
-    private List<Object> row(Member member, Optional<StoreStatus.Node> disk) {
+    private List<Object> row(Member member, Optional<StoreStatus.Node> disk, StoreStatus status) {
         return Arrays.asList(
                 member.id(),
                 member.address().toString(),
@@ -89,6 +89,11 @@ record NodesTable(Membership membership, Store store) implements TableProvider {
                 disk.map(StoreStatus.Node::files).orElse(null),
                 disk.map(StoreStatus.Node::bytes).orElse(null),
                 disk.map(StoreStatus.Node::freeBytes).orElse(null),
-                disk.map(StoreStatus.Node::missingCopies).orElse(null));
+                disk.map(StoreStatus.Node::missingCopies).orElseGet(() -> copiesDue(member, status)));
+    }
+
+    /** A node that does not report lacks, for all practical purposes, every copy that it should have. */
+    private static long copiesDue(Member member, StoreStatus status) {
+        return status.groups().stream().filter(group -> group.members().contains(member.id())).mapToLong(StoreStatus.Group::files).sum();
     }
 }
