@@ -33,8 +33,7 @@ final class Host {
         return Math.max(1, Runtime.getRuntime().availableProcessors() / nodes);
     }
 
-    /** The words before a command that confine node {@code index} to its own cores. */
-    static List<String> pin(int index, int coresPerNode, int nodes) throws IOException {
+    static void checkCanPin(int nodes, int coresPerNode) throws IOException {
         if (!has("taskset")) {
             throw new CommandException("--cores-per-node needs the program taskset, from util-linux");
         }
@@ -43,7 +42,11 @@ final class Host {
             throw new CommandException("%d nodes with %d cores each need %d cores, but only %d may be used"
                     .formatted(nodes, coresPerNode, nodes * coresPerNode, cores.size()));
         }
-        List<Integer> own = cores.subList(index * coresPerNode, (index + 1) * coresPerNode);
+    }
+
+    /** The words before a command that confine node {@code index} to its own cores. */
+    static List<String> pin(int index, int coresPerNode) throws IOException {
+        List<Integer> own = allowedCores().subList(index * coresPerNode, (index + 1) * coresPerNode);
         return List.of("taskset", "-c", own.stream().map(String::valueOf).collect(joining(",")));
     }
 

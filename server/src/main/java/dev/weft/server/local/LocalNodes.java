@@ -66,10 +66,12 @@ public final class LocalNodes {
             if (!Files.exists(secretFile())) {
                 Secret.create(secretFile());
             }
+            if (settings.coresPerNode() > 0) {
+                Host.checkCanPin(settings.nodes(), settings.coresPerNode());
+            }
+            settings.write(dir);
             for (int index : down) {
-                List<String> command = command(index);
-                settings.write(dir);
-                process(index).launch(command);
+                process(index).launch(command(index));
             }
             return down;
         }
@@ -151,7 +153,7 @@ public final class LocalNodes {
         List<String> command = new ArrayList<>(Host.detach());
         int threads = Host.coreShare(settings.nodes());
         if (settings.coresPerNode() > 0) {
-            command.addAll(Host.pin(index, settings.coresPerNode(), settings.nodes()));
+            command.addAll(Host.pin(index, settings.coresPerNode()));
             threads = settings.coresPerNode();
         }
         long memory = settings.memoryBytes() > 0 ? settings.memoryBytes() : Host.memoryShare(settings.nodes());

@@ -50,7 +50,7 @@ public record LocalSettings(
     }
 
     void write(Path dir) throws IOException {
-        Path draft = Files.createTempFile(dir, "local", ".draft");
+        Path draft = dir.resolve("local.json.draft");
         new ObjectMapper().writerWithDefaultPrettyPrinter().writeValue(draft.toFile(), this);
         Files.move(draft, file(dir), ATOMIC_MOVE);
     }

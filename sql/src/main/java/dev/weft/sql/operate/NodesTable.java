@@ -66,7 +66,8 @@ record NodesTable(Membership membership, Store store) implements TableProvider {
 
     private List<List<Object>> rows(StatementScope scope) {
         StoreStatus status = store.status();
-        Map<String, StoreStatus.Node> disks = status.nodes().stream().collect(toMap(StoreStatus.Node::id, disk -> disk));
+        Map<String, StoreStatus.Node> disks =
+                status.nodes().stream().collect(toMap(StoreStatus.Node::id, disk -> disk));
         return Member.allIn(scope.snapshot()).stream()
                 .sorted(comparing(member -> member.address().toString()))
                 .map(member -> row(member, Optional.ofNullable(disks.get(member.id())), status))
@@ -94,6 +95,9 @@ record NodesTable(Membership membership, Store store) implements TableProvider {
 
     /** A node that does not report lacks, for all practical purposes, every copy that it should have. */
     private static long copiesDue(Member member, StoreStatus status) {
-        return status.groups().stream().filter(group -> group.members().contains(member.id())).mapToLong(StoreStatus.Group::files).sum();
+        return status.groups().stream()
+                .filter(group -> group.members().contains(member.id()))
+                .mapToLong(StoreStatus.Group::files)
+                .sum();
     }
 }

@@ -1,0 +1,39 @@
+# Loading files
+
+**The problem.** `weft load` must take files of any size in bounded memory, commit once, name the file, line and column
+of a bad row, and be fast. And SQL must never be able to read a node's own files.
+
+**Options.** Only the last was built; the others were set aside by argument, not measured.
+
+- `INSERT ... VALUES` in batches is many commits, and every value passes through the SQL parser and planner on one gateway.
+- Bytes as literals in SQL statements need no new endpoint, but gateways keep the text of recent queries in memory.
+- Parsing on the client and sending table files would make one machine do all the work, and tie clients to the stored format.
+- A table function that takes a path needs a shared file system, and would hand every analyst the node's secret file.
+- **Upload, then one statement.** The client sends pieces of 8 MB to the gateway, which stages each on two random nodes under
+  one lease. One `INSERT` or `CREATE TABLE AS` over a table function parses the pieces where they lie. So atomicity, retries
+  after a worker's death and cancellation are the engine's own. SQL names only a random upload id, bound to its user.
+
+The price is disk: two staged copies until the commit. All bytes also pass through one gateway.
+
+**Cutting CSV.** A piece must start at a record, and a line break may be inside quotes. The client finds the boundaries
+and counts lines as it streams. If its idea of a record ever differed from the parser's, rows would be silently torn, so
+both use one small scanner over bytes, `CsvRecords`, rather than a library on one side and a guess on the other.
+
+**Types.** Guessing from the first rows fails an hour later on the first `1.5` in a column of integers. Instead the workers
+make a first pass that keeps, for each column, the set of types that every value fits; `bitwise_and_agg` combines them.
+
+**Measured**, one run each, on a 32-core machine that other work kept at a load average of 70 to 85, so these are floors.
+The file has 12 million rows of 8 columns: 985 MB as CSV and 494 MB as Parquet from pyarrow. Counts and a column's sum matched pyarrow's.
+
+| Cluster | Load | Time | Rate |
+|---|---|---|---|
+| 5 nodes of 4 threads | CSV, new table (two passes, cold JIT) | 16.3 s | 60 MB/s |
+| | CSV, existing table | 9.0 s | 110 MB/s |
+| | Parquet | 10.2 s | 49 MB/s |
+| 3 nodes of one core | Parquet | 21.4 s | 23 MB/s |
+| | CSV, new table, one node killed after 14 s | 44.0 s | 22 MB/s |
+
+The client peaked at 492 MB resident.
+
+**What went wrong.** On a full disk the gateway refused a piece while the client was still sending it, and the user read
+"Broken pipe". The gateway now reads the rest of a refused piece before it answers.
