@@ -28,6 +28,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
@@ -47,6 +48,7 @@ final class CatalogMachine extends BaseStateMachine {
     private final Consumer<Snapshot> onSnapshot;
     private final LongConsumer onApplied;
     private final Object progress = new Object();
+    private volatile SnapshotInfo latestImage;
 
     CatalogMachine(Consumer<Snapshot> onSnapshot, LongConsumer onApplied) {
         this.onSnapshot = onSnapshot;
@@ -102,6 +104,12 @@ final class CatalogMachine extends BaseStateMachine {
         return storage;
     }
 
+    /** While it has none, the storage searches its directory at every call, and trips over the first one being saved. */
+    @Override
+    public SnapshotInfo getLatestSnapshot() {
+        return latestImage;
+    }
+
     /** Called before the leader's image takes the place of ours. */
     @Override
     public void pause() {
@@ -128,6 +136,7 @@ final class CatalogMachine extends BaseStateMachine {
         }
         DurableFiles.sync(file);
         DurableFiles.sync(file.getParent());
+        latestImage = saved;
         onSnapshot.accept(state.snapshot());
         notifyTermIndexUpdated(saved.getTerm(), saved.getIndex());
     }
@@ -143,7 +152,7 @@ final class CatalogMachine extends BaseStateMachine {
         Path file = storage.getSnapshotFile(last.getTerm(), last.getIndex()).toPath();
         DurableFiles.replace(file, bytes.toByteArray());
         FileInfo info = new FileInfo(file, MD5FileUtil.computeAndSaveMd5ForFile(file.toFile()));
-        storage.updateLatestSnapshot(new SingleFileSnapshotInfo(info, last));
+        latestImage = storage.updateLatestSnapshot(new SingleFileSnapshotInfo(info, last));
         return last.getIndex();
     }
 
