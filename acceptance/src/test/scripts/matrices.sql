@@ -2,6 +2,7 @@
 CREATE TABLE blocks AS
 SELECT r, c, to_matrix(ARRAY[ARRAY[r, c], ARRAY[1, -1]]) AS m
 FROM (VALUES 0, 1) a(r) CROSS JOIN (VALUES 0, 1) b(c);
+> changed: 4
 
 -- relu(M * M - 1), for M = [[0, 0, 0, 1], [1, -1, 1, -1], [1, 0, 1, 1], [1, -1, 1, -1]]
 SELECT a.r, b.c, json_format(CAST(to_array(relu(sum(matmul(a.m, b.m)) - 1)) AS json)) AS m

@@ -1,0 +1,77 @@
+# Matrix kernels
+
+Goodput is proportional to the speed of the product, and every kernel must give the same bits everywhere. So they are
+Java, on the Vector API, with one chain of fused multiply-adds for each element. `weft bench kernels` times them.
+
+All figures are for one core under Temurin 25.0.3, and are medians within one run. The machines are shared: the same code
+on the same core varied by up to 40% between runs. *Xeon* has 2 MB of L2. *EPYC* is a one-core Zen 5 virtual machine with
+1 MB. *Starved* is another of those, on a host so busy that copying took 2 ns a float where the first took 0.7.
+
+## Where it ended, in GFLOP/s
+
+In brackets is numpy 2.4.6's OpenBLAS with its SkylakeX kernel, which packs in every call; ours is packed beforehand.
+
+| m x k x n | Xeon | EPYC | Starved |
+|---|--:|--:|--:|
+| In cache (OpenBLAS: 2048 cubed) | 176 (157) | 201 (178) | 121 (94 to 133) |
+| 64 x 3900 x 3900, weights from memory | 137 | 139 | 56 |
+| 128 x 3900 x 3900 | 156 (131) | 160 (148) | 67 (76) |
+| 256 x 3900 x 3900 | 156 (146) | 169 (170) | 80 (81) |
+| 3900 x 512 x 3900, accumulated | 159 (159) | 169 (186) | 81 (92) |
+| 128 x 256 x 3900 | 163 | 158 | 85 |
+| 128 x 3900 x 16 | 90 | 120 | 90 |
+| 128 x 16 x 3900 | 82 | 144 | 98 |
+
+| ns an element | Xeon | EPYC |
+|---|--:|--:|
+| Packing 128 x 3900, plain and transposed | 0.32, 0.52 | 0.13, 0.26 |
+| Packing 3900 x 3900 as the right operand | 0.81, 1.12 | 0.80, 0.96 |
+| relu(x + bias); gelu(x + bias) | 0.30; 1.13 | 0.26; 0.91 |
+| A step of descent on 3900 x 3900 | 0.91 | 0.92 |
+| Normal random numbers; fingerprints | 1.66; 0.69 | 0.81; 0.29 |
+
+Those EPYC machines set `OPENBLAS_CORETYPE=Haswell`. With it, 2048 cubed ran at 61 to 85 instead of 170. A peak
+measured that way would double our share.
+
+## The product
+
+- **Generated kernels.** A register tile needs a local variable for each vector, so `KernelWriter` emits its bytecode. With
+  one constant segment for all memory and addresses masked to 60 bits, the compiled loop has no bounds check.
+- **Tile.** 6 rows by 4 vectors reached 171 in cache on the Xeon and about 190 on the EPYC. 12 by 2 reached 160 and at best
+  158. Unrolling twice by hand fell to 125 to 145, and 93. A 2-row kernel finishes 64, 128 and 256 rows without waste. An
+  8 by 1 kernel lifted n = 16 from 36 to 90 on the Xeon.
+- **Slab depth.** At 128 rows on the Xeon, with reading ahead, 128, 256 and 512 gave 151, 158 and 167. Without it, 1024
+  gave the same as 512. On the EPYC 256, 384 and 512 were within the noise.
+- **The loss is in waiting for memory,** and Java has no prefetch. We tried, at 128 rows:
+
+  | | Xeon | EPYC | Starved |
+  |---|--:|--:|--:|
+  | One ordinary read of the next panel in each step | 146 to 167 | 127 to 123 | 68 to **36** |
+  | A burst of reads before each tile | 135 to 135 (best runs) | 168 to 140 | |
+  | Real prefetch instructions in a burst, by a call to 11 bytes of machine code | 135 to 135 (best runs) | 168 to 162 | |
+
+  So only Intel processors read ahead. We had expected real prefetches to win, and dropped them.
+- **Fetching the sums** of 24 or 48 rows in one burst overlaps their misses. For the gradient on the EPYC it gave 142
+  against 136; prefetch instructions gave 138 in that run, and 173 against 162 in another.
+- **Order.** Keeping a left tile in L1 and walking 128 or 256 columns was up to 7% better on the Xeon, the same on the EPYC,
+  and 25 to 30% worse on the starved one, so we walk down one panel. Blocks of 132 rows cost 5 to 10% against 264 or 528.
+- **Transposing** by interleaving through L1 replaced a scalar loop: 1.3 to 0.5 ns on the Xeon, and 2.6 to 0.26 on the EPYC.
+  From cold memory it costs 1.2 to 1.4 ns on the Xeon, against 0.8 for a plain copy. Touching the source first, in wider
+  bands, gave 1.0 to 1.2: too little to keep.
+- **Not tried:** skipping ReLU's zeros, for which our benchmark gives no credit; any ARM machine.
+
+## The JIT was the real danger
+
+1. **Stuck at 1 GFLOP/s.** The first run on both EPYC machines never left C1. With C2 busy, the kernel was compiled at
+   tier 2; tier 3 then failed with "out of virtual registers", and nothing leads from tier 2 to C2. `Jit` adds a compiler
+   directive that keeps C1 off the large kernels.
+2. **Slow warm-up.** With all kernels cold, C2 spent 5.6 s on some 400 methods, mostly the Vector API's own, and had barely
+   begun on ours. With those excluded, everything is compiled in about 3.5 s of one core; 12.6 s if Trino starts on it too.
+   Warm-up ends when a kernel stops allocating, which needs no idea of the machine's speed.
+3. **Wrong answers.** With AVX2, `x.compress(VectorMask.fromLong(species, mask.toLong()))` gave zeros once C2 had
+   compiled it. Cold runs and `-XX:MaxVectorSize=32` did not show it. `SameBitsTest` now pins the bits of the kernels in
+   separate JVMs: interpreted, with narrow vectors, and hot with and without AVX-512. Run it before trusting a new JDK.
+4. **Unexplained.** On the starved machine two of three warm-ups ran into their limit, then 20 s, and in one of those runs
+   fingerprints took 20 ns an element. Since then no method is called on a vector that a loop carries, kernels are never
+   inlined, and the limit is a minute. It never happened in some 30 runs on the Xeon, so we cannot show that this cured it.
+   A node logs how many kernels are still slow.
