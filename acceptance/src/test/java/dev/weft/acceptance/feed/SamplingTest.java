@@ -1,0 +1,106 @@
+package dev.weft.acceptance.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.harness.Await;
+import dev.weft.harness.LocalCluster;
+import dev.weft.harness.Sql;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+final class SamplingTest {
+    /** Enough that a run spools only part of the table. */
+    private static final int ROWS = 2_400_000;
+
+    private static Sql sql;
+
+    /** Sorted by label, in one large load and many small ones. A third of it is a single row. */
+    @BeforeAll
+    static void load() {
+        sql = LocalCluster.shared().connectToNewSchema("sampling");
+        sql.execute("CREATE TABLE events (id BIGINT, x DOUBLE, label INTEGER)");
+        sql.execute(insertEvents(1, ROWS - 40_000));
+        for (int from = ROWS - 40_000; from < ROWS; from += 10_000) {
+            sql.execute(insertEvents(from + 1, from + 10_000));
+        }
+    }
+
+    @AfterAll
+    static void disconnect() {
+        sql.close();
+    }
+
+    @Test
+    void batchesAreUniformOverASortedTableWithManyCopiesOfOneRow() {
+        create("uniform", "SELECT * FROM events");
+        sql.execute("TRAIN MODEL uniform FOR 40 ITERATIONS");
+        for (int iteration : List.of(1, 40)) {
+            List<Object> row = sql.rows("""
+                    SELECT count(*), count(DISTINCT position), count_if(id = 0), count_if(id > 0) - count(DISTINCT nullif(id, 0)),
+                        avg(nullif(id, 0)) / %d, count_if(id > %d)
+                    FROM TABLE(training_batch(model => 'uniform', iteration => %d))
+                    """.formatted(ROWS, ROWS - 40_000, iteration)).getFirst();
+            assertThat(row.subList(0, 2)).containsOnly(3000L);
+            assertThat((long) row.get(2)).as("copies of the repeated row").isBetween(830L, 1170L);
+            assertThat((long) row.get(3)).as("other rows drawn twice").isZero();
+            assertThat((double) row.get(4)).as("mean place in the table").isBetween(0.47, 0.53);
+            assertThat((long) row.get(5)).as("rows of the small files").isBetween(10L, 60L);
+        }
+    }
+
+    @Test
+    void weightsDependOnTheRowsAndNotOnTheirFilesOrOnHowTheRunIsCut() {
+        sql.execute("CREATE TABLE scattered AS SELECT * FROM events ORDER BY x");
+        create("in_one_run", "SELECT * FROM events WHERE id > 0 UNION ALL SELECT -id, x, label FROM events WHERE id > 0");
+        create("in_two_runs", "SELECT -id AS id, x, label FROM scattered WHERE id > 0 UNION ALL SELECT * FROM scattered WHERE id > 0");
+        sql.execute("TRAIN MODEL in_one_run TO VERSION 90");
+        sql.execute("TRAIN MODEL in_two_runs TO VERSION 70");
+        sql.execute("TRAIN MODEL in_two_runs TO VERSION 90");
+        assertThat(fingerprint("in_two_runs")).isEqualTo(fingerprint("in_one_run"));
+    }
+
+    @Test
+    void aRunSeesOneSnapshotAndTheNextRunSeesAppends() {
+        sql.execute("CREATE TABLE growing AS SELECT * FROM events WHERE id BETWEEN 1 AND 4500");
+        sql.execute("INSERT INTO growing VALUES (4501, 0, 1)");
+        String source = "SELECT * FROM growing";
+        create("undisturbed", source);
+        create("disturbed", source);
+        sql.execute("TRAIN MODEL undisturbed TO VERSION 200");
+
+        sql.execute("TRAIN MODEL disturbed TO VERSION 200 WITH (wait = false)");
+        sql.execute("INSERT INTO growing SELECT n, 0, 1 FROM TABLE(sequence(10001, 20000)) AS numbers(n)");
+        Await.until("the run ends", () -> sql.value("SELECT state FROM weft.system.jobs WHERE model = 'disturbed'").equals("finished"));
+        assertThat(fingerprint("disturbed")).isEqualTo(fingerprint("undisturbed"));
+
+        sql.execute("TRAIN MODEL disturbed TO VERSION 201");
+        sql.execute("DROP TABLE growing");
+        assertThat(sql.longValue("SELECT max(id) FROM TABLE(training_batch('disturbed', 200))")).isLessThanOrEqualTo(4501);
+        assertThat(sql.longValue("SELECT max(id) FROM TABLE(training_batch('disturbed', 201))")).isGreaterThan(10_000);
+    }
+
+    @Test
+    void timeStandsStillForARun() {
+        create("timed", "SELECT CAST(to_unixtime(now()) * 1000 AS BIGINT) AS id, n AS x, n % 2 AS label FROM TABLE(sequence(1, 10)) AS numbers(n)");
+        sql.execute("TRAIN MODEL timed FOR 2 ITERATIONS");
+        String time = "SELECT DISTINCT id FROM TABLE(training_batch('timed', %d))";
+        assertThat(sql.longValue(time.formatted(2))).isEqualTo(sql.longValue(time.formatted(1)));
+    }
+
+    private static String insertEvents(int from, int to) {
+        return """
+                INSERT INTO events SELECT if(n %% 3 = 0, 0, n), if(n %% 3 = 0, 0, sin(n)), if(n %% 3 = 0, 0, CAST(n * 4 / %d AS INTEGER))
+                FROM TABLE(sequence(%d, %d)) AS numbers(n)
+                """.formatted(ROWS + 1, from, to);
+    }
+
+    private static void create(String model, String source) {
+        sql.execute("CREATE MODEL %s WITH (label = 'label', id = 'id', hidden = ARRAY[4], batch_size = 3000, seed = 5) AS %s".formatted(model, source));
+    }
+
+    private static Object fingerprint(String model) {
+        return sql.value("SELECT fingerprint FROM %s.versions ORDER BY version DESC LIMIT 1".formatted(model));
+    }
+}
