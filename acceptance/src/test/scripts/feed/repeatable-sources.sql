@@ -1,37 +1,71 @@
 CREATE TABLE readings AS SELECT * FROM (VALUES (1, 1, 1e30), (2, 1, 1e0), (3, 1, -1e30), (4, 2, 2e0), (5, 2, 4e0)) AS rows(id, sensor, value);
+> changed: 5
 CREATE VIEW lucky AS SELECT * FROM readings WHERE random() < 0.5;
 CREATE VIEW some_two AS SELECT * FROM readings LIMIT 2;
 
 -- Chance and order are refused by name, also inside views.
 CREATE MODEL rep_bad WITH (label = 'sensor') AS SELECT * FROM lucky;
+> ERROR: A model's query cannot call random(): training must be able to read the same rows again
 CREATE MODEL rep_bad WITH (label = 'sensor') AS SELECT * FROM some_two;
+> ERROR: A model's query cannot use LIMIT without ORDER BY: it picks other rows each time
 CREATE MODEL rep_bad WITH (label = 'sensor') AS SELECT sensor, uuid() AS name FROM readings;
+> ERROR: A model's query cannot call uuid(): training must be able to read the same rows again
 CREATE MODEL rep_bad WITH (label = 'sensor') AS SELECT DISTINCT sensor, value FROM readings LIMIT 3;
+> ERROR: A model's query cannot use LIMIT without ORDER BY: it picks other rows each time
 CREATE MODEL rep_bad WITH (label = 'sensor') AS SELECT * FROM readings OFFSET 1;
+> ERROR: A model's query cannot use OFFSET without ORDER BY: it picks other rows each time
 CREATE MODEL rep_bad WITH (label = 'sensor') AS SELECT * FROM readings TABLESAMPLE BERNOULLI (50);
+> ERROR: A model's query cannot use TABLESAMPLE: it picks other rows each time, and training takes its own sample anyway
 CREATE MODEL rep_bad WITH (label = 'sensor') AS SELECT sensor, arbitrary(value) AS value FROM readings GROUP BY 1;
+> ERROR: A model's query cannot use arbitrary() or any_value(): its result depends on the order in which rows arrive
 CREATE MODEL rep_bad WITH (label = 'sensor') AS SELECT sensor, max_by(value, id) AS value FROM readings GROUP BY 1;
+> ERROR: A model's query cannot use max_by(): its result depends on the order in which rows arrive; max(ROW(key, value))[2] does not
 CREATE MODEL rep_bad WITH (label = 'sensor') AS SELECT sensor, array_agg(value) AS value FROM readings GROUP BY 1;
+> ERROR: A model's query cannot use array_agg(): its result depends on the order in which rows arrive; give it an ORDER BY
 CREATE MODEL rep_bad WITH (label = 'sensor') AS SELECT sensor, approx_percentile(value, 0.5) AS value FROM readings GROUP BY 1;
+> ERROR: A model's query cannot use approx_percentile(): its result depends on the order in which rows arrive
 CREATE MODEL rep_bad WITH (label = 'sensor') AS SELECT sensor, last_value(value) OVER (ORDER BY sensor) AS value FROM readings;
+> ERROR: A model's query cannot use last_value() with this frame: its result depends on the order of tied rows; give it a ROWS frame
 CREATE MODEL rep_bad WITH (label = 'alive') AS SELECT stored_bytes, alive FROM weft.system.nodes;
+> ERROR: A model's query cannot read weft.system.nodes, which has no snapshots; copy it into a table first
 
 -- Sums are exact, so they are the same in any order. Plain addition would lose the 1.
 CREATE MODEL rep_sums WITH (label = 'sensor', hidden = ARRAY[2]) AS
 SELECT sensor, sum(value) AS total, avg(CAST(value AS REAL)) * 3 AS thrice_mean FROM readings GROUP BY 1 HAVING sensor = 1;
 SELECT column_name, mean FROM rep_sums.inputs ORDER BY position;
+> column_name | mean
+> total | 1.0
+> thrice_mean | 1.0
 
 -- Anyone can see a query as a model would.
 SET SESSION repeatable_results = true;
 SELECT sensor, sum(value) AS total, var_pop(id) AS variance, stddev(id * 1e0) AS deviation, max(ROW(id, value))[2] AS latest,
     array_agg(-id ORDER BY sensor) AS ids
 FROM readings GROUP BY 1 ORDER BY 1;
+> sensor | total | variance | deviation | latest | ids
+> 1 | 1.0 | 0.6666666666666666 | 1.0 | -1.0E30 | [-3, -2, -1]
+> 2 | 6.0 | 0.25 | 0.7071067811865476 | 4.0 | [-5, -4]
 
 -- Ties are broken by the other columns, but not for functions that treat ties alike.
 SELECT sensor, value FROM readings ORDER BY sensor LIMIT 2;
+> sensor | value
+> 1 | -1.0E30
+> 1 | 1.0
 SELECT sensor, value FROM readings ORDER BY sensor OFFSET 1 LIMIT 1;
+> sensor | value
+> 1 | 1.0
 SELECT count(*) AS tied FROM (SELECT * FROM readings ORDER BY sensor FETCH FIRST ROW WITH TIES);
+> tied
+> 3
 SELECT value, row_number() OVER by_sensor AS number, rank() OVER by_sensor AS rank, sum(value) OVER by_sensor AS total
 FROM readings WINDOW by_sensor AS (ORDER BY sensor) ORDER BY value;
+> value | number | rank | total
+> -1.0E30 | 1 | 1 | 1.0
+> 1.0 | 2 | 1 | 1.0
+> 2.0 | 4 | 4 | 7.0
+> 4.0 | 5 | 4 | 7.0
+> 1.0E30 | 3 | 1 | 1.0
 
-SELECT count(*) AS first_of_many FROM readings r WHERE EXISTS (SELECT 1 FROM readings o WHERE o.sensor = r.sensor AND o.id > r.id LIMIT 1);
+SELECT count(*) AS with_sensor FROM readings r WHERE EXISTS (SELECT 1 FROM readings o WHERE o.sensor = r.id LIMIT 1);
+> with_sensor
+> 2

@@ -81,7 +81,7 @@ final class ScoringTest {
         String evaluated = "TABLE(evaluate('sc_band', TABLE(points)))";
         assertClose("SELECT precision, recall FROM " + evaluated, """
                 SELECT avg(precision), avg(recall) FROM (
-                    SELECT 1e0 * count_if(band = class AND prediction = class) / count_if(prediction = class) AS precision,
+                    SELECT 1e0 * count_if(band = class AND prediction = class) / greatest(1, count_if(prediction = class)) AS precision,
                         1e0 * count_if(band = class AND prediction = class) / count_if(band = class) AS recall
                     FROM %s, UNNEST(ARRAY['low', 'mid', 'top']) AS classes(class) GROUP BY class)
                 """.formatted(scored));
