@@ -39,10 +39,12 @@ final class FashionMnistTest {
             sql.execute("ALTER MODEL garments SET (learning_rate = 0.0002)");
             sql.execute("TRAIN MODEL garments FOR 120 ITERATIONS");
 
-            long correct = sql.longValue("SELECT count_if(prediction = kind) FROM TABLE(predict('garments', TABLE(t10k)))");
+            long correct =
+                    sql.longValue("SELECT count_if(prediction = kind) FROM TABLE(predict('garments', TABLE(t10k)))");
             System.out.println("Fashion-MNIST: " + correct + " of 10,000 test images are right");
             assertThat(correct).isGreaterThanOrEqualTo(8800);
-            assertThat(sql.rows("SELECT row_count, accuracy FROM TABLE(evaluate('garments', TABLE(t10k)))").getFirst())
+            assertThat(sql.rows("SELECT row_count, accuracy FROM TABLE(evaluate('garments', TABLE(t10k)))")
+                            .getFirst())
                     .containsExactly(10_000L, correct / 10_000.0);
         }
     }

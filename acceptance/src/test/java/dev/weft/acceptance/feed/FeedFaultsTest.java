@@ -37,44 +37,60 @@ final class FeedFaultsTest {
 
     @Test
     void aNodeKilledDuringSamplingChangesNoBit() {
-        sql.execute("CREATE TABLE readings AS SELECT n % 5000 AS sensor, exp(20 * sin(n)) AS value FROM TABLE(sequence(1, 200000)) AS numbers(n)");
+        sql.execute(
+                "CREATE TABLE readings AS SELECT n % 5000 AS sensor, exp(20 * sin(n)) AS value FROM TABLE(sequence(1, 200000)) AS numbers(n)");
         // The filter keeps every row, and makes the scan last long enough to be hit.
         for (String model : List.of("calm", "shaken")) {
             sql.execute("""
                     CREATE MODEL %s WITH (label = 'odd', hidden = ARRAY[8], batch_size = 100) AS
                     SELECT avg(value) AS mean, stddev(value) AS spread, sensor %% 2 AS odd FROM readings GROUP BY sensor
-                    HAVING reduce(sequence(1, 1500), to_utf8(CAST(sensor AS VARCHAR)), (hash, n) -> sha512(hash), hash -> length(hash)) > 0
+                    HAVING reduce(sequence(1, 60), to_utf8(CAST(sensor AS VARCHAR)), (hash, n) -> sha512(hash), hash -> length(hash)) > 0
                     """.formatted(model));
         }
-        assertThat(sql.rows("SELECT * FROM shaken.inputs ORDER BY position")).isEqualTo(sql.rows("SELECT * FROM calm.inputs ORDER BY position"));
+        assertThat(sql.rows("SELECT * FROM shaken.inputs ORDER BY position"))
+                .isEqualTo(sql.rows("SELECT * FROM calm.inputs ORDER BY position"));
         sql.execute("TRAIN MODEL calm TO VERSION 80");
 
         sql.execute("TRAIN MODEL shaken TO VERSION 80 WITH (wait = false)");
         int victim = Await.value("a worker is sampling", FeedFaultsTest::samplingWorker);
         cluster.node(victim).kill();
-        Await.until("the run ends", () -> sql.value("SELECT state FROM weft.system.jobs WHERE model = 'shaken'").equals("finished"));
+        // The gateway soon forgets finished queries, so this is checked at once.
+        Await.until(
+                "the kill has broken the scan",
+                () -> sql.column(
+                                "SELECT state FROM system.runtime.queries WHERE query LIKE 'SELECT * FROM TABLE(%feed_scan%'")
+                        .contains("FAILED"));
+        Await.until(
+                "the run ends",
+                () -> sql.value("SELECT state FROM weft.system.jobs WHERE model = 'shaken'")
+                        .equals("finished"));
 
-        assertThat(sql.column("SELECT state FROM system.runtime.queries WHERE query LIKE 'SELECT * FROM TABLE(%feed_scan%'")).contains("FAILED");
         String fingerprint = "SELECT fingerprint FROM %s.versions WHERE version = 80";
         assertThat(sql.value(fingerprint.formatted("shaken"))).isEqualTo(sql.value(fingerprint.formatted("calm")));
     }
 
     @Test
     void aModelTooLargeToCacheIsScoredByItsHoldersWithTheSameBitsEvenWhenOneIsDead() {
-        sql.execute("CREATE TABLE points AS SELECT sin(n) AS x, cos(7 * n) AS y, sin(n) * cos(7 * n) AS z FROM TABLE(sequence(1, 40)) AS numbers(n)");
+        sql.execute(
+                "CREATE TABLE points AS SELECT sin(n) AS x, cos(7 * n) AS y, sin(n) * cos(7 * n) AS z FROM TABLE(sequence(1, 40)) AS numbers(n)");
         sql.execute("""
                 CREATE MODEL wide WITH (label = 'z', task = 'regression', hidden = ARRAY[4201, 4099], optimizer = 'sgd', batch_size = 16,
                     learning_rate = 0.00001, geometry = 'layout=grid') AS SELECT * FROM points
                 """);
         sql.execute("TRAIN MODEL wide FOR 1 ITERATIONS WITH (nodes = 4)");
-        assertThat(sql.longValue("SELECT max(row_offset) FROM weft.system.placement WHERE model = 'wide' AND layer = 2 AND family = 'weights'"))
-                .as("sums must travel between tiles").isPositive();
+        assertThat(
+                        sql.longValue(
+                                "SELECT max(row_offset) FROM weft.system.placement WHERE model = 'wide' AND layer = 2 AND family = 'weights'"))
+                .as("sums must travel between tiles")
+                .isPositive();
         StoredNetwork network = new StoredNetwork(sql, "wide", 1, 2, 4201, 4099, 1);
         String predict = "SELECT x, y, prediction FROM TABLE(predict('wide', TABLE(points))) ORDER BY x";
 
         List<List<Object>> predictions = sql.rows(predict);
-        assertThat(predictions).hasSize(40).allSatisfy(row ->
-                assertThat(row.get(2)).isEqualTo((double) network.outputs((double) row.get(0), (double) row.get(1))[0]));
+        assertThat(predictions)
+                .hasSize(40)
+                .allSatisfy(row -> assertThat(row.get(2))
+                        .isEqualTo((double) network.outputs((double) row.get(0), (double) row.get(1))[0]));
         cluster.node(2).kill();
         assertThat(sql.rows(predict)).isEqualTo(predictions);
     }
@@ -87,7 +103,9 @@ final class FeedFaultsTest {
                 WHERE q.query LIKE 'SELECT * FROM TABLE(%feed_scan%' AND q.state = 'RUNNING' AND t.state = 'RUNNING'
                 """);
         return IntStream.range(1, cluster.size())
-                .filter(node -> addresses.stream().anyMatch(address -> address.toString().endsWith(":" + cluster.node(node).port())))
+                .filter(node -> addresses.stream()
+                        .anyMatch(address -> address.toString()
+                                .endsWith(":" + cluster.node(node).port())))
                 .boxed()
                 .findFirst()
                 .orElse(null);

@@ -37,7 +37,8 @@ final class SamplingTest {
         create("uniform", "SELECT * FROM events");
         sql.execute("TRAIN MODEL uniform FOR 40 ITERATIONS");
         for (int iteration : List.of(1, 40)) {
-            List<Object> row = sql.rows("""
+            List<Object> row =
+                    sql.rows("""
                     SELECT count(*), count(DISTINCT position), count_if(id = 0), count_if(id > 0) - count(DISTINCT nullif(id, 0)),
                         avg(nullif(id, 0)) / %d, count_if(id > %d)
                     FROM TABLE(training_batch(model => 'uniform', iteration => %d))
@@ -53,8 +54,12 @@ final class SamplingTest {
     @Test
     void weightsDependOnTheRowsAndNotOnTheirFilesOrOnHowTheRunIsCut() {
         sql.execute("CREATE TABLE scattered AS SELECT * FROM events ORDER BY x");
-        create("in_one_run", "SELECT * FROM events WHERE id > 0 UNION ALL SELECT -id, x, label FROM events WHERE id > 0");
-        create("in_two_runs", "SELECT -id AS id, x, label FROM scattered WHERE id > 0 UNION ALL SELECT * FROM scattered WHERE id > 0");
+        create(
+                "in_one_run",
+                "SELECT * FROM events WHERE id > 0 UNION ALL SELECT -id, x, label FROM events WHERE id > 0");
+        create(
+                "in_two_runs",
+                "SELECT -id AS id, x, label FROM scattered WHERE id > 0 UNION ALL SELECT * FROM scattered WHERE id > 0");
         sql.execute("TRAIN MODEL in_one_run TO VERSION 90");
         sql.execute("TRAIN MODEL in_two_runs TO VERSION 70");
         sql.execute("TRAIN MODEL in_two_runs TO VERSION 90");
@@ -72,18 +77,25 @@ final class SamplingTest {
 
         sql.execute("TRAIN MODEL disturbed TO VERSION 200 WITH (wait = false)");
         sql.execute("INSERT INTO growing SELECT n, 0, 1 FROM TABLE(sequence(10001, 20000)) AS numbers(n)");
-        Await.until("the run ends", () -> sql.value("SELECT state FROM weft.system.jobs WHERE model = 'disturbed'").equals("finished"));
+        Await.until(
+                "the run ends",
+                () -> sql.value("SELECT state FROM weft.system.jobs WHERE model = 'disturbed'")
+                        .equals("finished"));
         assertThat(fingerprint("disturbed")).isEqualTo(fingerprint("undisturbed"));
 
         sql.execute("TRAIN MODEL disturbed TO VERSION 201");
         sql.execute("DROP TABLE growing");
-        assertThat(sql.longValue("SELECT max(id) FROM TABLE(training_batch('disturbed', 200))")).isLessThanOrEqualTo(4501);
-        assertThat(sql.longValue("SELECT max(id) FROM TABLE(training_batch('disturbed', 201))")).isGreaterThan(10_000);
+        assertThat(sql.longValue("SELECT max(id) FROM TABLE(training_batch('disturbed', 200))"))
+                .isLessThanOrEqualTo(4501);
+        assertThat(sql.longValue("SELECT max(id) FROM TABLE(training_batch('disturbed', 201))"))
+                .isGreaterThan(10_000);
     }
 
     @Test
     void timeStandsStillForARun() {
-        create("timed", "SELECT CAST(to_unixtime(now()) * 1000 AS BIGINT) AS id, n AS x, n % 2 AS label FROM TABLE(sequence(1, 10)) AS numbers(n)");
+        create(
+                "timed",
+                "SELECT CAST(to_unixtime(now()) * 1000 AS BIGINT) AS id, n AS x, n % 2 AS label FROM TABLE(sequence(1, 10)) AS numbers(n)");
         sql.execute("TRAIN MODEL timed FOR 2 ITERATIONS");
         String time = "SELECT DISTINCT id FROM TABLE(training_batch('timed', %d))";
         assertThat(sql.longValue(time.formatted(2))).isEqualTo(sql.longValue(time.formatted(1)));
@@ -97,7 +109,9 @@ final class SamplingTest {
     }
 
     private static void create(String model, String source) {
-        sql.execute("CREATE MODEL %s WITH (label = 'label', id = 'id', hidden = ARRAY[4], batch_size = 3000, seed = 5) AS %s".formatted(model, source));
+        sql.execute(
+                "CREATE MODEL %s WITH (label = 'label', id = 'id', hidden = ARRAY[4], batch_size = 3000, seed = 5) AS %s"
+                        .formatted(model, source));
     }
 
     private static Object fingerprint(String model) {

@@ -26,9 +26,13 @@ final class ScoringTest {
                     """.formatted(from + 1, from + 1000));
         }
         String options = "hidden = ARRAY[150, 9], batch_size = 64, learning_rate = 0.01";
-        sql.execute("CREATE MODEL sc_band WITH (label = 'band', dropout = 0.2, %s) AS SELECT x, y, band FROM points".formatted(options));
-        sql.execute("CREATE MODEL sc_high WITH (label = 'high', %s) AS SELECT x, y, high FROM points".formatted(options));
-        sql.execute("CREATE MODEL sc_height WITH (label = 'height', task = 'regression', %s) AS SELECT x, y, height FROM points".formatted(options));
+        sql.execute("CREATE MODEL sc_band WITH (label = 'band', dropout = 0.2, %s) AS SELECT x, y, band FROM points"
+                .formatted(options));
+        sql.execute(
+                "CREATE MODEL sc_high WITH (label = 'high', %s) AS SELECT x, y, high FROM points".formatted(options));
+        sql.execute(
+                "CREATE MODEL sc_height WITH (label = 'height', task = 'regression', %s) AS SELECT x, y, height FROM points"
+                        .formatted(options));
         for (String model : List.of("sc_band", "sc_high", "sc_height")) {
             sql.execute("TRAIN MODEL %s TO VERSION 60 WITH (commit_every = 30)".formatted(model));
         }
@@ -43,30 +47,41 @@ final class ScoringTest {
     void aRegressionHasTheBitsOfItsStoredWeightsAtTheVersionAskedFor() {
         for (long version : List.of(30L, 60L)) {
             StoredNetwork network = new StoredNetwork(sql, "sc_height", version, 2, 150, 9, 1);
-            List<List<Object>> rows = sql.rows("SELECT x, y, prediction, model_version FROM TABLE(predict(model => 'sc_height', input => TABLE(points)%s))"
-                    .formatted(version == 60 ? "" : ", version => 30"));
-            assertThat(rows).hasSize(3000).allSatisfy(row -> assertThat(row.subList(2, 4))
-                    .containsExactly((double) network.outputs((double) row.get(0), (double) row.get(1))[0], version));
+            List<List<Object>> rows = sql.rows(
+                    "SELECT x, y, prediction, model_version FROM TABLE(predict(model => 'sc_height', input => TABLE(points)%s))"
+                            .formatted(version == 60 ? "" : ", version => 30"));
+            assertThat(rows)
+                    .hasSize(3000)
+                    .allSatisfy(row -> assertThat(row.subList(2, 4))
+                            .containsExactly(
+                                    (double) network.outputs((double) row.get(0), (double) row.get(1))[0], version));
         }
     }
 
     @Test
     void aClassifierGivesTheSoftmaxWithDropoutOff() {
         StoredNetwork network = new StoredNetwork(sql, "sc_band", 60, 2, 150, 9, 3);
-        List<List<Object>> rows = sql.rows("SELECT x, y, probabilities, prediction FROM TABLE(predict('sc_band', TABLE(points)))");
+        List<List<Object>> rows =
+                sql.rows("SELECT x, y, probabilities, prediction FROM TABLE(predict('sc_band', TABLE(points)))");
         assertThat(rows).hasSize(3000).allSatisfy(row -> {
             float[] logits = network.outputs((double) row.get(0), (double) row.get(1));
-            double mass = IntStream.range(0, 3).mapToDouble(label -> Math.exp(logits[label])).sum();
+            double mass = IntStream.range(0, 3)
+                    .mapToDouble(label -> Math.exp(logits[label]))
+                    .sum();
             for (int label = 0; label < 3; label++) {
-                assertThat((double) ((List<?>) row.get(2)).get(label)).isCloseTo(Math.exp(logits[label]) / mass, within(1e-6));
-                assertThat(logits[List.of("low", "mid", "top").indexOf(row.get(3))]).isGreaterThanOrEqualTo(logits[label]);
+                assertThat((double) ((List<?>) row.get(2)).get(label))
+                        .isCloseTo(Math.exp(logits[label]) / mass, within(1e-6));
+                assertThat(logits[List.of("low", "mid", "top").indexOf(row.get(3))])
+                        .isGreaterThanOrEqualTo(logits[label]);
             }
         });
     }
 
     @Test
     void binaryMetricsAreThoseThatSqlComputesFromThePredictions() {
-        assertClose("SELECT accuracy, log_loss, auc, precision, recall FROM TABLE(evaluate('sc_high', TABLE(points)))", """
+        assertClose(
+                "SELECT accuracy, log_loss, auc, precision, recall FROM TABLE(evaluate('sc_high', TABLE(points)))",
+                """
                 WITH scored AS (SELECT high, prediction, probabilities[2] AS p, probabilities[1] AS q FROM TABLE(predict('sc_high', TABLE(points))))
                 SELECT avg(if(high = prediction, 1e0, 0)), avg(-ln(if(high, p, q))),
                     (SELECT avg((sign(yes.p - other.p) + 1) / 2) FROM scored yes, scored other WHERE yes.high AND NOT other.high),
@@ -93,9 +108,11 @@ final class ScoringTest {
 
     @Test
     void regressionErrorsCanBeHadForEachPartition() {
-        String errors = "sqrt(avg(pow(prediction - height, 2))), avg(abs(prediction - height)), 1 - avg(pow(prediction - height, 2)) / var_pop(height)";
+        String errors =
+                "sqrt(avg(pow(prediction - height, 2))), avg(abs(prediction - height)), 1 - avg(pow(prediction - height, 2)) / var_pop(height)";
         String scored = " FROM TABLE(predict('sc_height', TABLE(points)))";
-        assertClose("SELECT rmse, mae, r2 FROM TABLE(evaluate('sc_height', TABLE(points)))", "SELECT " + errors + scored);
+        assertClose(
+                "SELECT rmse, mae, r2 FROM TABLE(evaluate('sc_height', TABLE(points)))", "SELECT " + errors + scored);
         assertClose(
                 "SELECT rmse, mae, r2 FROM TABLE(evaluate('sc_height', TABLE(points) PARTITION BY band)) ORDER BY band",
                 "SELECT " + errors + scored + " GROUP BY band ORDER BY band");
@@ -108,6 +125,9 @@ final class ScoringTest {
     }
 
     private static double[] numbers(String query) {
-        return sql.rows(query).stream().flatMap(List::stream).mapToDouble(value -> (double) value).toArray();
+        return sql.rows(query).stream()
+                .flatMap(List::stream)
+                .mapToDouble(value -> (double) value)
+                .toArray();
     }
 }

@@ -1,11 +1,16 @@
 package dev.weft.acceptance.feed;
 
 import dev.weft.harness.Sql;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.FloatBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
 /** A rectified network read out through SQL, and run in plain Java as the documents define it. */
 final class StoredNetwork {
+    private static final int MATRIX_HEADER_BYTES = 12;
+
     private final List<float[][]> weights = new ArrayList<>();
     private final List<float[]> biases = new ArrayList<>();
     private final List<List<Object>> scalings;
@@ -22,7 +27,9 @@ final class StoredNetwork {
     float[] outputs(double... inputs) {
         float[] values = new float[inputs.length];
         for (int input = 0; input < inputs.length; input++) {
-            values[input] = (float) ((inputs[input] - (double) scalings.get(input).get(0)) / (double) scalings.get(input).get(1));
+            values[input] =
+                    (float) ((inputs[input] - (double) scalings.get(input).get(0))
+                            / (double) scalings.get(input).get(1));
         }
         for (int layer = 0; layer < weights.size(); layer++) {
             float[] sums = new float[biases.get(layer).length];
@@ -42,15 +49,18 @@ final class StoredNetwork {
     }
 
     private static float[][] read(Sql sql, String table, long version, int layer, float[][] matrix) {
-        String blocks = "SELECT row_offset, col_offset, to_array(block) FROM %s FOR VERSION AS OF %d WHERE layer = %d";
+        String blocks =
+                "SELECT row_offset, col_offset, matrix_cols(block), block FROM %s FOR VERSION AS OF %d WHERE layer = %d";
         for (List<Object> block : sql.rows(blocks.formatted(table, version, layer))) {
             int row = ((Number) block.get(0)).intValue();
-            for (Object values : (List<?>) block.get(2)) {
-                int col = ((Number) block.get(1)).intValue();
-                for (Object value : (List<?>) values) {
-                    matrix[row][col++] = (float) value;
-                }
-                row++;
+            int col = ((Number) block.get(1)).intValue();
+            int cols = ((Number) block.get(2)).intValue();
+            FloatBuffer values = ByteBuffer.wrap((byte[]) block.get(3))
+                    .position(MATRIX_HEADER_BYTES)
+                    .order(ByteOrder.LITTLE_ENDIAN)
+                    .asFloatBuffer();
+            while (values.hasRemaining()) {
+                values.get(matrix[row++], col, cols);
             }
         }
         return matrix;

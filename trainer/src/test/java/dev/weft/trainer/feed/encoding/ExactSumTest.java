@@ -32,14 +32,19 @@ final class ExactSumTest {
     @Test
     void keepsWhatPlainAdditionLoses() {
         assertThat(sum(1e300, 1, -1e300).value()).isEqualTo(1);
-        assertThat(sum(Double.MAX_VALUE, Double.MAX_VALUE, Double.MIN_VALUE, -Double.MAX_VALUE).value()).isEqualTo(Double.MAX_VALUE);
+        assertThat(sum(Double.MAX_VALUE, Double.MAX_VALUE, Double.MIN_VALUE, -Double.MAX_VALUE)
+                        .value())
+                .isEqualTo(Double.MAX_VALUE);
         assertThat(sum(-Double.MIN_VALUE, -Double.MIN_VALUE).value()).isEqualTo(-2 * Double.MIN_VALUE);
     }
 
     @Test
     void passesOnInfinitiesAndNaN() {
-        assertThat(ExactSum.fromBytes(sum(1, Double.NEGATIVE_INFINITY).toBytes()).value()).isEqualTo(Double.NEGATIVE_INFINITY);
-        assertThat(sum(Double.POSITIVE_INFINITY, Double.NEGATIVE_INFINITY).value()).isNaN();
+        assertThat(ExactSum.fromBytes(sum(1, Double.NEGATIVE_INFINITY).toBytes())
+                        .value())
+                .isEqualTo(Double.NEGATIVE_INFINITY);
+        assertThat(sum(Double.POSITIVE_INFINITY, Double.NEGATIVE_INFINITY).value())
+                .isNaN();
     }
 
     @Test

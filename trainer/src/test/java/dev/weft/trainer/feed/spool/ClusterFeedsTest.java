@@ -53,12 +53,18 @@ final class ClusterFeedsTest {
         int[] values = read(1, 2 * PASS, 2 * PASS);
         int[] first = Arrays.copyOfRange(values, 0, LARGE);
         int[] second = Arrays.copyOfRange(values, LARGE, 2 * LARGE);
-        assertThat(Arrays.equals(sorted(first), IntStream.range(0, LARGE).toArray())).isTrue();
+        assertThat(Arrays.equals(sorted(first), IntStream.range(0, LARGE).toArray()))
+                .isTrue();
         assertThat(Arrays.equals(sorted(second), sorted(first))).isTrue();
-        assertThat(IntStream.range(0, LARGE).filter(row -> first[row] == second[row]).count()).isLessThan(20);
+        assertThat(IntStream.range(0, LARGE)
+                        .filter(row -> first[row] == second[row])
+                        .count())
+                .isLessThan(20);
         // The source is sorted, so a batch's mean shows any bias. Its standard deviation is 0.46% of the range.
         for (int batch = 0; batch < PASS; batch++) {
-            double mean = Arrays.stream(first, batch * BATCH, (batch + 1) * BATCH).average().orElseThrow();
+            double mean = Arrays.stream(first, batch * BATCH, (batch + 1) * BATCH)
+                    .average()
+                    .orElseThrow();
             assertThat(mean / LARGE).isBetween(0.475, 0.525);
         }
     }
@@ -79,11 +85,18 @@ final class ClusterFeedsTest {
         IntUnaryOperator values = row -> row % 2 == 0 ? 0 : row % 4 == 1 ? 1 + row / 4000 : 1000 + row / 8;
         start(LARGE, values);
         int[] pass = read(1, PASS, PASS);
-        assertThat(Arrays.equals(sorted(pass), sorted(IntStream.range(0, LARGE).map(values).toArray()))).isTrue();
+        assertThat(Arrays.equals(
+                        sorted(pass),
+                        sorted(IntStream.range(0, LARGE).map(values).toArray())))
+                .isTrue();
         for (int batch = 0; batch < PASS; batch++) {
             int[] rows = Arrays.copyOfRange(pass, batch * BATCH, (batch + 1) * BATCH);
             assertThat(Arrays.stream(rows).filter(value -> value == 0).count()).isBetween(1700L, 2300L);
-            assertThat(Arrays.stream(rows).filter(value -> value > 0 && value < 1000).distinct().count()).isGreaterThan(150);
+            assertThat(Arrays.stream(rows)
+                            .filter(value -> value > 0 && value < 1000)
+                            .distinct()
+                            .count())
+                    .isGreaterThan(150);
         }
         assertThat(read(300, 1, 1)).isEqualTo(Arrays.copyOfRange(pass, 299 * BATCH, 300 * BATCH));
     }
@@ -111,7 +124,9 @@ final class ClusterFeedsTest {
     void aSourceThatHasBeenEmptiedIsAnError() {
         start(7, row -> row);
         table.rows = 0;
-        assertThatThrownBy(() -> read(1, 1, 1)).isInstanceOf(FeedException.class).hasMessageContaining("empty");
+        assertThatThrownBy(() -> read(1, 1, 1))
+                .isInstanceOf(FeedException.class)
+                .hasMessageContaining("empty");
     }
 
     @Test

@@ -41,7 +41,8 @@ final class RankingTest {
         for (int part = 0; part < parts; part++) {
             Ranking ranking = new Ranking(bins);
             for (int index = part; index < examples.size(); index += parts) {
-                ranking.add(examples.get(index).probability(), examples.get(index).positive());
+                ranking.add(
+                        examples.get(index).probability(), examples.get(index).positive());
             }
             total.add(Ranking.fromBytes(ranking.toBytes()));
         }
@@ -49,11 +50,13 @@ final class RankingTest {
     }
 
     private double areaByPairs() {
-        List<Example> negatives = examples.stream().filter(example -> !example.positive()).toList();
+        List<Example> negatives =
+                examples.stream().filter(example -> !example.positive()).toList();
         return examples.stream()
                 .filter(Example::positive)
                 .flatMapToDouble(positive -> negatives.stream()
-                        .mapToDouble(negative -> (Float.compare(positive.probability(), negative.probability()) + 1) / 2.0))
+                        .mapToDouble(
+                                negative -> (Float.compare(positive.probability(), negative.probability()) + 1) / 2.0))
                 .average()
                 .orElseThrow();
     }
