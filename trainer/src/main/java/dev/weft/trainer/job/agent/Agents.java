@@ -59,6 +59,7 @@ public final class Agents implements AutoCloseable {
                         Calls.START,
                         assignment -> start(assignment, assignment.model().program()));
         cluster.rpc().handle(Calls.PERMIT, this::permit);
+        cluster.rpc().handle(Calls.MEASURE, _ -> speedometer.sustainedFlops(threads));
         cluster.rpc().handle(Calls.CLOSE, run -> {
             close(run);
             return null;

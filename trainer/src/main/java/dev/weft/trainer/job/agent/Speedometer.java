@@ -3,7 +3,11 @@ package dev.weft.trainer.job.agent;
 import dev.weft.tensor.Products;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.DoubleStream;
+import java.util.stream.Stream;
 
 /**
  * Measures how fast a core of this node multiplies, whenever it is not training. Whatever else runs can only make a
@@ -11,6 +15,7 @@ import java.util.function.BooleanSupplier;
  */
 final class Speedometer implements AutoCloseable {
     private static final int READINGS = 5;
+    private static final int SUSTAINED_READINGS = 12;
     private static final Duration FIRST_GAP = Duration.ofMillis(500);
     private static final Duration GAP_MAX = Duration.ofMinutes(1);
 
@@ -24,6 +29,26 @@ final class Speedometer implements AutoCloseable {
     /** Zero until the first reading. */
     double flops() {
         return flops;
+    }
+
+    /** Keeps all cores busy for long enough that the other nodes, which are asked at the same moment, are busy too. */
+    double sustainedFlops(int threads) {
+        if (flops == 0) {
+            return 0;
+        }
+        List<CompletableFuture<Double>> cores = Stream.generate(() -> CompletableFuture.supplyAsync(
+                        Speedometer::sustain, Thread.ofPlatform().daemon().name("speedometer")::start))
+                .limit(threads)
+                .toList();
+        return cores.stream().mapToDouble(CompletableFuture::join).average().orElseThrow();
+    }
+
+    private static double sustain() {
+        return DoubleStream.generate(Products::measureFlops)
+                .limit(SUSTAINED_READINGS)
+                .skip(2)
+                .average()
+                .orElseThrow();
     }
 
     private void measure(BooleanSupplier idle) {

@@ -5,6 +5,7 @@ import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.rpc.Peer;
+import dev.weft.planner.layout.Workload;
 import dev.weft.store.Store;
 import dev.weft.trainer.feed.FeedException;
 import dev.weft.trainer.feed.Feeds;
@@ -29,6 +30,7 @@ import io.airlift.log.Logger;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -57,6 +59,7 @@ final class Driver implements AutoCloseable {
     private final Layouts layouts;
     private final Job job;
     private final Sampler sampler;
+    private final Speeds speeds;
     private final Steering steering;
     /** Not virtual threads: planning would keep a small gateway's only carrier, and with it the heartbeats, for seconds. */
     private final ExecutorService errands = Executors.newCachedThreadPool(
@@ -74,6 +77,7 @@ final class Driver implements AutoCloseable {
         this.store = store;
         this.layouts = layouts;
         this.job = job;
+        this.speeds = new Speeds(cluster);
         this.epoch = job.epoch();
         this.sampler = new Sampler(feeds, store);
         // The wall clock is consulted this once, so its later jumps do not matter.
@@ -167,7 +171,7 @@ final class Driver implements AutoCloseable {
         Footing footing = Footing.find(snapshot, recorded.recipe().orElseThrow(), store);
         Model model = footing.recipe().model();
         Seating seating = takeRebalanced(open.trusted())
-                .orElseGet(() -> layouts.seat(job, model, open.trusted(), open.suspects()));
+                .orElseGet(() -> layouts.seat(job, model, open.trusted(), open.suspects(), speedsFor(model)));
         RunId run = new RunId(job.id(), recorded.epoch() + 1);
         Committer committer = new Committer(cluster, store, run, footing);
         if (!cluster.catalog().commit(Jobs.openNextEpoch(snapshot, recorded)).committed()) {
@@ -212,12 +216,18 @@ final class Driver implements AutoCloseable {
     }
 
     private void reconsider(Attempt current, Command.Reconsider reconsider) {
-        if (layouts.isWorthChanging(job, current.footing.recipe().model(), current.seating, reconsider.trusted())) {
+        if (layouts.isWorthChanging(
+                job,
+                current.footing.recipe().model(),
+                current.seating,
+                reconsider.trusted(),
+                speedsFor(current.footing.recipe().model()))) {
             handle(new Event.LayoutOutdated("more nodes are up"));
         }
     }
 
     private void rebalance(Attempt current, Observations.Finding finding) {
+        speeds.learn(current.seating, finding.machines());
         double secondsLeft = status().millisLeft().orElse(Long.MAX_VALUE) / 1e3;
         Model model = current.footing.recipe().model();
         Optional<Seating> better = Layouts.rebalance(
@@ -233,6 +243,11 @@ final class Driver implements AutoCloseable {
                                         better.get().plan().estimate().busiestSeconds())));
             }
         }
+    }
+
+    private Map<String, Double> speedsFor(Model model) {
+        return speeds.of(
+                Workload.of(model.program().step(model.program().steadyFrom())).flops());
     }
 
     private synchronized Optional<Seating> takeRebalanced(List<Worker> trusted) {

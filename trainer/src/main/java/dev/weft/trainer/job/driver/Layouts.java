@@ -22,6 +22,7 @@ import dev.weft.trainer.model.ModelException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -61,7 +62,7 @@ public final class Layouts {
      * @param count 0 for every member that computes
      */
     public List<Machine> machines(int count) {
-        List<Machine> live = machinesOf(candidates(), Capacity::memoryBytes);
+        List<Machine> live = machinesOf(candidates(), Map.of(), Capacity::memoryBytes);
         if (live.isEmpty()) {
             throw new ClusterException("No node that computes is up");
         }
@@ -103,22 +104,22 @@ public final class Layouts {
     }
 
     /** @throws ClusterException if the nodes that are up, and the memory that other jobs leave, will not do */
-    Seating seat(Job job, Model model, List<Worker> trusted, List<Worker> suspects) {
+    Seating seat(Job job, Model model, List<Worker> trusted, List<Worker> suspects, Map<String, Double> speeds) {
         List<Candidate> up = candidates();
         if (machineCount(up.stream().map(Candidate::member)) < Jobs.MACHINES_PER_BLOCK_MIN) {
             throw new ClusterException("Waiting for a second machine: every version is stored on two");
         }
         List<Worker> all = Stream.concat(trusted.stream(), suspects.stream()).toList();
-        return seat(job, model, trusted)
-                .or(() -> suspects.isEmpty() ? Optional.empty() : seat(job, model, all))
+        return seat(job, model, trusted, speeds)
+                .or(() -> suspects.isEmpty() ? Optional.empty() : seat(job, model, all, speeds))
                 .orElseThrow(() -> new ClusterException(
                         "Waiting for memory: the model does not fit in what is free on the %d nodes that are up"
                                 .formatted(up.size())));
     }
 
-    boolean isWorthChanging(Job job, Model model, Seating present, List<Worker> trusted) {
+    boolean isWorthChanging(Job job, Model model, Seating present, List<Worker> trusted, Map<String, Double> speeds) {
         int asked = geometryOf(model, job.terms().nodes()).nodes();
-        return seat(job, model, trusted)
+        return seat(job, model, trusted, speeds)
                 .filter(other -> other.workers().size() > present.workers().size())
                 .filter(other -> asked > 0
                         || other.plan().seconds() * GAIN_WORTH_A_CHANGE
@@ -158,14 +159,14 @@ public final class Layouts {
                 new Seating(plan, finding.machines(), present.costs(), present.workers(), seats, present.stateBytes()));
     }
 
-    private Optional<Seating> seat(Job job, Model model, List<Worker> offered) {
+    private Optional<Seating> seat(Job job, Model model, List<Worker> offered, Map<String, Double> speeds) {
         List<Candidate> candidates = candidates().stream()
                 .filter(candidate -> offered.contains(candidate.worker))
                 .toList();
         if (candidates.isEmpty()) {
             return Optional.empty();
         }
-        List<Machine> machines = machinesOf(candidates, capacity -> capacity.bytesFreeFor(job.id()));
+        List<Machine> machines = machinesOf(candidates, speeds, capacity -> capacity.bytesFreeFor(job.id()));
         Costs costs = costs();
         Plan plan;
         try {
@@ -205,14 +206,18 @@ public final class Layouts {
         return membership.members().stream().filter(Member::takesWork);
     }
 
-    private static List<Machine> machinesOf(List<Candidate> candidates, ToLongFunction<Capacity> memory) {
-        double usual = medianFlops(candidates.stream().map(candidate -> candidate.capacity.flops()));
+    /** A node whose speed under load is not known counts as typical, which is a better guess than its idle reading. */
+    private static List<Machine> machinesOf(
+            List<Candidate> candidates, Map<String, Double> speeds, ToLongFunction<Capacity> memory) {
+        double usual = medianFlops(
+                speeds.isEmpty()
+                        ? candidates.stream().map(candidate -> candidate.capacity.flops())
+                        : speeds.values().stream());
         return candidates.stream()
-                .map(Candidate::capacity)
-                .map(capacity -> new Machine(
-                        capacity.flops() > 0 ? capacity.flops() : usual,
-                        capacity.threads(),
-                        memory.applyAsLong(capacity)))
+                .map(candidate -> new Machine(
+                        speeds.getOrDefault(candidate.member.id(), usual),
+                        candidate.capacity.threads(),
+                        memory.applyAsLong(candidate.capacity)))
                 .toList();
     }
 

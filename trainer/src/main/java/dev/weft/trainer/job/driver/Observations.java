@@ -14,8 +14,7 @@ final class Observations {
     /** The first iterations of an epoch wait for tiles, batches, connections and the compiler. */
     private static final int WARM_UP_ITERATIONS = 2;
 
-    private static final int WINDOW_ITERATIONS_MIN = 2;
-    private static final double WINDOW_SECONDS_MIN = 10;
+    private static final double WINDOW_SECONDS_MIN = 6;
 
     /**
      * @param machines those that were offered to the planner, with the speeds that they have shown
@@ -71,7 +70,6 @@ final class Observations {
 
     private boolean hasFullWindow(int place) {
         return windowStart[place] != null
-                && latest[place].iterations() - windowStart[place].iterations() >= WINDOW_ITERATIONS_MIN
                 && latest[place].elapsedSeconds() - windowStart[place].elapsedSeconds() >= WINDOW_SECONDS_MIN;
     }
 

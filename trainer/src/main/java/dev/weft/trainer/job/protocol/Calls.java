@@ -13,6 +13,9 @@ public final class Calls {
     /** Driver to agent. */
     public static final Endpoint<RunId, Void> CLOSE = new Endpoint<>("job.close", RunId.class, Void.class);
 
+    /** Driver to all agents at once. Answers what one core does in a second, or 0 if that cannot be told yet. */
+    public static final Endpoint<Void, Double> MEASURE = new Endpoint<>("job.measure", Void.class, Double.class);
+
     /** Agent to driver. Answers false if the run is over. */
     public static final Endpoint<Report, Boolean> REPORT = new Endpoint<>("job.report", Report.class, Boolean.class);
 

@@ -1,0 +1,73 @@
+package dev.weft.trainer.job.driver;
+
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.rpc.RpcException;
+import dev.weft.planner.layout.Machine;
+import dev.weft.trainer.job.protocol.Calls;
+import dev.weft.trainer.job.steering.Worker;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/**
+ * How fast a job's nodes are when all of them are busy. An idle node's own reading says little of that, since virtual
+ * machines share cores and caches with their neighbours. So a large job begins by measuring all nodes at the same
+ * moment, and then goes by what they show in its iterations.
+ */
+final class Speeds {
+    private static final double ITERATION_FLOPS_WORTH_MEASURING = 2e11;
+    private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+    private final ClusterNode cluster;
+    private volatile Map<String, Double> byNode = Map.of();
+
+    Speeds(ClusterNode cluster) {
+        this.cluster = cluster;
+    }
+
+    /** By node id. A node that is missing is to be taken for a typical one. */
+    Map<String, Double> of(double iterationFlops) {
+        if (byNode.isEmpty() && iterationFlops > ITERATION_FLOPS_WORTH_MEASURING) {
+            byNode = measure();
+        }
+        return byNode;
+    }
+
+    void learn(Seating seating, List<Machine> shown) {
+        Map<String, Double> learned = new ConcurrentHashMap<>();
+        List<Worker> workers = seating.workers();
+        for (int place = 0; place < workers.size(); place++) {
+            learned.put(
+                    workers.get(place).id(),
+                    shown.get(seating.plan().layout().machines().get(place)).flops());
+        }
+        byNode = learned;
+    }
+
+    private Map<String, Double> measure() {
+        Map<String, Double> measured = new ConcurrentHashMap<>();
+        try (ExecutorService calls = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (Member member : cluster.membership().members()) {
+                if (member.takesWork() && cluster.membership().isAlive(member.id())) {
+                    calls.execute(() -> measure(member, measured));
+                }
+            }
+        }
+        return measured;
+    }
+
+    private void measure(Member member, Map<String, Double> measured) {
+        try {
+            double flops = cluster.rpc().call(member, Calls.MEASURE, null, TIMEOUT);
+            if (flops > 0) {
+                measured.put(member.id(), flops);
+            }
+        } catch (RpcException _) {
+            // It counts as typical until it has shown otherwise.
+        }
+    }
+}
