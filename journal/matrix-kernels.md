@@ -52,7 +52,8 @@ measured that way would double our share.
 
   So only Intel processors read ahead. We had expected real prefetches to win, and dropped them.
 - **Fetching the sums** of 24 or 48 rows in one burst overlaps their misses. For the gradient on the EPYC it gave 142
-  against 136; prefetch instructions gave 138 in that run, and 173 against 162 in another.
+  against 136; prefetch instructions gave 138 in that run, and 173 against 162 in another. On the Xeon, 48 rows cost the
+  128-row product 4% (155 against 162), so there it is 12; the first table predates that.
 - **Order.** Keeping a left tile in L1 and walking 128 or 256 columns was up to 7% better on the Xeon, the same on the EPYC,
   and 25 to 30% worse on the starved one, so we walk down one panel. Blocks of 132 rows cost 5 to 10% against 264 or 528.
 - **Transposing** by interleaving through L1 replaced a scalar loop: 1.3 to 0.5 ns on the Xeon, and 2.6 to 0.26 on the EPYC.

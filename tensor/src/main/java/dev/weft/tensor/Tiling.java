@@ -25,8 +25,6 @@ final class Tiling {
     private static final int NARROW_ROWS = Products.ROW_ALIGN;
     private static final int BLOCK_ROWS = 528;
     private static final int BLOCK_COLS = 1024;
-    /** The sums of this many rows are fetched at once, so that their cache misses overlap. */
-    private static final int FETCH_ROWS = 48;
 
     private static final int LINE_BYTES = 64;
 
@@ -35,6 +33,9 @@ final class Tiling {
      * reads stall the kernel.
      */
     private static final boolean READS_AHEAD = isIntel();
+
+    /** The sums of this many rows are fetched at once, so that their cache misses overlap. */
+    private static final int FETCH_ROWS = READS_AHEAD ? 12 : 48;
 
     private static final ProductKernel TALL = ProductKernel.of(TALL_ROWS, PANEL / LANES, READS_AHEAD);
     private static final ProductKernel SHORT = ProductKernel.of(SHORT_ROWS, PANEL / LANES, false);
