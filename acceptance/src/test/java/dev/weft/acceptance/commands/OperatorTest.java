@@ -63,6 +63,21 @@ final class OperatorTest {
     }
 
     @Test
+    void aGatewayIsDrainedOnlyWhenItIsDown() {
+        try (var cluster = LocalCluster.start(3);
+                Sql sql = cluster.connect(0)) {
+            sql.execute("CREATE TABLE numbers AS SELECT 42 AS n");
+            assertThat(cluster.weft("drain", "node-2").err())
+                    .isEqualTo("weft: 'node-2' is a running gateway; stop it first\n");
+            cluster.node(2).wipe();
+            Await.until("it is seen to be down", () -> sql.longValue("SELECT count_if(alive) FROM system.nodes") == 2);
+            cluster.weft("drain", "node-2").orThrow();
+            assertThat(sql.column("SELECT machine FROM system.nodes")).containsExactlyInAnyOrder("node-0", "node-1");
+            assertThat(sql.longValue("SELECT n FROM numbers")).isEqualTo(42);
+        }
+    }
+
+    @Test
     void aTakenPortIsOneLine() throws IOException {
         try (var ports = PortRange.claim(1);
                 var _ = new ServerSocket(ports.first(), 1, InetAddress.getLoopbackAddress())) {

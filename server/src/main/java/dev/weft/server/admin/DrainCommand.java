@@ -51,6 +51,10 @@ public final class DrainCommand implements Callable<Integer> {
             if (!state.equals("draining")) {
                 throw new CommandException("the drain of " + node + " was cancelled");
             }
+            // A gateway leaves only when asked again, once it is empty.
+            if (firstValue(statement, query + " AND gateway") != null) {
+                firstValue(statement, "DRAIN NODE " + literal(id));
+            }
         }
     }
 

@@ -3,15 +3,18 @@ package dev.weft.sql.operate;
 import static io.trino.spi.StandardErrorCode.GENERIC_USER_ERROR;
 import static io.trino.spi.type.VarcharType.VARCHAR;
 
+import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.Membership;
 import dev.weft.sql.extension.Command;
+import dev.weft.store.group.CopyGroup;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ColumnMetadata;
 import java.util.List;
 
 /**
- * Marks a node as leaving, or takes that back. The store then copies its files away and removes it.
+ * Marks a node as leaving, or takes that back. The store then copies its files away and removes it. A gateway
+ * has a vote, so it goes only when the statement is repeated after its files have moved.
  *
  * @param node an id, an address, or the name of a machine that has one node
  */
@@ -36,6 +39,17 @@ record DrainNode(Membership membership, String node, Member.State state) impleme
             throw new TrinoException(GENERIC_USER_ERROR, "'" + node + "' is a running gateway; stop it first");
         }
         membership.setState(member.id(), state);
+        if (member.gateway()
+                && state == Member.State.DRAINING
+                && member.state() == state
+                && holdsNothing(member, context.scope().snapshot())) {
+            membership.remove(member.id());
+        }
         return List.of(List.of(member.id()));
+    }
+
+    private static boolean holdsNothing(Member member, Snapshot snapshot) {
+        return snapshot.scan(CopyGroup.PREFIX, CopyGroup.class).stream()
+                .noneMatch(group -> group.nodes().contains(member.id()));
     }
 }

@@ -81,9 +81,8 @@ final class GroupMover {
         Set<String> holding =
                 groups.stream().flatMap(group -> group.nodes().stream()).collect(toSet());
         for (Member member : members) {
-            // A running gateway stays: it still has a vote.
-            boolean votes = member.gateway() && cluster.membership().isAlive(member.id());
-            if (member.state() == Member.State.DRAINING && !votes && !holding.contains(member.id())) {
+            // A gateway stays: it still has a vote.
+            if (member.state() == Member.State.DRAINING && !member.gateway() && !holding.contains(member.id())) {
                 remove(member);
             }
         }
