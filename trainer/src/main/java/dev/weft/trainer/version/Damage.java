@@ -10,6 +10,8 @@ import java.util.Optional;
 
 /** Asks the holders of a version's files whether it can still be read. */
 public final class Damage {
+    private static final int READ_BYTES = 1 << 20;
+
     private Damage() {}
 
     /**
@@ -24,8 +26,7 @@ public final class Damage {
             for (var located : store.locate(contents.tileFiles()).entrySet()) {
                 if (located.getValue().isEmpty()) {
                     part = describe(contents, located.getKey());
-                    // Only a read tells holders that are silent from holders that say no.
-                    store.read(located.getKey(), 0, ByteBuffer.allocate(1));
+                    readThrough(located.getKey(), store);
                 }
             }
             return Optional.empty();
@@ -36,6 +37,14 @@ public final class Damage {
             }
             return Optional.of(
                     "Version %d has lost every copy of %s (file %s)".formatted(version.number(), part, e.file()));
+        }
+    }
+
+    /** Only this tells holders that are silent from those that say no, and two damaged copies may still add up to one. */
+    private static void readThrough(FileRef file, Store store) {
+        ByteBuffer buffer = ByteBuffer.allocate(READ_BYTES);
+        for (long position = 0; position < file.size(); position += READ_BYTES) {
+            store.read(file, position, buffer.clear().limit((int) Math.min(READ_BYTES, file.size() - position)));
         }
     }
 

@@ -201,7 +201,8 @@ final class Driver implements AutoCloseable {
                 footing.restoring().map(Version::number).map(OptionalLong::of).orElse(OptionalLong.empty()),
                 seating.workers(),
                 seating.stateBytesPerNode(),
-                seating.iterationMillis()));
+                seating.iterationMillis(),
+                model.program().step(model.program().steadyFrom()).result().isPresent()));
     }
 
     private Event sample(Attempt current, Command.Sample sample) {

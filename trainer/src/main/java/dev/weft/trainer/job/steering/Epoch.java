@@ -7,7 +7,6 @@ import dev.weft.trainer.job.protocol.Grant;
 import dev.weft.trainer.job.protocol.Report;
 import dev.weft.trainer.job.protocol.Report.Saved;
 import dev.weft.trainer.version.Loss;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -229,6 +228,14 @@ final class Epoch {
                 || saved.get(version).size() < nodes.size()) {
             return Optional.empty();
         }
+        List<Loss> history = List.copyOf(losses.headMap(version, true).values());
+        if (opening.computesLoss() && history.size() != version - Math.max(0, pace.committed())) {
+            fail(
+                    Failure.of(
+                            Kind.UNEXPECTED, "The loss of an iteration up to %d was never reported".formatted(version)),
+                    now);
+            return Optional.empty();
+        }
         committingSince = OptionalLong.of(now);
         return Optional.of(new Command.Commit(
                 number(),
@@ -237,7 +244,7 @@ final class Epoch {
                 saved.get(version).values().stream()
                         .flatMap(share -> share.part().stream())
                         .toList(),
-                new ArrayList<>(losses.headMap(version, true).values())));
+                history));
     }
 
     private OptionalLong nextToCommit() {
@@ -267,6 +274,10 @@ final class Epoch {
 
     void endSoon() {
         pace.endSoon();
+    }
+
+    void endForNow() {
+        pace.endForNow();
     }
 
     boolean isOver() {
@@ -301,7 +312,7 @@ final class Epoch {
     OptionalLong millisLeft(long now) {
         long left = goal.deadline() == Goal.NONE ? Goal.NONE : Math.max(0, goal.deadline() - now);
         if (goal.version() != Goal.NONE && pace.iterationMillis() > 0) {
-            left = Math.min(left, (long) ((goal.version() - pace.finished()) * pace.iterationMillis()));
+            return OptionalLong.of((long) Math.min(left, (goal.version() - pace.finished()) * pace.iterationMillis()));
         }
         return left == Goal.NONE ? OptionalLong.empty() : OptionalLong.of(left);
     }

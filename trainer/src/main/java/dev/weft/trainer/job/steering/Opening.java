@@ -13,7 +13,13 @@ import java.util.OptionalLong;
  * @param iterationMillis a rough guess at the time of an iteration
  */
 public record Opening(
-        long epoch, long from, OptionalLong restoring, List<Worker> workers, long bytesPerNode, long iterationMillis) {
+        long epoch,
+        long from,
+        OptionalLong restoring,
+        List<Worker> workers,
+        long bytesPerNode,
+        long iterationMillis,
+        boolean computesLoss) {
     public Opening {
         workers = List.copyOf(workers);
     }

@@ -77,6 +77,15 @@ final class Pace {
         end = Math.min(end, Math.max(0, saved ? granted : granted + 1));
     }
 
+    /** Like {@link #endSoon}, but a job that has named its versions gets no others: it goes on to the next of those. */
+    void endForNow() {
+        if (commitEvery == 0 || granted == committed) {
+            endSoon();
+        } else {
+            end = Math.min(end, Math.ceilDiv(granted, commitEvery) * commitEvery);
+        }
+    }
+
     /** Makes the epoch's first iteration a version, unless the job has named its own. */
     void commitEarly() {
         commitAtOnce = true;

@@ -111,8 +111,10 @@ public final class Steering {
             end(Optional.empty(), commands);
             return;
         }
-        if ((stopping || layoutOutdated.isPresent()) && !epoch.isRestoring()) {
+        if (stopping) {
             epoch.endSoon();
+        } else if (layoutOutdated.isPresent() && !epoch.isRestoring()) {
+            epoch.endForNow();
         }
         epoch.act(now, commands);
         if (epoch.hasProgressed()) {

@@ -1,0 +1,175 @@
+package dev.weft.trainer.job.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.cluster.catalog.MemoryCatalog;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.catalog.Transaction;
+import dev.weft.cluster.membership.Member;
+import dev.weft.store.FileId;
+import dev.weft.store.FileRef;
+import dev.weft.store.Lease;
+import dev.weft.trainer.feed.Source;
+import dev.weft.trainer.feed.SourceQuery;
+import dev.weft.trainer.job.protocol.RunId;
+import dev.weft.trainer.model.Definition;
+import dev.weft.trainer.model.Model;
+import dev.weft.trainer.version.Recipe;
+import dev.weft.trainer.version.Version;
+import dev.weft.trainer.version.Versions;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Each race is played by making a transaction from one snapshot, and committing it after its rival. */
+final class JobsTest {
+    private static final SourceQuery QUERY = new SourceQuery("SELECT 1", "weft", "main", "test");
+    private static final Lease LEASE = new Lease("lease/1", 1);
+    private static final Model MODEL = new Model(
+            "m",
+            "id",
+            Instant.EPOCH,
+            Definition.of(Map.of("label", "y", "keep_versions", 2L), QUERY, Optional.empty()),
+            new Model.Inputs(file(0), 1, 2, 10, 0));
+
+    private final MemoryCatalog catalog = new MemoryCatalog();
+
+    @BeforeEach
+    void createModel() {
+        apply(Definitions.create(now(), MODEL).put(LEASE.key(), "held").build());
+    }
+
+    @Test
+    void aNewEpochFencesACommitThatIsOnItsWay() {
+        RunId old = startJob();
+        Transaction late = Jobs.commit(now(), old, -1, version(0), LEASE);
+        openEpoch(old.job());
+
+        assertRefused(late);
+        assertThatThrownBy(() -> Jobs.commit(now(), old, -1, version(0), LEASE)).isInstanceOf(Fenced.class);
+        assertThatThrownBy(() -> Jobs.end(now(), old, Optional.of("stale"), Instant.EPOCH))
+                .isInstanceOf(Fenced.class);
+    }
+
+    @Test
+    void anEpochDoesNotOpenOnAVersionThatHasBeenOvertaken() {
+        RunId run = startJob();
+        Transaction opening =
+                Jobs.openNextEpoch(now(), Jobs.find(now(), run.job()).orElseThrow());
+        commit(run, -1, 0);
+        assertRefused(opening);
+    }
+
+    @Test
+    void aVersionHasOneChild() {
+        RunId run = startJob();
+        commit(run, -1, 0);
+        Transaction rival = Jobs.commit(now(), run, 0, version(7), LEASE);
+        commit(run, 0, 5);
+
+        assertRefused(rival);
+        assertThatThrownBy(() -> Jobs.commit(now(), run, 0, version(7), LEASE)).isInstanceOf(Fenced.class);
+    }
+
+    @Test
+    void aCommitNeedsItsLeaseItsMajorityAndTwoCopies() {
+        RunId run = startJob();
+        Version single = new Version(0, Instant.EPOCH, "bits", 1, 4, Optional.empty(), 1, file(1));
+        assertThatThrownBy(() -> Jobs.commit(now(), run, -1, single, LEASE)).hasMessageContaining("one copy");
+
+        Transaction probedFewer = Jobs.commit(now(), run, -1, version(0), LEASE);
+        apply(Transaction.on(now()).put(Member.key("newcomer"), "joined").build());
+        assertRefused(probedFewer);
+
+        Transaction outlivedItsFiles = Jobs.commit(now(), run, -1, version(0), LEASE);
+        apply(Transaction.on(now()).delete(LEASE.key()).build());
+        assertRefused(outlivedItsFiles);
+    }
+
+    @Test
+    void aJobShutsOutWhoeverSawTheModelIdle() {
+        Transaction drop = Definitions.drop(now(), MODEL).build();
+        Transaction alter = Definitions.alter(now(), MODEL).build();
+        apply(Transaction.on(now()).put("other", "so that the jobs' ids differ").build());
+        Transaction second = submission();
+        apply(Transaction.on(now()).delete("other").build());
+        startJob();
+        List.of(drop, alter, second).forEach(this::assertRefused);
+    }
+
+    @Test
+    void aRestoredVersionMustHaveTheSameBits() {
+        RunId run = startJob();
+        commit(run, -1, 0);
+        Version other = new Version(0, Instant.EPOCH, "other bits", 2, 4, Optional.empty(), 1, file(9));
+        assertThatThrownBy(() -> Jobs.restore(now(), run, other, LEASE)).hasMessageContaining("other weights");
+
+        apply(Jobs.restore(now(), run, version(0).withManifest(file(9)), LEASE));
+        assertThat(Versions.all(now(), MODEL)).extracting(Version::manifest).containsExactly(file(9));
+    }
+
+    @Test
+    void aRecipeLastsAsLongAsAVersionThatItMade() {
+        RunId first = startJob();
+        commit(first, -1, 0);
+        commit(first, 0, 10);
+        apply(Jobs.end(now(), first, Optional.empty(), Instant.EPOCH));
+        RunId second = startJob();
+        commit(second, 10, 20);
+        assertThat(Versions.recipe(now(), MODEL, 10).map(Recipe::after)).contains(-1L);
+        assertThat(Versions.recipe(now(), MODEL, 11).map(Recipe::after)).contains(10L);
+        assertThat(Versions.recipe(now(), MODEL, 21)).isEmpty();
+
+        commit(second, 20, 30);
+        assertThat(Versions.all(now(), MODEL)).extracting(Version::number).containsExactly(20L, 30L);
+        assertThat(Versions.recipe(now(), MODEL, 10)).isEmpty();
+
+        apply(Jobs.end(now(), second, Optional.empty(), Instant.EPOCH));
+        apply(Definitions.drop(now(), MODEL).build());
+        assertThat(now().scan("")).allMatch(entry -> entry.roots().isEmpty());
+    }
+
+    private Transaction submission() {
+        Order order = new Order(new Order.Iterations(100), 0, 0, "test", "query", Instant.EPOCH);
+        Source source = new Source(QUERY, "", List.of(file(2).toString()), List.of(), 0);
+        return Jobs.submit(now(), Jobs.draft(now(), MODEL, order, source)).build();
+    }
+
+    private RunId startJob() {
+        apply(submission());
+        return openEpoch(Jobs.activeOn(now(), MODEL).orElseThrow().id());
+    }
+
+    private RunId openEpoch(long job) {
+        apply(Jobs.openNextEpoch(now(), Jobs.find(now(), job).orElseThrow()));
+        return new RunId(job, Jobs.find(now(), job).orElseThrow().epoch());
+    }
+
+    private void commit(RunId run, long parent, long number) {
+        apply(Jobs.commit(now(), run, parent, version(number), LEASE));
+    }
+
+    private void apply(Transaction transaction) {
+        assertThat(catalog.commit(transaction).committed()).isTrue();
+    }
+
+    private void assertRefused(Transaction transaction) {
+        assertThat(catalog.commit(transaction).committed()).isFalse();
+    }
+
+    private Snapshot now() {
+        return catalog.snapshot();
+    }
+
+    private static Version version(long number) {
+        return new Version(number, Instant.EPOCH, "bits", 2, 4, Optional.empty(), 1, file(100 + number));
+    }
+
+    private static FileRef file(long serial) {
+        return new FileRef(new FileId(1, serial), 0, 4, 0, true);
+    }
+}
