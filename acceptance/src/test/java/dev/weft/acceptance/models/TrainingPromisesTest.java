@@ -217,6 +217,23 @@ final class TrainingPromisesTest {
         sql.execute("DROP MODEL ruined");
     }
 
+    @Test
+    void aModelHalfAsLargeAgainAsANodesMemory() {
+        sql.execute("""
+                CREATE MODEL large WITH (
+                    label = 'kind', hidden = ARRAY[26600, 26600], optimizer = 'sgd', batch_size = 16, keep_versions = 1)
+                AS SELECT level, load, sensor % 3 AS kind FROM readings""");
+        sql.run("TRAIN MODEL large TO VERSION 2 WITH (commit_every = 2)");
+
+        assertThat(sql.longValue("SELECT 4 * sum(matrix_rows(block) * matrix_cols(block)) FROM large.weights"))
+                .isGreaterThan((NODE_MEGABYTES << 20) * 3 / 2);
+        assertThat(sql.doubleValue("SELECT sum(norm(block)) FROM large.biases WHERE layer = 1"))
+                .isPositive();
+        assertThat(cluster.nodes())
+                .allSatisfy(node -> assertThat(node.residentBytes()).isLessThan(NODE_MEGABYTES << 20));
+        sql.execute("DROP MODEL large");
+    }
+
     private static Map<String, Object> awaitStall(String model, String reason) {
         return awaitJob(
                 sql,

@@ -11,10 +11,13 @@ import java.util.concurrent.atomic.AtomicInteger;
  * free range is taken first, which keeps those few and hands back memory that is still in the cache.
  */
 final class Pool {
+    private static final int LARGE_SHARE = 16;
+
     private final MemorySegment memory;
     private final TreeMap<Long, Long> freeLengths = new TreeMap<>();
     private final AtomicInteger users = new AtomicInteger(1);
     private long highWater;
+    private long largeWater;
 
     /** Memory with a count of its holders. It starts with one. */
     final class Block {
@@ -54,11 +57,14 @@ final class Pool {
 
     Pool(long bytes) {
         memory = Mapping.map(bytes);
-        freeLengths.put(0L, bytes);
+        freeLengths.put(0L, bytes / Matrix.ALIGNMENT * Matrix.ALIGNMENT);
     }
 
     synchronized Block allocate(long bytes) {
         long length = aligned(bytes);
+        if (length > memory.byteSize() / LARGE_SHARE) {
+            return allocateLarge(length);
+        }
         for (Map.Entry<Long, Long> range : freeLengths.entrySet()) {
             long offset = range.getKey();
             long available = range.getValue();
@@ -74,8 +80,28 @@ final class Pool {
         throw new OutOfBudgetException(memory.byteSize());
     }
 
+    /**
+     * Large blocks come from the far end. Otherwise small ones would settle in the hole that an old version's tile has
+     * left, and the next version's tile, which has the same size, would no longer fit in it.
+     */
+    private Block allocateLarge(long length) {
+        for (Map.Entry<Long, Long> range : freeLengths.descendingMap().entrySet()) {
+            long start = range.getKey();
+            long left = range.getValue() - length;
+            if (left >= 0) {
+                freeLengths.remove(start);
+                if (left > 0) {
+                    freeLengths.put(start, left);
+                }
+                largeWater = Math.max(largeWater, memory.byteSize() - (start + left));
+                return new Block(start + left, length);
+            }
+        }
+        throw new OutOfBudgetException(memory.byteSize());
+    }
+
     synchronized long highWater() {
-        return highWater;
+        return Math.min(memory.byteSize(), highWater + largeWater);
     }
 
     /** Keeps the mapping until {@link #leave}. False if it is gone, and then no block may be touched. */
