@@ -86,12 +86,14 @@ public final class Scope implements ConnectorTransactionHandle, StatementScope, 
             });
         }
         Map<String, Long> versions = new HashMap<>();
+        long rows = 0;
         for (Object value : remembered.values()) {
             if (value instanceof Optional<?> found && found.orElse(null) instanceof Source.Stored stored) {
                 versions.merge(stored.name().toString(), stored.version().number(), Math::max);
+                rows += stored.version().rows();
             }
         }
-        return new FrozenTables(records, versions, List.copyOf(roots));
+        return new FrozenTables(records, versions, rows, List.copyOf(roots));
     }
 
     synchronized void serve(Query query) {

@@ -39,7 +39,7 @@ public final class Fitting {
         this.commonValues = commonValues;
     }
 
-    public Encoding encoding() {
+    public Encoding encoding(long storedRows) {
         if (profile.rows() == 0) {
             throw new EncodingException(
                     profile.skippedRows() == 0
@@ -55,7 +55,7 @@ public final class Fitting {
                 ? Optional.of(new Encoding.Id(
                         column(roles.id()).name(), column(roles.id()).type()))
                 : Optional.empty();
-        return new Encoding(features, target, id, profile.rows(), profile.skippedRows());
+        return new Encoding(features, target, id, profile.rows(), profile.skippedRows(), storedRows);
     }
 
     private Column column(int position) {

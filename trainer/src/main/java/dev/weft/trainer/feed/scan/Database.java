@@ -14,6 +14,9 @@ public interface Database {
 
     List<Column> columns(Source source);
 
+    /** The rows of the stored tables that a source reads, which are known without reading them. */
+    long storedRows(Source source);
+
     /**
      * Runs the source's query, and hands every row to the {@link Scanner} of some node.
      *

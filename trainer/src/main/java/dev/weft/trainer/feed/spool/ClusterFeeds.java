@@ -41,6 +41,7 @@ public final class ClusterFeeds implements Feeds {
     private final Store store;
     private final Path scratch;
     private final Database database;
+    private final SourceSizes sizes;
     private final Scanner scanner;
 
     /** @param scratch a directory for temporary files, which vanish with the process */
@@ -48,6 +49,7 @@ public final class ClusterFeeds implements Feeds {
         this.node = node;
         this.store = store;
         this.database = database;
+        sizes = new SourceSizes(database);
         try {
             this.scratch = Files.createDirectories(scratch);
         } catch (IOException e) {
@@ -74,7 +76,7 @@ public final class ClusterFeeds implements Feeds {
                 findings.forEachReport(Profile.class, (_, part) -> profile.add(part));
             }
             return new Fitting(profile, options, (column, limit) -> database.commonValues(source, roles, column, limit))
-                    .encoding();
+                    .encoding(database.storedRows(source));
         });
     }
 
@@ -84,7 +86,7 @@ public final class ClusterFeeds implements Feeds {
     }
 
     private Feed open(FeedSpec spec, Scan.Payload payload) {
-        return new SpooledFeed(store, spec, new Sampler(node, database, spec, payload));
+        return new SpooledFeed(store, spec, new Sampler(node, database, sizes, spec, payload));
     }
 
     @Override

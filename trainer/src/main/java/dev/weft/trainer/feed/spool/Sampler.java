@@ -33,6 +33,7 @@ final class Sampler {
 
     private final ClusterNode node;
     private final Database database;
+    private final SourceSizes sizes;
     private final FeedSpec spec;
     private final Scan.Payload payload;
     private final BatchShape shape;
@@ -42,13 +43,14 @@ final class Sampler {
     private Optional<Repeats> repeats = Optional.empty();
     private long marginFactor = 1;
 
-    Sampler(ClusterNode node, Database database, FeedSpec spec, Scan.Payload payload) {
+    Sampler(ClusterNode node, Database database, SourceSizes sizes, FeedSpec spec, Scan.Payload payload) {
         this.node = node;
         this.database = database;
+        this.sizes = sizes;
         this.spec = spec;
         this.payload = payload;
         shape = BatchShape.of(spec);
-        rows = spec.encoding().rows();
+        rows = sizes.guess(spec);
     }
 
     /** The source's size, as far as it is known. */
@@ -135,6 +137,7 @@ final class Sampler {
         }
         rows = counted;
         rowsCounted = true;
+        sizes.remember(spec, counted);
     }
 
     private Repeats learnRepeats(long[] census) {

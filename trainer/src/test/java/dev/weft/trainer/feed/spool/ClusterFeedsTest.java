@@ -111,6 +111,15 @@ final class ClusterFeedsTest {
     }
 
     @Test
+    void growthThatTheTablesShowCostsNoSecondScan() {
+        start(10, row -> row);
+        table.rows = LARGE;
+        table.storedRows = LARGE;
+        read(700, 2, 2);
+        assertThat(table.scans).isEqualTo(1);
+    }
+
+    @Test
     void aTinySourceFillsEveryBatchFromOneScan() {
         start(7, row -> row);
         int[] values = read(1, 7, 1);

@@ -27,11 +27,13 @@ final class NumberTable implements Database {
 
     final Map<String, Scanner> scanners = new LinkedHashMap<>();
     int rows;
+    int storedRows;
     int scans;
     private final IntUnaryOperator values;
 
     NumberTable(int rows, IntUnaryOperator values) {
         this.rows = rows;
+        storedRows = rows;
         this.values = values;
     }
 
@@ -64,6 +66,11 @@ final class NumberTable implements Database {
     @Override
     public List<Column> columns(Source source) {
         return COLUMNS;
+    }
+
+    @Override
+    public long storedRows(Source source) {
+        return storedRows;
     }
 
     @Override

@@ -1,0 +1,38 @@
+package dev.weft.trainer.feed.spool;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import dev.weft.trainer.feed.FeedSpec;
+import dev.weft.trainer.feed.SourceQuery;
+import dev.weft.trainer.feed.scan.Database;
+
+/**
+ * Guesses how many rows a source has: as many as when this gateway last counted them, or as when the model was created,
+ * in proportion to the growth of its tables since. A bad guess costs a scan, and changes no batch.
+ */
+final class SourceSizes {
+    private static final int SOURCES_MAX = 256;
+
+    private record Size(long rows, long storedRows) {}
+
+    private final Database database;
+    private final Cache<SourceQuery, Size> counted = CacheBuilder.newBuilder().maximumSize(SOURCES_MAX).build();
+
+    SourceSizes(Database database) {
+        this.database = database;
+    }
+
+    long guess(FeedSpec spec) {
+        long storedRows = database.storedRows(spec.source());
+        Size known = counted.getIfPresent(spec.source().query());
+        if (known == null || storedRows == spec.encoding().storedRows()) {
+            known = new Size(spec.encoding().rows(), spec.encoding().storedRows());
+        }
+        double growth = known.storedRows() == 0 ? 1 : (double) storedRows / known.storedRows();
+        return Math.max(1, Math.round(known.rows() * growth));
+    }
+
+    void remember(FeedSpec spec, long rows) {
+        counted.put(spec.source().query(), new Size(rows, database.storedRows(spec.source())));
+    }
+}
