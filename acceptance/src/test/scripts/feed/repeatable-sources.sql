@@ -5,11 +5,11 @@ CREATE VIEW some_two AS SELECT * FROM readings LIMIT 2;
 
 -- Chance and order are refused by name, also inside views.
 CREATE MODEL rep_bad WITH (label = 'sensor') AS SELECT * FROM lucky;
-> ERROR: A model's query cannot use random(): training must be able to read the same rows again
+> ERROR: A model's query cannot call random(): training must be able to read the same rows again
 CREATE MODEL rep_bad WITH (label = 'sensor') AS SELECT * FROM some_two;
 > ERROR: A model's query cannot use LIMIT without ORDER BY: it picks other rows each time
 CREATE MODEL rep_bad WITH (label = 'sensor') AS SELECT sensor, uuid() AS name FROM readings;
-> ERROR: A model's query cannot use uuid(): training must be able to read the same rows again
+> ERROR: A model's query cannot call uuid(): training must be able to read the same rows again
 CREATE MODEL rep_bad WITH (label = 'sensor') AS SELECT DISTINCT sensor, value FROM readings LIMIT 3;
 > ERROR: A model's query cannot use LIMIT without ORDER BY: it picks other rows each time
 CREATE MODEL rep_bad WITH (label = 'sensor') AS SELECT * FROM readings OFFSET 1;

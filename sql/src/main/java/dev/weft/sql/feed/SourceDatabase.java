@@ -53,7 +53,7 @@ final class SourceDatabase implements Database {
         for (Queries.FunctionUse function : description.functions()) {
             if (!function.deterministic()) {
                 throw new FeedException(
-                        "A model's query cannot use %s(): training must be able to read the same rows again"
+                        "A model's query cannot call %s(): training must be able to read the same rows again"
                                 .formatted(function.name()));
             }
         }
