@@ -1,0 +1,69 @@
+# The feed: a uniform sample that does not show where the rows are
+
+## The problem
+
+Batch i must be a function of the seed, the snapshot and i, and a uniform draw from tables that are sorted, skewed and
+full of copies. A run needs a few percent of the rows, and its clock includes the sampling. Two measurements from before
+any code set the limits: a byte sent costs as much as 1,100 floating-point operations, and one cold one-core node took
+4 s to gather from 400 others what they had scanned in 0.24 s. So: one scan, and no exchange between all nodes.
+
+## The order
+
+A hash of a row's content deals it to one of a pass's segments, of 16 to 32 MB. A scan keeps the rows of some consecutive
+segments and counts those before them, which gives every kept row its exact position. A reader sorts one segment by
+content and shuffles it with Fisher and Yates. A source of up to 256 MB is one segment, which serves every pass.
+
+None of the alternatives was built. They were dropped on paper:
+
+| Option | Why not |
+|---|---|
+| A row's file and position as its identity | The same rows, loaded on another cluster, would train to other bits |
+| `ORDER BY hash LIMIT n` in SQL | Every chosen row passes through one node, and a later run must skip all earlier rows |
+| Batch i as a fixed range of hashes | Needs no counts, but batches differ in size, or overlap and leave rows out |
+| `row_number() OVER (PARTITION BY hash)` to number the copies | Shuffles the whole table to learn, nearly always, that there are none |
+| Merging nodes that write finished batches | A second write and a second hop before the first batch. A reader needs only one range from each node for several batches |
+| Hashing only the `id` | Saves nothing while the other columns are decoded anyway (below), and a repeated id needs a second scheme |
+
+## Copies
+
+Identical rows hash alike, and no node can tell that a row it sees once is on 399 other nodes too. So copies are dealt in
+groups, and only rows with more than one group have to be counted. Those are common enough to show in a random sample of
+hashes, taken during the same scan. The sample differs from run to run, but it only names suspects, which a second scan
+counts exactly. A row that matters is expected 48 times and missed below 6: by the Poisson tail, a chance of 3 in 10^15.
+A table without such rows pays for the sample alone.
+
+In `ClusterFeedsTest`, half of 2.2 million rows are one row, and each of 550 batches of 4,000 must hold 1,700 to 2,300 copies of it.
+
+The price is that a group stays within one segment. Beyond about 1 TB we let groups grow rather than the sample, so in a
+source of 40 TB a row with hundreds of thousands of copies can fill batches. Checking the sample on the workers instead
+of the gateway would lift that.
+
+## Running it in Trino
+
+The scan is a table function with row semantics, which Trino runs in the stage that makes the rows. It feeds a collector
+on the node and returns a count; the gateway then asks each node for its findings and checks that count, which exposes a
+restart or a repeated task. One file for each node results, where a file for each split would be thousands.
+
+Trino's operator for table functions holds all of a thread's input in memory before it calls the function (seen in its
+source). We replace that operator for our own functions. There is no seam for it, so we read its factory's private fields.
+
+Exact sums and tie-breaking are rewrites of the plan, not of the text, because only the plan has the types and the inside
+of views. We first meant to refuse `ORDER BY ... LIMIT` unless the order was total. Nothing says that a column is unique,
+so that would have refused `ORDER BY id LIMIT 1000`; sorting ties by the other columns accepts it.
+
+## What it costs
+
+Four one-core nodes on a machine busy with other work (load about 38 on 32 cores), a million rows of 256 floats, 250 MB a node:
+
+| | Wall time | CPU, all nodes |
+|---|---|---|
+| `CREATE MODEL`, the first scan after the load | 7.0 s | 23.1 s |
+| The scan and spool of five runs of 4 batches of 8,192 | 3.3, 2.6, 2.3, 2.4, 2.0 s | |
+| The last three of those `TRAIN` statements, whole | 3.3, 3.2, 2.8 s | 10.4, 9.2, 8.9 s |
+| `SELECT sum(cardinality(signal))`, which only decodes the array | 2.1, 2.3 s | 6.7, 6.2 s |
+
+So sampling costs about what reading the column costs. We had guessed that hashing 1 kB a row would matter; the hash was
+not among a profile's 17 hottest methods, most of which were Trino's decoding of nested Parquet columns. That decoder is
+what to speed up next. Nothing here was measured on more than four nodes.
+
+A filter meant to slow a test's scan to a few seconds (7.5 million SHA-512 calls in a lambda) made it take 103 s.
