@@ -62,8 +62,15 @@ Four one-core nodes on a machine busy with other work (load about 38 on 32 cores
 | The last three of those `TRAIN` statements, whole | 3.3, 3.2, 2.8 s | 10.4, 9.2, 8.9 s |
 | `SELECT sum(cardinality(signal))`, which only decodes the array | 2.1, 2.3 s | 6.7, 6.2 s |
 
-So sampling costs about what reading the column costs. We had guessed that hashing 1 kB a row would matter; the hash was
-not among a profile's 17 hottest methods, most of which were Trino's decoding of nested Parquet columns. That decoder is
-what to speed up next. Nothing here was measured on more than four nodes.
+So sampling costs about what reading the column costs. We had guessed that hashing 1 kB a row would matter. Among a
+profile's 17 hottest methods, the feed's own had 2% of the samples, and Trino's decoding of nested Parquet columns about 40%.
+That decoder copies each page several times, so after these runs we tried smaller pages on it alone (one core, two runs each):
+
+| Page | 4 MB | 1 MB | 256 kB | 64 kB |
+|---|---|---|---|---|
+| MB a second of CPU | 266, 247 | 318, 278 | 350, 440 | 384, 432 |
+
+Arrays are now read in pages of 256 kB; smaller ones would starve scoring of rows. A decoder for dense arrays of floats
+is the next step. Nothing here was measured on more than four nodes.
 
 A filter meant to slow a test's scan to a few seconds (7.5 million SHA-512 calls in a lambda) made it take 103 s.

@@ -26,6 +26,7 @@ import io.trino.spi.connector.ConnectorPageSource;
 import io.trino.spi.connector.MemoryContext;
 import io.trino.spi.connector.SourcePage;
 import io.trino.spi.predicate.TupleDomain;
+import io.trino.spi.type.ArrayType;
 import io.trino.spi.type.RowType;
 import io.trino.spi.type.TypeUtils;
 import java.io.IOException;
@@ -53,6 +54,11 @@ public final class DataFileReader implements ConnectorPageSource {
             .withMaxReadBlockSize(DataSize.of(4, DataSize.Unit.MEGABYTE))
             .withMaxMergeDistance(DataSize.of(64, DataSize.Unit.KILOBYTE))
             .withSmallFileThreshold(DataSize.of(256, DataSize.Unit.KILOBYTE))
+            .build();
+
+    /** Decoding an array takes several copies of a page, and is much faster while they fit in the processor's cache. */
+    private static final ParquetReaderOptions ARRAY_OPTIONS = ParquetReaderOptions.builder(OPTIONS)
+            .withMaxReadBlockSize(DataSize.of(256, DataSize.Unit.KILOBYTE))
             .build();
 
     private final AggregatedMemoryContext memory = AggregatedMemoryContext.newSimpleAggregatedMemoryContext();
@@ -94,7 +100,7 @@ public final class DataFileReader implements ConnectorPageSource {
                     source,
                     DateTimeZone.UTC,
                     memory,
-                    OPTIONS,
+                    columns.stream().anyMatch(column -> column.type() instanceof ArrayType) ? ARRAY_OPTIONS : OPTIONS,
                     failure ->
                             failure instanceof RuntimeException unchecked ? unchecked : new RuntimeException(failure),
                     Optional.empty(),

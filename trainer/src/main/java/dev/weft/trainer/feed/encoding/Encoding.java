@@ -14,7 +14,13 @@ import java.util.Optional;
  * @param skippedRows how many more were left out for their NULL label
  * @param storedRows how many the source's tables held then, from which its later size can be guessed
  */
-public record Encoding(List<Feature> features, Optional<Target> target, Optional<Id> id, long rows, long skippedRows, long storedRows) {
+public record Encoding(
+        List<Feature> features,
+        Optional<Target> target,
+        Optional<Id> id,
+        long rows,
+        long skippedRows,
+        long storedRows) {
     /** Stands for rare, unseen and NULL values in {@link #inputs}. */
     public static final String OTHER = "(other)";
 

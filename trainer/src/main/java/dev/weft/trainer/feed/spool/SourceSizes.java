@@ -16,7 +16,8 @@ final class SourceSizes {
     private record Size(long rows, long storedRows) {}
 
     private final Database database;
-    private final Cache<SourceQuery, Size> counted = CacheBuilder.newBuilder().maximumSize(SOURCES_MAX).build();
+    private final Cache<SourceQuery, Size> counted =
+            CacheBuilder.newBuilder().maximumSize(SOURCES_MAX).build();
 
     SourceSizes(Database database) {
         this.database = database;
