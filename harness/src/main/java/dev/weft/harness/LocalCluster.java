@@ -195,7 +195,7 @@ public final class LocalCluster implements AutoCloseable {
 
         private Builder(int nodes) {
             this.nodes = nodes;
-            this.gateways = Math.min(nodes, 3);
+            this.gateways = nodes < 3 ? 1 : 3;
         }
 
         public Builder gateways(int gateways) {

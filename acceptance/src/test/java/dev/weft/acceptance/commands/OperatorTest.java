@@ -86,6 +86,14 @@ final class OperatorTest {
             assertThat(start.err())
                     .hasLineCount(1)
                     .contains("node-0 did not start", String.valueOf(ports.first()), "in use");
+
+            Command node =
+                    Distribution.weft("node", "--dir=" + dir, "--memory=2G", "--gateways=127.0.0.1:" + ports.first());
+            assertThat(node.exitCode()).isOne();
+            assertThat(node.err().lines().filter(line -> !line.startsWith("WARNING: Using incubator")))
+                    .singleElement()
+                    .asString()
+                    .contains(String.valueOf(ports.first()), "in use");
         }
     }
 

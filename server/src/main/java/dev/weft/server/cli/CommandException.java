@@ -1,6 +1,7 @@
 package dev.weft.server.cli;
 
 import com.google.common.base.Throwables;
+import dev.weft.cluster.base.ClusterException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
@@ -20,6 +21,7 @@ public final class CommandException extends RuntimeException {
     public static String describe(Throwable failure) {
         String text = switch (failure) {
             case CommandException e -> e.getMessage();
+            case ClusterException e -> e.getMessage();
             case SQLException e -> Gateway.describe(e);
             default -> describeCause(Throwables.getRootCause(failure));
         };

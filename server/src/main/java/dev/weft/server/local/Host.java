@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.stream.IntStream;
 
 /** What this machine has to share out among local nodes. */
@@ -55,10 +56,12 @@ final class Host {
         return List.of(has("setsid") ? "setsid" : "nohup");
     }
 
-    static boolean nodePortsAreFree(int port) {
+    /** One of the ports of a node at {@code port} that something else has. */
+    static OptionalInt takenPort(int port) {
         var node = new Address("127.0.0.1", port);
         return IntStream.of(port, node.rpcPort(), node.raftPort(), node.blockPort(), node.sparePort())
-                .allMatch(Host::isFree);
+                .filter(each -> !isFree(each))
+                .findFirst();
     }
 
     private static boolean isFree(int port) {

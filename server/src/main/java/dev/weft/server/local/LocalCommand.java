@@ -50,7 +50,7 @@ public final class LocalCommand {
         @Option(names = "--port", paramLabel = "P", description = "Node i listens on P+i, and uses ports up to P+999.")
         private Integer port;
 
-        @Option(names = "--gateways", paramLabel = "N", description = "How many of the nodes. Default: up to 3.")
+        @Option(names = "--gateways", paramLabel = "N", description = "1, 3 or 5. Default: 3, or 1 for fewer nodes.")
         private Integer gateways;
 
         @Option(names = "--dedicated", description = "The gateways store and compute nothing.")

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -29,6 +30,7 @@ import java.util.stream.IntStream;
 public final class LocalNodes {
     private static final Duration START_LIMIT = Duration.ofMinutes(5);
     private static final Duration STOP_LIMIT = Duration.ofSeconds(15);
+    private static final Duration PORT_LIMIT = Duration.ofSeconds(5);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
     private static final int PROBE_LIMIT_SECONDS = 20;
 
@@ -43,7 +45,8 @@ public final class LocalNodes {
     /** The first port from this one on at which a cluster of so many nodes would find all its ports free. */
     public static int freePort(int from, int nodes) {
         return IntStream.range(from, from + 1000)
-                .filter(first -> IntStream.range(first, first + nodes).allMatch(Host::nodePortsAreFree))
+                .filter(first -> IntStream.range(first, first + nodes)
+                        .allMatch(port -> Host.takenPort(port).isEmpty()))
                 .findFirst()
                 .orElseThrow(() -> new CommandException("no free ports found; choose some with --port"));
     }
@@ -57,7 +60,7 @@ public final class LocalNodes {
     }
 
     /** Launches those of the nodes that are down, and says which they were. */
-    public List<Integer> launch(List<Integer> nodes) throws IOException {
+    public List<Integer> launch(List<Integer> nodes) throws IOException, InterruptedException {
         try (var lockFile = FileChannel.open(dir.resolve("local.lock"), CREATE, WRITE);
                 var _ = lockFile.lock()) {
             List<Integer> down = nodes.stream()
@@ -69,6 +72,7 @@ public final class LocalNodes {
             if (settings.coresPerNode() > 0) {
                 Host.checkCanPin(settings.nodes(), settings.coresPerNode());
             }
+            awaitFreePorts(down);
             settings.write(dir);
             for (int index : down) {
                 process(index).launch(command(index));
@@ -120,6 +124,20 @@ public final class LocalNodes {
                 .map(index -> process(index).running())
                 .flatMap(Optional::stream)
                 .toList();
+    }
+
+    /** A node that has just been killed keeps its ports for a moment. */
+    private void awaitFreePorts(List<Integer> nodes) throws InterruptedException {
+        Instant deadline = Instant.now().plus(PORT_LIMIT);
+        for (int index : nodes) {
+            for (OptionalInt taken; (taken = Host.takenPort(settings.port() + index)).isPresent(); ) {
+                if (Instant.now().isAfter(deadline)) {
+                    throw new CommandException(
+                            process(index).name() + " did not start: port " + taken.getAsInt() + " is in use");
+                }
+                Thread.sleep(POLL_INTERVAL);
+            }
+        }
     }
 
     private void checkStillRunning(List<Integer> nodes) throws IOException {

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * How a local cluster was last started, kept in its folder so that starting it again needs no options.
@@ -33,14 +34,16 @@ public record LocalSettings(
     public LocalSettings {
         require(format == FORMAT, "this local cluster was made by another version of Weft");
         require(nodes >= 1 && nodes <= NODES_MAX, "a local cluster has 1 to " + NODES_MAX + " nodes");
-        require(gateways >= 1 && gateways <= nodes, "--gateways must be from 1 to the number of nodes");
+        require(
+                Set.of(1, 3, 5).contains(gateways) && gateways <= nodes,
+                "--gateways must be 1, 3 or 5, and at most --nodes");
         require(!dedicated || gateways < nodes, "with dedicated gateways, at least one more node is needed");
         require(port >= 1 && port + 999 <= 65535, "--port must be from 1 to 64536");
         require(coresPerNode >= 0 && threads >= 0, "cores and threads cannot be negative");
     }
 
     public static LocalSettings of(int nodes, int port) {
-        return new LocalSettings(FORMAT, nodes, Math.min(nodes, 3), port, false, 0, 0, 0);
+        return new LocalSettings(FORMAT, nodes, nodes < 3 ? 1 : 3, port, false, 0, 0, 0);
     }
 
     static Optional<LocalSettings> read(Path dir) throws IOException {
