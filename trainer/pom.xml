@@ -9,6 +9,11 @@
   <artifactId>weft-trainer</artifactId>
   <description>Jobs, the feed, the block executor, commits, recovery and scoring</description>
 
+  <properties>
+    <!-- The simulation runs its threads as continuations. -->
+    <test.jvm.flags>--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED</test.jvm.flags>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.weft</groupId>

@@ -15,7 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
 /** A node's block executor: starts runs, and hands each the connections that its peers open. */
-public final class Executor implements AutoCloseable {
+public final class Executor implements Engine {
     private static final Logger LOG = Logger.get(Executor.class);
     private static final int BACKLOG = 1024;
 
@@ -39,6 +39,7 @@ public final class Executor implements AutoCloseable {
     }
 
     /** Returns at once. The run plans and loads its tiles, and computes when it is allowed to. */
+    @Override
     public synchronized Run start(RunSpec spec, Host host) {
         runs.values().removeIf(Run::isStopped);
         Run run = new Run(spec, host, handshake);

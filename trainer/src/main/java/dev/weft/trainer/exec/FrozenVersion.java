@@ -19,7 +19,7 @@ public final class FrozenVersion implements AutoCloseable {
     private final Runnable release;
     private final AtomicBoolean closed = new AtomicBoolean();
 
-    FrozenVersion(long number, List<Tile> tiles, Runnable release) {
+    public FrozenVersion(long number, List<Tile> tiles, Runnable release) {
         this.number = number;
         this.tiles = tiles;
         this.release = release;

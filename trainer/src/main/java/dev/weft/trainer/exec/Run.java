@@ -20,7 +20,7 @@ import java.util.concurrent.LinkedBlockingQueue;
  * This node's part in one epoch of a job. It holds nothing that cannot be recomputed, so it never repairs anything:
  * on any failure it stops, and the job starts another run from the last committed version.
  */
-public final class Run implements AutoCloseable {
+public final class Run implements Engine.Running, AutoCloseable {
     private final RunSpec spec;
     private final Host host;
     private final Pool pool;
@@ -52,11 +52,13 @@ public final class Run implements AutoCloseable {
      * Lets the run go as far as an iteration. A version to keep must be named no later than the call that reaches it.
      * Calls may repeat or overtake each other.
      */
+    @Override
     public void allow(long upToIteration, Collection<Long> versionsToKeep) {
         agenda.allow(upToIteration, versionsToKeep);
     }
 
     /** As of the end of the latest iteration, so that the difference of two covers whole iterations. */
+    @Override
     public Profile profile() {
         return profile;
     }

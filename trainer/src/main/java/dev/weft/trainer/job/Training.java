@@ -9,6 +9,7 @@ import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.store.PinnedSnapshot;
 import dev.weft.store.Store;
+import dev.weft.trainer.exec.Engine;
 import dev.weft.trainer.feed.Feeds;
 import dev.weft.trainer.feed.Source;
 import dev.weft.trainer.job.agent.Agents;
@@ -29,6 +30,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Semaphore;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 
 /** Training on one node: agents if it computes, and drivers if it is a gateway. The methods are for gateways. */
 public final class Training implements AutoCloseable {
@@ -50,12 +52,17 @@ public final class Training implements AutoCloseable {
 
     /** @param memoryBytes what this node may spend on training */
     public Training(ClusterNode cluster, Store store, Feeds feeds, int threads, long memoryBytes) {
+        this(cluster, store, feeds, () -> Agents.listen(cluster), threads, memoryBytes);
+    }
+
+    public Training(
+            ClusterNode cluster, Store store, Feeds feeds, Supplier<Engine> engine, int threads, long memoryBytes) {
         this.cluster = cluster;
         this.store = store;
         this.feeds = feeds;
         this.layouts = new Layouts(cluster.membership(), cluster.catalog());
         this.agents = cluster.self().computes()
-                ? Optional.of(new Agents(cluster, store, feeds, threads, memoryBytes))
+                ? Optional.of(new Agents(cluster, store, feeds, engine.get(), threads, memoryBytes))
                 : Optional.empty();
         this.drivers =
                 cluster.self().gateway() ? Optional.of(new Drivers(cluster, store, feeds, layouts)) : Optional.empty();

@@ -10,10 +10,9 @@ import dev.weft.store.Store;
 import dev.weft.store.StoreException;
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Rect;
-import dev.weft.trainer.exec.Executor;
+import dev.weft.trainer.exec.Engine;
 import dev.weft.trainer.exec.FrozenVersion;
 import dev.weft.trainer.exec.Host;
-import dev.weft.trainer.exec.Run;
 import dev.weft.trainer.exec.RunSpec;
 import dev.weft.trainer.feed.BatchReader;
 import dev.weft.trainer.job.protocol.Assignment;
@@ -43,7 +42,7 @@ final class Agent implements Host, AutoCloseable {
     private final Supplier<Contents> startingVersion;
     private final Map<Long, Lease> leases = new ConcurrentHashMap<>();
 
-    private Run run;
+    private Engine.Running run;
     private Thread reporting;
     private long lastKept = -1;
     private volatile long permitted;
@@ -61,8 +60,8 @@ final class Agent implements Host, AutoCloseable {
     }
 
     /** @param unwanted called when the driver has no more use for the run, or cannot be found */
-    synchronized void start(Executor executor, RunSpec spec, Runnable unwanted) {
-        Run started = executor.start(spec, this);
+    synchronized void start(Engine executor, RunSpec spec, Runnable unwanted) {
+        Engine.Running started = executor.start(spec, this);
         run = started;
         reporting = Thread.ofVirtual().name("reporter-" + assignment.run()).start(() -> {
             try {

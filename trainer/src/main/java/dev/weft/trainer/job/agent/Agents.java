@@ -5,6 +5,7 @@ import dev.weft.algebra.Program;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.store.Store;
+import dev.weft.trainer.exec.Engine;
 import dev.weft.trainer.exec.Executor;
 import dev.weft.trainer.exec.RunSpec;
 import dev.weft.trainer.feed.Feeds;
@@ -30,7 +31,7 @@ public final class Agents implements AutoCloseable {
     private final Feeds feeds;
     private final int threads;
     private final long memoryBytes;
-    private final Executor executor;
+    private final Engine executor;
     private final Speedometer speedometer;
     private final Map<Long, Agent> byJob = new ConcurrentHashMap<>();
     private final Map<Long, Long> bytesByJob = new ConcurrentHashMap<>();
@@ -41,18 +42,13 @@ public final class Agents implements AutoCloseable {
             .<Long, Long>build()
             .asMap();
 
-    public Agents(ClusterNode cluster, Store store, Feeds feeds, int threads, long memoryBytes) {
+    public Agents(ClusterNode cluster, Store store, Feeds feeds, Engine executor, int threads, long memoryBytes) {
         this.cluster = cluster;
         this.store = store;
         this.feeds = feeds;
         this.threads = threads;
         this.memoryBytes = memoryBytes;
-        int port = cluster.self().address().blockPort();
-        try {
-            this.executor = new Executor(new InetSocketAddress(cluster.bindAddress(), port), cluster.handshake());
-        } catch (IOException e) {
-            throw new ClusterException("Cannot listen on port %d: %s".formatted(port, e.getMessage()), e);
-        }
+        this.executor = executor;
         this.speedometer = new Speedometer(byJob::isEmpty);
         cluster.rpc()
                 .handle(
@@ -65,6 +61,16 @@ public final class Agents implements AutoCloseable {
             return null;
         });
         cluster.membership().publish(Capacity.NAME, this::capacity);
+    }
+
+    /** Opens the executor's port. */
+    public static Engine listen(ClusterNode cluster) {
+        int port = cluster.self().address().blockPort();
+        try {
+            return new Executor(new InetSocketAddress(cluster.bindAddress(), port), cluster.handshake());
+        } catch (IOException e) {
+            throw new ClusterException("Cannot listen on port %d: %s".formatted(port, e.getMessage()), e);
+        }
     }
 
     private Capacity capacity() {

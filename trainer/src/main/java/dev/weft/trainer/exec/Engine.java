@@ -1,0 +1,18 @@
+package dev.weft.trainer.exec;
+
+import java.io.Closeable;
+import java.util.Collection;
+
+/** All that a job asks of the {@link Executor}, so that a simulation can run jobs without arithmetic or sockets. */
+public interface Engine extends Closeable {
+    /** See {@link Run}. */
+    interface Running {
+        void allow(long upToIteration, Collection<Long> versionsToKeep);
+
+        Profile profile();
+
+        void close();
+    }
+
+    Running start(RunSpec spec, Host host);
+}
