@@ -1,0 +1,158 @@
+package dev.weft.faults;
+
+import dev.weft.faults.check.History;
+import dev.weft.faults.check.Report;
+import dev.weft.faults.nemesis.Kind;
+import dev.weft.faults.nemesis.Nemesis;
+import dev.weft.faults.record.Event;
+import dev.weft.faults.record.FaultLog;
+import dev.weft.faults.record.Recorder;
+import dev.weft.faults.rig.Rig;
+import dev.weft.faults.rig.Sandbox;
+import dev.weft.faults.workload.Gateway;
+import dev.weft.faults.workload.Shape;
+import dev.weft.faults.workload.Workload;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(name = "weft faults", mixinStandardHelpOptions = true, sortOptions = false, showDefaultValues = true, description = {
+    "Trains, reads and writes while nodes fail, records all that the clients send and get back, and checks the record"
+        + " against each promise. Exits with 1 if one is broken.",
+    "By default it starts a cluster here and draws faults from a seed. As root, with nftables and xfsprogs installed,"
+        + " these include partitions, power loss and full or failing disks."})
+public final class Faults implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec;
+
+    @Option(names = "--seed", description = "For the faults and the model.")
+    private long seed = new Random().nextInt(1_000_000);
+
+    @Option(names = "--seconds", description = "For how long faults happen.")
+    private int seconds = 300;
+
+    @Option(names = "--faults", description = "Stop earlier, after this many faults.")
+    private int faults = Integer.MAX_VALUE;
+
+    @Option(names = "--nodes", description = "Three of them are gateways.")
+    private int nodes = 7;
+
+    @Option(names = "--kinds", split = ",", description = "Only these: ${COMPLETION-CANDIDATES}.")
+    private List<Kind> kinds;
+
+    @Option(names = "--storms", description = "The share of episodes with several faults at once.")
+    private double stormShare = 0.5;
+
+    @Option(names = "--dir", description = "A new folder for the logs and the record. Default: a temporary one.")
+    private Path dir;
+
+    @Option(names = "--server", split = ",", paramLabel = "URL", description = "Use the gateways of a running cluster, and inject nothing.")
+    private List<URI> servers;
+
+    @Option(names = "--record", paramLabel = "FILE", description = "Where the record goes. Default: record.jsonl in the folder.")
+    private Path record;
+
+    @Option(names = "--check", paramLabel = "FILE", description = "Only check this record.")
+    private Path check;
+
+    @Option(names = "--fault-log", paramLabel = "FILE", description = "Faults that someone else injected, as lines of 'unix-seconds kind nodes'.")
+    private Path faultLog;
+
+    @Option(names = "--width", description = "Of the model's three hidden layers.")
+    private int width = 192;
+
+    @Option(names = "--batch-size")
+    private int batchSize = 512;
+
+    @Option(names = "--iterations", description = "Of each model, and of the run without faults.")
+    private int iterations = 400;
+
+    @Option(names = "--commit-every")
+    private int commitEvery = 10;
+
+    public static void main(String[] arguments) {
+        System.exit(new CommandLine(new Faults()).setExecutionExceptionHandler((failure, _, _) -> {
+            System.err.println("weft faults: " + failure);
+            return 2;
+        }).execute(arguments));
+    }
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        if (check != null) {
+            return check(check);
+        }
+        if (servers == null && !Sandbox.isInside() && Sandbox.isPossible()) {
+            return Sandbox.enter(spec.commandLine().getParseResult().originalArgs());
+        }
+        Path folder = (dir == null ? Files.createTempDirectory("weft-faults-") : Files.createDirectories(dir)).toAbsolutePath();
+        Path file = record == null ? folder.resolve("record.jsonl") : record;
+        System.out.println("Seed " + seed + ". The record is " + file);
+        try (var recorder = new Recorder(file)) {
+            try {
+                if (servers == null) {
+                    breakOwnCluster(folder, recorder);
+                } else {
+                    watchCluster(recorder);
+                }
+            } catch (IllegalStateException | AssertionError e) {
+                recorder.trouble(e.getMessage());
+            }
+        }
+        return check(file);
+    }
+
+    private void breakOwnCluster(Path folder, Recorder recorder) throws InterruptedException {
+        List<Kind> wanted = kinds == null ? List.of(Kind.values()) : kinds;
+        List<Kind> possible = wanted.stream().filter(kind -> Sandbox.isInside() || !kind.needsSandbox()).toList();
+        if (possible.size() < wanted.size()) {
+            System.out.println("Without root, nftables and xfsprogs the only faults are " + possible);
+        }
+        if (nodes <= Rig.GATEWAYS || possible.isEmpty()) {
+            throw new IllegalArgumentException("A run needs four nodes or more, and a kind of fault that is possible here");
+        }
+        try (var rig = new Rig(nodes, folder)) {
+            Workload workload = workload(IntStream.range(0, Rig.GATEWAYS).mapToObj(rig::url).toList(), recorder);
+            workload.runWithoutFaults(nodes);
+            workload.start();
+            workload.auditDisks(rig::disksHolding);
+            new Nemesis(rig, workload, recorder, seed, possible, stormShare).run(faults, recorder.now() + seconds * 1000L);
+            workload.finish();
+        }
+    }
+
+    private void watchCluster(Recorder recorder) throws InterruptedException {
+        Workload workload = workload(servers, recorder);
+        workload.runWithoutFaults(workload.countNodes());
+        workload.start();
+        System.out.println("READY: inject faults for " + seconds + " s, then leave every node up");
+        Thread.sleep(Duration.ofSeconds(seconds));
+        System.out.println("Finishing");
+        workload.finish();
+    }
+
+    private Workload workload(List<URI> urls, Recorder recorder) {
+        List<Gateway> gateways = IntStream.range(0, urls.size()).mapToObj(index -> new Gateway("node" + index, urls.get(index))).toList();
+        return new Workload(gateways, recorder, seed, new Shape(width, batchSize, iterations, commitEvery));
+    }
+
+    private int check(Path file) throws IOException {
+        List<Event> events = new ArrayList<>(Recorder.read(file));
+        if (faultLog != null) {
+            events.addAll(FaultLog.parse(Files.readAllLines(faultLog)));
+        }
+        return Report.print(History.of(events), System.out) ? 0 : 1;
+    }
+}

@@ -1,0 +1,80 @@
+package dev.weft.faults.check;
+
+import dev.weft.faults.record.Ask;
+import dev.weft.faults.record.Effect;
+import dev.weft.faults.record.Event;
+import dev.weft.faults.record.Event.Call;
+import dev.weft.faults.record.Event.Fault;
+import dev.weft.faults.record.Event.Setup;
+import dev.weft.faults.record.Event.Trouble;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** A record, sorted by start. */
+public record History(Setup setup, List<Call> calls, List<Fault> faults, List<Trouble> troubles) {
+    /** What a read of a model without versions sees. */
+    static final long NO_VERSION = -1;
+
+    record Commit(String model, long version) {}
+
+    public static History of(List<Event> events) {
+        if (events.isEmpty() || !(events.getFirst() instanceof Setup setup) || setup.format() != Setup.FORMAT) {
+            throw new IllegalArgumentException("This is not a record of format " + Setup.FORMAT);
+        }
+        return new History(setup,
+                all(events, Call.class).sorted(Comparator.comparingLong(Call::start)).toList(),
+                all(events, Fault.class).sorted(Comparator.comparingLong(Fault::start)).toList(),
+                all(events, Trouble.class).toList());
+    }
+
+    private static <T> Stream<T> all(List<Event> events, Class<T> type) {
+        return events.stream().filter(type::isInstance).map(type::cast);
+    }
+
+    List<Call> answers(Ask... asks) {
+        List<Ask> wanted = List.of(asks);
+        return calls.stream().filter(call -> call.succeeded() && wanted.contains(call.ask())).toList();
+    }
+
+    /** The answers that tell which version is the latest. */
+    List<Call> sightings() {
+        return answers(Ask.BLOCKS, Ask.PREDICT, Ask.VERSIONS, Ask.TRAIN).stream()
+                .filter(call -> call.argument() == Call.NO_ARGUMENT).toList();
+    }
+
+    static long versionSeen(Call call) {
+        int column = call.ask() == Ask.TRAIN ? 1 : 0;
+        return call.rows().stream().mapToLong(row -> number(row, column)).max().orElse(NO_VERSION);
+    }
+
+    /** When each version that anyone listed was committed, by the cluster's clock. */
+    Map<Commit, Long> commitTimes() {
+        Map<Commit, Long> times = new HashMap<>();
+        for (Call call : answers(Ask.VERSIONS)) {
+            call.rows().forEach(row -> times.put(new Commit(call.subject(), number(row, 0)), number(row, 3)));
+        }
+        return times;
+    }
+
+    /** Whether the fault leaves no group that has most of the gateways and most of all nodes. */
+    boolean leavesNoMajority(Fault fault) {
+        if (!fault.effect().silences()) {
+            return false;
+        }
+        int nodes = fault.nodes().size();
+        int gateways = (int) fault.nodes().stream().filter(setup.gateways()::contains).count();
+        boolean restMayCommit = isMajority(setup.nodes() - nodes, setup.gateways().size() - gateways);
+        return !restMayCommit && !(fault.effect() == Effect.CUT_OFF && isMajority(nodes, gateways));
+    }
+
+    private boolean isMajority(int nodes, int gateways) {
+        return 2 * nodes > setup.nodes() && 2 * gateways > setup.gateways().size();
+    }
+
+    static long number(List<String> row, int column) {
+        return Long.parseLong(row.get(column));
+    }
+}

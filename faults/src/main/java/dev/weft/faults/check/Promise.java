@@ -1,0 +1,40 @@
+package dev.weft.faults.check;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** What a record is checked for. See docs/guarantees.md. */
+public enum Promise {
+    TWO_COPIES("every block of a committed version is on two machines", CopyRules::twoCopies),
+    ONE_VERSION_TO_A_READ("a read returns one version, whole", ContentRules::oneVersionToARead),
+    NEVER_BACKWARDS("versions never go backwards", OrderRules::neverBackwards),
+    NO_FORK("a version number has one content", ContentRules::noFork),
+    SAME_BITS("every version and loss equals the run without faults", ContentRules::sameBits),
+    NO_MINORITY_COMMIT("a minority commits nothing", OrderRules::noMinorityCommit),
+    SOURCE_UNCHANGED("tables hold what was written, and nothing else", TableRules::unchanged),
+    WRITES_KEPT("no confirmed write is lost or doubled", TableRules::writesKept),
+    NOTHING_LOST("no file is reported lost", CopyRules::nothingLost),
+    STALLS_EXPLAINED("a stalled job says why", ProgressRules::stallsExplained),
+    RECOVERS("jobs finish, statements end and nodes stay up", ProgressRules::recovers);
+
+    private final String text;
+
+    private final BiConsumer<History, Consumer<String>> rule;
+
+    Promise(String text, BiConsumer<History, Consumer<String>> rule) {
+        this.text = text;
+        this.rule = rule;
+    }
+
+    public String text() {
+        return text;
+    }
+
+    public List<String> violationsIn(History history) {
+        List<String> violations = new ArrayList<>();
+        rule.accept(history, violations::add);
+        return violations.stream().distinct().toList();
+    }
+}

@@ -1,0 +1,95 @@
+package dev.weft.faults.check;
+
+
+import dev.weft.faults.record.Ask;
+import dev.weft.faults.record.Effect;
+import dev.weft.faults.record.Event.Fault;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+
+/** How long each episode of faults held up training and reads. */
+final class Recoveries {
+    private static final long READ_TARGET_MILLIS = 10_000;
+    private static final long KILL_TARGET_MILLIS = 15_000;
+    private static final long SILENCE_TARGET_MILLIS = 30_000;
+
+    /**
+     * The longest waits for a commit, and for a read of the model at a gateway that was left alone, up to the next
+     * episode. They count from the start of a fault that the cluster should ride out, and otherwise from the end.
+     */
+    record Recovery(String label, List<Fault> faults, boolean ridesOut, long trainingMillis, long readMillis) {
+        boolean missesTarget() {
+            Effect effect = faults.getFirst().effect();
+            long target = effect == Effect.DOWN || effect == Effect.ERASED ? KILL_TARGET_MILLIS : SILENCE_TARGET_MILLIS;
+            return ridesOut && (trainingMillis > target || readMillis > READ_TARGET_MILLIS);
+        }
+    }
+
+    private final History history;
+    private final NavigableSet<Long> commits;
+    private final Map<String, NavigableSet<Long>> reads = new HashMap<>();
+
+    private Recoveries(History history) {
+        this.history = history;
+        commits = new TreeSet<>(history.commitTimes().values());
+        history.answers(Ask.BLOCKS, Ask.PREDICT, Ask.VERSIONS).forEach(call -> reads.computeIfAbsent(call.gateway(), _ -> new TreeSet<>()).add(call.end()));
+    }
+
+    static List<Recovery> in(History history) {
+        var recoveries = new Recoveries(history);
+        List<List<Fault>> episodes = episodes(history.faults());
+        List<Recovery> all = new ArrayList<>();
+        for (int index = 0; index < episodes.size(); index++) {
+            long until = index + 1 < episodes.size() ? episodes.get(index + 1).getFirst().start() : end(episodes.get(index));
+            all.add(recoveries.measure(episodes.get(index), until));
+        }
+        return all;
+    }
+
+    /** Faults that overlap are one episode. */
+    private static List<List<Fault>> episodes(List<Fault> faults) {
+        List<List<Fault>> episodes = new ArrayList<>();
+        for (Fault fault : faults) {
+            if (episodes.isEmpty() || fault.start() > end(episodes.getLast())) {
+                episodes.add(new ArrayList<>());
+            }
+            episodes.getLast().add(fault);
+        }
+        return episodes;
+    }
+
+    private static long end(List<Fault> episode) {
+        return episode.stream().mapToLong(Fault::end).max().orElseThrow();
+    }
+
+    private Recovery measure(List<Fault> episode, long until) {
+        Fault first = episode.getFirst();
+        // Two nodes can be both holders of a file, and then training must wait for one of them.
+        boolean ridesOut = episode.size() == 1 && first.nodes().size() == 1;
+        long from = ridesOut ? first.start() : end(episode);
+        long read = history.setup().gateways().stream()
+                .filter(gateway -> !ridesOut || !first.nodes().contains(gateway))
+                .mapToLong(gateway -> longestWait(reads.getOrDefault(gateway, new TreeSet<>()), from, until)).max().orElse(0);
+        String label = (episode.size() == 1 ? first.kind() : "several at once") + (ridesOut ? "" : " (from its end)");
+        return new Recovery(label, episode, ridesOut, longestWait(commits, from, until), read);
+    }
+
+    /** A wait that the next episode interrupts counts up to there. The last one counts until it is over. */
+    private long longestWait(NavigableSet<Long> moments, long from, long until) {
+        boolean isLast = until > history.faults().getLast().start();
+        long longest = 0;
+        long previous = from;
+        for (long moment : moments.tailSet(from, false)) {
+            longest = Math.max(longest, (isLast ? moment : Math.min(moment, until)) - previous);
+            if (moment >= until) {
+                break;
+            }
+            previous = moment;
+        }
+        return longest;
+    }
+}

@@ -1,0 +1,2 @@
+/** Pure rules that judge a record against the promises. */
+package dev.weft.faults.check;

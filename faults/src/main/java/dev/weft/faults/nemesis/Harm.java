@@ -1,0 +1,37 @@
+package dev.weft.faults.nemesis;
+
+import dev.weft.faults.record.Effect;
+
+/** What a fault does. {@link Strike} carries it out. */
+enum Harm {
+    KILL(Effect.DOWN, false),
+    POWER_LOSS(Effect.DOWN, true),
+    PAUSE(Effect.PAUSED, false),
+    SLOW(Effect.DEGRADED, false),
+    WIPE(Effect.ERASED, false),
+    OLD_DISK(Effect.ERASED, false),
+    FLIP_FILES(Effect.CORRUPTED, false),
+    FLIP_CATALOG(Effect.ERASED, false),
+    FILL(Effect.DEGRADED, true),
+    FAIL_DISK(Effect.CORRUPTED, true),
+    CUT(Effect.CUT_OFF, true),
+    CUT_ONE_WAY(Effect.CUT_OFF, true),
+    CUT_ONE_LINK(Effect.DEGRADED, true),
+    FLAP(Effect.DEGRADED, true),
+    LOSE_PACKETS(Effect.DEGRADED, true);
+
+    final Effect effect;
+    final boolean needsSandbox;
+
+    Harm(Effect effect, boolean needsSandbox) {
+        this.effect = effect;
+        this.needsSandbox = needsSandbox;
+    }
+
+    boolean isInNetwork() {
+        return switch (this) {
+            case CUT, CUT_ONE_WAY, CUT_ONE_LINK, FLAP, LOSE_PACKETS -> true;
+            default -> false;
+        };
+    }
+}

@@ -1,0 +1,54 @@
+package dev.weft.faults.nemesis;
+
+import java.util.Locale;
+
+/** The faults that can be drawn: what each does, to whom, for how many seconds, and how often relative to the others. */
+public enum Kind {
+    KILL_WORKER(Harm.KILL, Victims.WORKER, 0, 3, 5),
+    KILL_GATEWAY(Harm.KILL, Victims.FOLLOWER, 0, 3, 3),
+    KILL_LEADER(Harm.KILL, Victims.LEADER, 0, 3, 5),
+    KILL_ALL(Harm.KILL, Victims.ALL, 0, 1, 1),
+    POWER_LOSS(Harm.POWER_LOSS, Victims.ANY, 0, 3, 4),
+    POWER_LOSS_ALL(Harm.POWER_LOSS, Victims.ALL, 0, 1, 2),
+    PAUSE(Harm.PAUSE, Victims.ANY, 1, 12, 8),
+    PAUSE_LEADER(Harm.PAUSE, Victims.LEADER, 1, 12, 8),
+    PAUSE_LONG(Harm.PAUSE, Victims.ANY, 65, 75, 1),
+    SLOW_NODE(Harm.SLOW, Victims.ANY, 4, 10, 4),
+    WIPED_DISK(Harm.WIPE, Victims.ANY, 0, 2, 4),
+    OLD_DISK(Harm.OLD_DISK, Victims.ANY, 0, 2, 4),
+    FLIPPED_FILES(Harm.FLIP_FILES, Victims.ANY, 2, 4, 4),
+    FLIPPED_CATALOG(Harm.FLIP_CATALOG, Victims.FOLLOWER, 0, 1, 2),
+    FULL_DISK(Harm.FILL, Victims.ANY, 4, 12, 4),
+    FAILING_DISK(Harm.FAIL_DISK, Victims.ANY, 3, 10, 3),
+    CUT_NODE(Harm.CUT, Victims.ANY, 2, 12, 6),
+    CUT_LEADER(Harm.CUT, Victims.LEADER, 2, 12, 6),
+    CUT_MINORITY(Harm.CUT, Victims.MINORITY, 4, 12, 4),
+    CUT_GATEWAYS(Harm.CUT, Victims.GATEWAYS_IN_MINORITY, 14, 20, 3),
+    ONE_WAY(Harm.CUT_ONE_WAY, Victims.ANY, 2, 12, 6),
+    ONE_LINK(Harm.CUT_ONE_LINK, Victims.ANY, 4, 14, 5),
+    FLAPPING(Harm.FLAP, Victims.ANY, 6, 14, 5),
+    PACKET_LOSS(Harm.LOSE_PACKETS, Victims.ANY, 4, 10, 3);
+
+    final Harm harm;
+    final Victims victims;
+    final int minSeconds;
+    final int maxSeconds;
+    final int weight;
+
+    Kind(Harm harm, Victims victims, int minSeconds, int maxSeconds, int weight) {
+        this.harm = harm;
+        this.victims = victims;
+        this.minSeconds = minSeconds;
+        this.maxSeconds = maxSeconds;
+        this.weight = weight;
+    }
+
+    public boolean needsSandbox() {
+        return harm.needsSandbox;
+    }
+
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+}

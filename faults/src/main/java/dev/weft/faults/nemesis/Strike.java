@@ -1,0 +1,137 @@
+package dev.weft.faults.nemesis;
+
+import dev.weft.faults.record.Event.Fault;
+import dev.weft.faults.record.Recorder;
+import dev.weft.faults.rig.Disk;
+import dev.weft.faults.rig.Network;
+import dev.weft.faults.rig.Node;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+
+/** One fault, from the harm to its undoing. The recorded span is the time in which it was fully in force. */
+final class Strike {
+    private final Kind kind;
+    private final List<Node> victims;
+    private final List<Node> others;
+    private final Random random;
+    private final Recorder recorder;
+    private final long millis;
+
+    Strike(Kind kind, List<Node> victims, List<Node> nodes, Random random, Recorder recorder) {
+        this.kind = kind;
+        this.victims = victims;
+        this.others = nodes.stream().filter(node -> !victims.contains(node)).toList();
+        this.random = random;
+        this.recorder = recorder;
+        millis = random.nextLong(kind.minSeconds * 1000L, kind.maxSeconds * 1000L);
+    }
+
+    Kind kind() {
+        return kind;
+    }
+
+    /** Two faults can share the network, but not a process or a disk, and only one may destroy copies. */
+    boolean clashesWith(Strike other) {
+        if (kind.harm.effect.destroysCopies() && other.kind.harm.effect.destroysCopies()) {
+            return true;
+        }
+        return !kind.harm.isInNetwork() && !other.kind.harm.isInNetwork() && victims.stream().anyMatch(other.victims::contains);
+    }
+
+    void run() {
+        switch (kind.harm) {
+            case KILL -> whileDead(_ -> {});
+            case WIPE -> whileDead(Disk::wipe);
+            case OLD_DISK -> whileDead(Disk::restoreBackup);
+            case FLIP_CATALOG -> whileDead(disk -> disk.flipBits("cluster", 3, random));
+            case POWER_LOSS -> {
+                // Frozen first, so that no node lives to see its disk go.
+                Node.pause(victims);
+                victims.parallelStream().forEach(node -> node.disk().halt());
+                whileDead(Disk::recover);
+            }
+            case FAIL_DISK -> {
+                onDisks(Disk::halt);
+                hold(() -> {});
+                Node.kill(victims);
+                onDisks(Disk::recover);
+                victims.forEach(Node::start);
+            }
+            case FLIP_FILES -> {
+                onDisks(disk -> disk.flipBits("store", 40, random));
+                hold(() -> {});
+            }
+            case FILL -> {
+                hold(() -> onDisks(Disk::fill));
+                onDisks(Disk::unfill);
+            }
+            case PAUSE -> {
+                Node.pause(victims);
+                hold(() -> {});
+                Node.resume(victims);
+            }
+            case SLOW -> hold(() -> {
+                Node.pause(victims);
+                sleep(700);
+                Node.resume(victims);
+            });
+            case CUT -> holdUntilHealed(cut(others, 100));
+            case CUT_ONE_WAY -> holdUntilHealed(random.nextBoolean() ? Network.drop(victims, others, 100) : Network.drop(others, victims, 100));
+            case CUT_ONE_LINK -> holdUntilHealed(cut(List.of(others.get(random.nextInt(others.size()))), 100));
+            case LOSE_PACKETS -> holdUntilHealed(cut(others, 20));
+            case FLAP -> hold(() -> {
+                Runnable heal = cut(others, 100);
+                sleep(random.nextLong(300, 3000));
+                heal.run();
+                sleep(random.nextLong(200, 1500));
+            });
+        }
+    }
+
+    private void whileDead(Consumer<Disk> harm) {
+        Node.kill(victims);
+        long start = recorder.now();
+        onDisks(harm);
+        holdFrom(start, () -> {});
+        victims.forEach(Node::start);
+    }
+
+    private void onDisks(Consumer<Disk> action) {
+        victims.forEach(node -> action.accept(node.disk()));
+    }
+
+    private Runnable cut(List<Node> from, int percent) {
+        Runnable outward = Network.drop(victims, from, percent);
+        Runnable inward = Network.drop(from, victims, percent);
+        return () -> {
+            outward.run();
+            inward.run();
+        };
+    }
+
+    private void holdUntilHealed(Runnable heal) {
+        hold(() -> {});
+        heal.run();
+    }
+
+    private void hold(Runnable repeated) {
+        holdFrom(recorder.now(), repeated);
+    }
+
+    private void holdFrom(long start, Runnable repeated) {
+        List<String> names = victims.stream().map(Node::name).toList();
+        System.out.printf("%tT  %s of %s for %.1f s%n", start, kind, names, millis / 1e3);
+        do {
+            repeated.run();
+            sleep(100);
+        } while (recorder.now() < start + millis);
+        recorder.add(new Fault(kind.toString(), kind.harm.effect, names, start, recorder.now()));
+    }
+
+    static void sleep(long millis) {
+        LockSupport.parkNanos(Duration.ofMillis(millis).toNanos());
+    }
+}

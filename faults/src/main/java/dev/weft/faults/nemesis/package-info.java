@@ -1,0 +1,2 @@
+/** Faults, and the seeded schedule that draws them. */
+package dev.weft.faults.nemesis;

@@ -1,0 +1,25 @@
+package dev.weft.faults.record;
+
+/** What the checker needs to know about a kind of fault. */
+public enum Effect {
+    /** The nodes are dead, and come back with all that they had synced. */
+    DOWN,
+    /** The nodes are dead, and come back without some of what they had synced. */
+    ERASED,
+    /** The nodes are frozen. */
+    PAUSED,
+    /** No call between these nodes and the rest gets an answer. */
+    CUT_OFF,
+    /** The nodes run, but some of their files are corrupt or unreadable. */
+    CORRUPTED,
+    /** The nodes run, but badly or only now and then. */
+    DEGRADED;
+
+    public boolean silences() {
+        return this != CORRUPTED && this != DEGRADED;
+    }
+
+    public boolean destroysCopies() {
+        return this == ERASED || this == CORRUPTED;
+    }
+}

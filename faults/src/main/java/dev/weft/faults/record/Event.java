@@ -1,0 +1,50 @@
+package dev.weft.faults.record;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+
+/** One line of a record. Times are Unix milliseconds on the recorder's clock. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "event")
+@JsonSubTypes({
+    @JsonSubTypes.Type(Event.Setup.class), @JsonSubTypes.Type(Event.Call.class),
+    @JsonSubTypes.Type(Event.Fault.class), @JsonSubTypes.Type(Event.Trouble.class)})
+public sealed interface Event {
+    /** The first line. Every model of the run is trained to {@code target}. */
+    record Setup(int format, long seed, int nodes, List<String> gateways, int target) implements Event {
+        public static final int FORMAT = 1;
+    }
+
+    /**
+     * A statement and its outcome. {@code subject} is a model or a table, and {@link Ask} says what {@code argument}
+     * and the columns mean. With an {@code error}, a change may or may not have been made.
+     */
+    record Call(String client, String gateway, Ask ask, String subject, long argument, String sql,
+            long start, long end, List<List<String>> rows, String error) implements Event {
+        /** The client that reads the run without faults. */
+        public static final String REFERENCE = "reference";
+
+        /** The client that reads once the faults are over and the cluster says that it is well. */
+        public static final String LAST = "last";
+
+        public static final long NO_ARGUMENT = -1;
+
+        public boolean succeeded() {
+            return error == null;
+        }
+
+        public String describe() {
+            return "%s's %s of %s at %s (%d to %d)".formatted(client, ask, subject, gateway, start, end);
+        }
+    }
+
+    /** In force from {@code start} to {@code end}. A partition's nodes are one of its two sides. */
+    record Fault(String kind, Effect effect, List<String> nodes, long start, long end) implements Event {
+        public boolean overlaps(long from, long to) {
+            return start <= to && from <= end;
+        }
+    }
+
+    /** Something that no fault excuses: a node that exits by itself, or a cluster that does not recover. */
+    record Trouble(long at, String what) implements Event {}
+}

@@ -1,0 +1,25 @@
+package dev.weft.faults.record;
+
+/** What the writers write: the workload and the checker agree on it, and the database has no say. */
+public final class Rows {
+    private static final int FIRST_BATCH_ROWS = 2000;
+    private static final int LATER_BATCH_ROWS = 3;
+    private static final int CLASSES = 7;
+
+    /** {@link #label} in SQL. */
+    public static final String LABEL = "id * id % 1009 % " + CLASSES;
+
+    private Rows() {}
+
+    public static int inBatch(long batch) {
+        return batch == 0 ? FIRST_BATCH_ROWS : LATER_BATCH_ROWS;
+    }
+
+    public static long firstId(long batch) {
+        return batch == 0 ? 0 : FIRST_BATCH_ROWS + batch * LATER_BATCH_ROWS;
+    }
+
+    public static long label(long id) {
+        return id * id % 1009 % CLASSES;
+    }
+}

@@ -1,0 +1,124 @@
+package dev.weft.faults.rig;
+
+import static dev.weft.faults.rig.Sandbox.shell;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.StandardOpenOption;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+
+/** A node's files. Inside the sandbox they have an ext4 file system of their own, which can fill up or lose power. */
+public final class Disk {
+    private final Path root;
+    private final Path image;
+    private final Path backup;
+    private final Path logs;
+    private boolean halted;
+
+    Disk(Path root, Path logs) {
+        this.root = root;
+        this.logs = logs;
+        image = Path.of(root + ".image");
+        backup = Path.of(root + ".backup");
+        shell("mkdir -p '%s' '%s'", root, logs);
+        if (Sandbox.isInside()) {
+            shell("truncate -s 3G '%1$s'; mkfs.ext4 -q -m 0 '%1$s'; mount -o loop '%1$s' '%2$s'", image, root);
+        }
+        wipe();
+    }
+
+    Path data() {
+        return root.resolve("data");
+    }
+
+    /** The logs are kept elsewhere, so that they outlive whatever happens here. */
+    public synchronized void wipe() {
+        shell("rm -rf '%1$s'; mkdir '%1$s'; ln -s '%2$s' '%1$s/logs'", data(), logs);
+    }
+
+    /** The node must be still meanwhile. */
+    void backUp() {
+        shell("rm -rf '%2$s'; cp -a '%1$s' '%2$s'", data(), backup);
+    }
+
+    public synchronized void restoreBackup() {
+        shell("rm -rf '%1$s'; cp -a '%2$s' '%1$s'; sync -f '%1$s'", data(), backup);
+    }
+
+    /** Shuts the file system down without flushing: all that is not synced is lost, and every call fails from now on. */
+    public synchronized void halt() {
+        halted = true;
+        shell("xfs_io -x -c shutdown '%s'", root);
+    }
+
+    /** Mounts a halted disk again. The node must be dead. */
+    public synchronized void recover() {
+        shell("umount '%2$s'; mount -o loop '%1$s' '%2$s'", image, root);
+        halted = false;
+    }
+
+    /** Takes all free space, including any that has come free since the last call. */
+    public void fill() {
+        shell("""
+                cd '%s'; free=$(df --output=avail -k . | tail -1); touch filler
+                fallocate -o $(stat -c %%s filler) -l $((free + 1024))K filler || true""", root);
+    }
+
+    public void unfill() {
+        shell("rm '%s/filler'", root);
+    }
+
+    /** A disk that cannot be looked at gets the benefit of the doubt, until it is back. */
+    synchronized boolean mayHold(String file) {
+        return halted || data().resolve("store").resolve(file).toFile().length() > 0;
+    }
+
+    /** Flips one bit in each of some files under a folder of the node. Returns how many it hit. */
+    public int flipBits(String folder, int files, Random random) {
+        List<Path> victims = new ArrayList<>();
+        list(data().resolve(folder), victims);
+        victims.removeIf(file -> file.endsWith("identity.json"));
+        Collections.shuffle(victims, random);
+        return (int) victims.stream().filter(file -> flipBit(file, random)).limit(files).count();
+    }
+
+    /** Unlike {@link Files#walk}, this puts up with files that vanish. */
+    private static void list(Path path, List<Path> files) {
+        String[] names = path.toFile().list();
+        if (names == null) {
+            files.add(path);
+        } else {
+            Stream.of(names).sorted().forEach(name -> list(path.resolve(name), files));
+        }
+    }
+
+    private static boolean flipBit(Path file, Random random) {
+        try (var channel = FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+            if (channel.size() == 0) {
+                return false;
+            }
+            long position = random.nextLong(channel.size());
+            var value = ByteBuffer.allocate(1);
+            channel.read(value, position);
+            channel.write(value.put(0, (byte) (value.get(0) ^ 1 << random.nextInt(8))).rewind(), position);
+            return true;
+        } catch (NoSuchFileException _) {
+            return false;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    void discard() {
+        shell("umount -l '%1$s' 2>/dev/null || true; rm -rf '%1$s' '%2$s' '%3$s'", root, image, backup);
+    }
+}

@@ -1,0 +1,98 @@
+package dev.weft.faults.rig;
+
+import dev.weft.harness.Command;
+import dev.weft.harness.Distribution;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One {@code weft node} process and its disk. */
+public final class Node {
+    private final int index;
+    private final Disk disk;
+    private final Path logs;
+    private final List<String> command = new ArrayList<>();
+    private volatile Process process;
+
+    Node(int index, Path dir, List<String> options) {
+        this.index = index;
+        logs = dir.resolve("logs").resolve(name());
+        disk = new Disk(dir.resolve(name()), logs);
+        if (Sandbox.isInside()) {
+            command.addAll(List.of("ip", "netns", "exec", name()));
+        }
+        command.addAll(List.of(Distribution.launcher().toString(), "node", "--dir=" + disk.data(), "--machine=" + name()));
+        command.addAll(options);
+    }
+
+    static String name(int index) {
+        return "node" + index;
+    }
+
+    public String name() {
+        return name(index);
+    }
+
+    public int index() {
+        return index;
+    }
+
+    public Disk disk() {
+        return disk;
+    }
+
+    public boolean isRunning() {
+        return process != null && process.isAlive();
+    }
+
+    public synchronized void start() {
+        if (isRunning()) {
+            return;
+        }
+        try {
+            process = new ProcessBuilder(command).redirectErrorStream(true)
+                    .redirectOutput(Redirect.appendTo(logs.resolve("output.log").toFile())).start();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** {@code kill -9} of all at the same moment. Returns when they are gone. */
+    public static void kill(List<Node> nodes) {
+        List<Process> dying = nodes.stream().filter(Node::isRunning).map(node -> node.process).toList();
+        dying.forEach(Process::destroyForcibly);
+        dying.forEach(process -> process.onExit().join());
+    }
+
+    public static void pause(List<Node> nodes) {
+        signal("STOP", nodes);
+    }
+
+    public static void resume(List<Node> nodes) {
+        signal("CONT", nodes);
+    }
+
+    private static void signal(String signal, List<Node> nodes) {
+        List<String> ids = nodes.stream().filter(Node::isRunning).map(node -> String.valueOf(node.process.pid())).toList();
+        Command.run("bash", "-c", "kill -" + signal + " " + String.join(" ", ids));
+    }
+
+    /** Copies the disk as it is at one instant. */
+    public void backUp() {
+        pause(List.of(this));
+        try {
+            disk.backUp();
+        } finally {
+            resume(List.of(this));
+        }
+    }
+
+    /** Leaves evidence of a hang beside the logs. */
+    public void dumpThreads(long time) {
+        Path jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd");
+        Command.run("timeout", "20", jcmd.toString(), String.valueOf(process.pid()), "Thread.dump_to_file", logs.resolve("threads-" + time + ".txt").toString());
+    }
+}

@@ -1,0 +1,86 @@
+package dev.weft.faults.workload;
+
+import dev.weft.faults.record.Ask;
+import dev.weft.faults.record.Event.Call;
+import dev.weft.faults.record.Recorder;
+import dev.weft.harness.Sql;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
+
+/** Sends statements one at a time, to each of its gateways in turn, and records every outcome. */
+final class Client {
+    /** Longer than any fault and the recovery from it. A statement that takes this long hangs. */
+    private static final Duration STATEMENT_LIMIT = Duration.ofMinutes(3);
+
+    private static final Duration INSISTING_LIMIT = Duration.ofMinutes(15);
+    private static final Duration RETRY_PAUSE = Duration.ofMillis(300);
+
+    private final String name;
+    private final List<Gateway> gateways;
+    private final Recorder recorder;
+    private int turn;
+
+    Client(String name, List<Gateway> gateways, Recorder recorder) {
+        this.name = name;
+        this.gateways = gateways;
+        this.recorder = recorder;
+    }
+
+    Call send(Statement statement) {
+        Gateway gateway = gateways.get(turn++ % gateways.size());
+        Duration limit = statement.ask() == Ask.TRAIN ? INSISTING_LIMIT : STATEMENT_LIMIT;
+        long start = recorder.now();
+        List<List<String>> rows = List.of();
+        String error = null;
+        try {
+            rows = CompletableFuture.supplyAsync(() -> run(gateway, statement.sql()), task -> Thread.ofPlatform().daemon().start(task))
+                    .get(limit.toSeconds(), TimeUnit.SECONDS);
+        } catch (ExecutionException e) {
+            error = String.valueOf(e.getCause().getMessage());
+        } catch (TimeoutException _) {
+            error = "No answer";
+            recorder.trouble("%s left this hanging for %d s: %s".formatted(gateway.name(), limit.toSeconds(), statement.sql()));
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IllegalStateException("Interrupted", e);
+        }
+        var call = new Call(name, gateway.name(), statement.ask(), statement.subject(), statement.argument(), statement.sql(), start, recorder.now(), rows, error);
+        recorder.add(call);
+        return call;
+    }
+
+    /** Sends a statement that is safe to repeat until it succeeds. */
+    Call insist(Statement statement) {
+        long deadline = recorder.now() + INSISTING_LIMIT.toMillis();
+        while (true) {
+            Call call = send(statement);
+            if (call.succeeded()) {
+                return call;
+            }
+            if (recorder.now() > deadline) {
+                throw new IllegalStateException("Gave up on " + call.describe() + ": " + call.error());
+            }
+            LockSupport.parkNanos(RETRY_PAUSE.toNanos());
+        }
+    }
+
+    /** For statements that have no excuse to fail. */
+    Call demand(Statement statement) {
+        Call call = send(statement);
+        if (!call.succeeded()) {
+            throw new IllegalStateException("Without any fault, " + statement.sql() + " failed: " + call.error());
+        }
+        return call;
+    }
+
+    static List<List<String>> run(Gateway gateway, String text) {
+        try (Sql sql = Sql.connect(gateway.jdbcUrl(), System.getProperty("user.name"))) {
+            return sql.rows(text).stream().map(row -> row.stream().map(value -> value == null ? null : value.toString()).toList()).toList();
+        }
+    }
+}

@@ -1,0 +1,34 @@
+package dev.weft.faults.workload;
+
+import dev.weft.faults.record.Ask;
+import dev.weft.faults.record.Rows;
+
+/** The statements about one table. Every value of a row follows from its id, so a read can tell if it has changed. */
+record Table(String name) {
+    private static final String SIGNAL = "transform(sequence(1, 32), j -> CAST((id * j * 7919 + j * j) % 1009 AS real))";
+
+    Statement create() {
+        return new Statement(Ask.OTHER, name, "CREATE TABLE IF NOT EXISTS " + name
+                + " (id bigint, batch bigint, round bigint, label bigint, signal array(real))");
+    }
+
+    Statement append(long batch, int round) {
+        long first = Rows.firstId(batch);
+        return new Statement(Ask.APPEND, name, batch, "INSERT INTO %s SELECT id, %d, %d, %s, %s FROM UNNEST(sequence(%d, %d)) t(id)"
+                .formatted(name, batch, round, Rows.LABEL, SIGNAL, first, first + Rows.inBatch(batch) - 1));
+    }
+
+    Statement batchesAbove(long batch) {
+        return new Statement(Ask.BATCHES, name, batch, """
+                SELECT batch, count(*), count(DISTINCT id), count_if(label = %s AND signal = %s) \
+                FROM %s WHERE batch = 0 OR batch > %d GROUP BY batch""".formatted(Rows.LABEL, SIGNAL, name, batch));
+    }
+
+    Statement lookup(long id) {
+        return new Statement(Ask.LOOKUP, name, id, "SELECT id, label FROM %s WHERE id = %d".formatted(name, id));
+    }
+
+    Statement drop() {
+        return new Statement(Ask.DROP, name, "DROP TABLE IF EXISTS " + name);
+    }
+}

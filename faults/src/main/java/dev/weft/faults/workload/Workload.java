@@ -1,0 +1,209 @@
+package dev.weft.faults.workload;
+
+import dev.weft.faults.record.Ask;
+import dev.weft.faults.record.Event.Call;
+import dev.weft.faults.record.Event.Setup;
+import dev.weft.faults.record.Recorder;
+import dev.weft.faults.record.Rows;
+import dev.weft.harness.Await;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
+
+/** Trains one model after another, while analysts read the model and the tables and writers add to them. */
+public final class Workload {
+    private static final Duration THINKING = Duration.ofMillis(400);
+    private static final int RECENT_BATCHES = 60;
+
+    private final List<Gateway> gateways;
+    private final Recorder recorder;
+    private final long seed;
+    private final Shape shape;
+    private final Table source;
+    private final Table ledger;
+    private final Client operator;
+    private final AtomicLong lastBatch = new AtomicLong();
+    private final List<Thread> clients = new ArrayList<>();
+    private int nodes;
+    private Thread trainer;
+    private volatile Model model;
+    private volatile long newestVersion;
+    private volatile boolean lastRound;
+    private volatile boolean over;
+
+    public Workload(List<Gateway> gateways, Recorder recorder, long seed, Shape shape) {
+        this.gateways = gateways;
+        this.recorder = recorder;
+        this.seed = seed;
+        this.shape = shape;
+        source = new Table("faults" + recorder.now() / 1000);
+        ledger = new Table(source.name() + "_ledger");
+        operator = client("operator");
+    }
+
+    /** Makes the tables, and trains and reads the model that all others must equal. Nothing may fail meanwhile. */
+    public void runWithoutFaults(int nodes) {
+        this.nodes = nodes;
+        recorder.add(new Setup(Setup.FORMAT, seed, nodes, gateways.stream().map(Gateway::name).toList(), shape.target()));
+        Await.until("the cluster is well", this::isWell);
+        Client client = client(Call.REFERENCE);
+        for (Table table : List.of(source, ledger)) {
+            client.demand(table.create());
+            client.demand(table.append(0, 0));
+        }
+        model = new Model(source, 0, shape);
+        Stream.of(model.create(seed), model.finish(nodes), model.losses(), model.placement()).forEach(client::demand);
+        List<List<String>> versions = client.demand(model.versions()).rows();
+        gateways.parallelStream().forEach(gateway -> {
+            var reader = new Client(Call.REFERENCE, List.of(gateway), recorder);
+            for (int index = gateways.indexOf(gateway); index < versions.size(); index += gateways.size()) {
+                long version = Long.parseLong(versions.get(index).getFirst());
+                reader.demand(model.blocks(version));
+                reader.demand(model.predict(version));
+            }
+        });
+    }
+
+    /** Returns when the first round's job has started. */
+    public void start() {
+        Client client = client("trainer");
+        Model reference = model;
+        begin(client, reference.next());
+        client.demand(reference.drop());
+        trainer = spawn("trainer", () -> trainRounds(client));
+        for (Gateway gateway : gateways) {
+            repeat(new Client("analyst-" + gateway.name(), List.of(gateway), recorder), this::readModel);
+            repeat(new Client("watcher-" + gateway.name(), List.of(gateway), recorder), watcher -> {
+                watcher.send(model.jobs());
+                LockSupport.parkNanos(THINKING.multipliedBy(3).toNanos());
+            });
+        }
+        repeat(client("roaming-analyst"), this::readModel);
+        repeat(client("table-analyst"), this::readTables);
+        for (Table table : List.of(source, ledger)) {
+            repeat(client("writer-" + table.name()), writer -> writer.send(table.append(lastBatch.incrementAndGet(), model.round())));
+        }
+    }
+
+    /** Adds a client that counts the copies of each version's files by looking at the disks. */
+    public void auditDisks(ToIntFunction<String> disksHolding) {
+        repeat(client("auditor"), auditor -> {
+            Model audited = model;
+            Call files = auditor.send(audited.files());
+            List<List<String>> counts = files.rows().stream().map(row -> List.of(row.get(0),
+                    String.valueOf(Stream.of(row.get(1).split(" ")).mapToInt(disksHolding).min().orElseThrow()))).toList();
+            long looked = recorder.now();
+            // The files of a version that has expired meanwhile are rightly gone.
+            List<String> kept = auditor.send(audited.versions()).rows().stream().map(List::getFirst).toList();
+            recorder.add(new Call("auditor", files.gateway(), Ask.DISKS, audited.name(), Call.NO_ARGUMENT, "", files.start(), looked,
+                    counts.stream().filter(row -> kept.contains(row.getFirst())).toList(), null));
+            LockSupport.parkNanos(THINKING.multipliedBy(4).toNanos());
+        });
+    }
+
+    private void trainRounds(Client client) {
+        while (true) {
+            Model trained = model;
+            client.insist(trained.finish(nodes));
+            if (lastRound) {
+                return;
+            }
+            begin(client, trained.next());
+            readWhole(client, trained);
+            client.insist(trained.drop());
+        }
+    }
+
+    private void begin(Client client, Model next) {
+        client.insist(next.create(seed));
+        client.insist(next.start(nodes));
+        model = next;
+        newestVersion = 0;
+    }
+
+    private static void readWhole(Client client, Model model) {
+        Stream.of(model.versions(), model.blocks(Call.NO_ARGUMENT), model.predict(Call.NO_ARGUMENT), model.losses()).forEach(client::insist);
+    }
+
+    private void readModel(Client analyst) {
+        var random = ThreadLocalRandom.current();
+        switch (random.nextInt(8)) {
+            case 0, 1, 2 -> analyst.send(model.blocks(Call.NO_ARGUMENT));
+            case 3 -> analyst.send(model.predict(Call.NO_ARGUMENT));
+            case 4 -> analyst.send(model.blocks(Math.max(0, newestVersion / shape.commitEvery() - random.nextInt(30)) * shape.commitEvery()));
+            default -> latestVersion(analyst, model).ifPresent(version -> newestVersion = version);
+        }
+    }
+
+    private static Optional<Long> latestVersion(Client client, Model model) {
+        return client.send(model.versions()).rows().reversed().stream().findFirst().map(row -> Long.valueOf(row.getFirst()));
+    }
+
+    private void readTables(Client analyst) {
+        var random = ThreadLocalRandom.current();
+        Table table = random.nextBoolean() ? source : ledger;
+        analyst.send(random.nextBoolean() ? table.batchesAbove(lastBatch.get() - RECENT_BATCHES) : table.lookup(random.nextInt(Rows.inBatch(0))));
+    }
+
+    /** Whether every gateway says that all nodes are up and no copy is missing. */
+    public boolean isWell() {
+        var health = new Statement(Ask.OTHER, "nodes", "SELECT count_if(alive), count(*), coalesce(sum(missing_copies), 0) FROM system.nodes");
+        var well = List.of(List.of(String.valueOf(nodes), String.valueOf(nodes), "0"));
+        return gateways.stream().allMatch(_ -> operator.send(health).rows().equals(well));
+    }
+
+    public int countNodes() {
+        return Integer.parseInt(Client.run(gateways.getFirst(), "SELECT count(*) FROM system.nodes").getFirst().getFirst());
+    }
+
+    public boolean hasCommittedSince(long time) {
+        return operator.send(model.versions()).rows().stream().anyMatch(row -> Long.parseLong(row.get(3)) > time);
+    }
+
+    /** The machine of the leading gateway, if one is known. */
+    public Optional<String> leader() {
+        return operator.send(new Statement(Ask.OTHER, "nodes", "SELECT machine FROM system.nodes WHERE leader")).rows().stream().findFirst().map(List::getFirst);
+    }
+
+    /** Lets the round finish, and reads everything once more through every gateway. */
+    public void finish() throws InterruptedException {
+        lastRound = true;
+        trainer.join();
+        over = true;
+        for (Thread client : clients) {
+            client.join();
+        }
+        Await.until("the cluster is well", this::isWell);
+        for (Gateway gateway : gateways) {
+            var client = new Client(Call.LAST, List.of(gateway), recorder);
+            readWhole(client, model);
+            Stream.of(model.placement(), model.jobs(), source.batchesAbove(0), ledger.batchesAbove(0)).forEach(client::insist);
+        }
+        Stream.of(model.drop(), source.drop(), ledger.drop()).forEach(operator::insist);
+    }
+
+    private Client client(String name) {
+        return new Client(name, gateways, recorder);
+    }
+
+    private void repeat(Client client, Consumer<Client> step) {
+        clients.add(spawn("client", () -> {
+            while (!over) {
+                step.accept(client);
+                LockSupport.parkNanos(THINKING.toNanos());
+            }
+        }));
+    }
+
+    private Thread spawn(String name, Runnable work) {
+        return Thread.ofPlatform().name(name).daemon()
+                .uncaughtExceptionHandler((_, failure) -> recorder.trouble("A " + name + " stopped: " + failure)).start(work);
+    }
+}
