@@ -28,11 +28,17 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-@Command(name = "weft faults", mixinStandardHelpOptions = true, sortOptions = false, showDefaultValues = true, description = {
-    "Trains, reads and writes while nodes fail, records all that the clients send and get back, and checks the record"
-        + " against each promise. Exits with 1 if one is broken.",
-    "By default it starts a cluster here and draws faults from a seed. As root, with nftables and xfsprogs installed,"
-        + " these include partitions, power loss and full or failing disks."})
+@Command(
+        name = "weft faults",
+        mixinStandardHelpOptions = true,
+        sortOptions = false,
+        showDefaultValues = true,
+        description = {
+            "Trains, reads and writes while nodes fail, records all that the clients send and get back, and checks the record"
+                    + " against each promise. Exits with 1 if one is broken.",
+            "By default it starts a cluster here and draws faults from a seed. As root, with nftables and xfsprogs installed,"
+                    + " these include partitions, power loss and full or failing disks."
+        })
 public final class Faults implements Callable<Integer> {
     @Spec
     private CommandSpec spec;
@@ -58,16 +64,26 @@ public final class Faults implements Callable<Integer> {
     @Option(names = "--dir", description = "A new folder for the logs and the record. Default: a temporary one.")
     private Path dir;
 
-    @Option(names = "--server", split = ",", paramLabel = "URL", description = "Use the gateways of a running cluster, and inject nothing.")
+    @Option(
+            names = "--server",
+            split = ",",
+            paramLabel = "URL",
+            description = "Use the gateways of a running cluster, and inject nothing.")
     private List<URI> servers;
 
-    @Option(names = "--record", paramLabel = "FILE", description = "Where the record goes. Default: record.jsonl in the folder.")
+    @Option(
+            names = "--record",
+            paramLabel = "FILE",
+            description = "Where the record goes. Default: record.jsonl in the folder.")
     private Path record;
 
     @Option(names = "--check", paramLabel = "FILE", description = "Only check this record.")
     private Path check;
 
-    @Option(names = "--fault-log", paramLabel = "FILE", description = "Faults that someone else injected, as lines of 'unix-seconds kind nodes'.")
+    @Option(
+            names = "--fault-log",
+            paramLabel = "FILE",
+            description = "Faults that someone else injected, as lines of 'unix-seconds kind nodes'.")
     private Path faultLog;
 
     @Option(names = "--width", description = "Of the model's three hidden layers.")
@@ -83,10 +99,12 @@ public final class Faults implements Callable<Integer> {
     private int commitEvery = 10;
 
     public static void main(String[] arguments) {
-        System.exit(new CommandLine(new Faults()).setExecutionExceptionHandler((failure, _, _) -> {
-            System.err.println("weft faults: " + failure);
-            return 2;
-        }).execute(arguments));
+        System.exit(new CommandLine(new Faults())
+                .setExecutionExceptionHandler((failure, _, _) -> {
+                    System.err.println("weft faults: " + failure);
+                    return 2;
+                })
+                .execute(arguments));
     }
 
     @Override
@@ -97,7 +115,8 @@ public final class Faults implements Callable<Integer> {
         if (servers == null && !Sandbox.isInside() && Sandbox.isPossible()) {
             return Sandbox.enter(spec.commandLine().getParseResult().originalArgs());
         }
-        Path folder = (dir == null ? Files.createTempDirectory("weft-faults-") : Files.createDirectories(dir)).toAbsolutePath();
+        Path folder = (dir == null ? Files.createTempDirectory("weft-faults-") : Files.createDirectories(dir))
+                .toAbsolutePath();
         Path file = record == null ? folder.resolve("record.jsonl") : record;
         System.out.println("Seed " + seed + ". The record is " + file);
         try (var recorder = new Recorder(file)) {
@@ -116,19 +135,24 @@ public final class Faults implements Callable<Integer> {
 
     private void breakOwnCluster(Path folder, Recorder recorder) throws InterruptedException {
         List<Kind> wanted = kinds == null ? List.of(Kind.values()) : kinds;
-        List<Kind> possible = wanted.stream().filter(kind -> Sandbox.isInside() || !kind.needsSandbox()).toList();
+        List<Kind> possible = wanted.stream()
+                .filter(kind -> Sandbox.isInside() || !kind.needsSandbox())
+                .toList();
         if (possible.size() < wanted.size()) {
             System.out.println("Without root, nftables and xfsprogs the only faults are " + possible);
         }
         if (nodes <= Rig.GATEWAYS || possible.isEmpty()) {
-            throw new IllegalArgumentException("A run needs four nodes or more, and a kind of fault that is possible here");
+            throw new IllegalArgumentException(
+                    "A run needs four nodes or more, and a kind of fault that is possible here");
         }
         try (var rig = new Rig(nodes, folder)) {
-            Workload workload = workload(IntStream.range(0, Rig.GATEWAYS).mapToObj(rig::url).toList(), recorder);
+            Workload workload =
+                    workload(IntStream.range(0, Rig.GATEWAYS).mapToObj(rig::url).toList(), recorder);
             workload.runWithoutFaults(nodes);
             workload.start();
             workload.auditDisks(rig::disksHolding);
-            new Nemesis(rig, workload, recorder, seed, possible, stormShare).run(faults, recorder.now() + seconds * 1000L);
+            new Nemesis(rig, workload, recorder, seed, possible, stormShare)
+                    .run(faults, recorder.now() + seconds * 1000L);
             workload.finish();
         }
     }
@@ -144,7 +168,9 @@ public final class Faults implements Callable<Integer> {
     }
 
     private Workload workload(List<URI> urls, Recorder recorder) {
-        List<Gateway> gateways = IntStream.range(0, urls.size()).mapToObj(index -> new Gateway("node" + index, urls.get(index))).toList();
+        List<Gateway> gateways = IntStream.range(0, urls.size())
+                .mapToObj(index -> new Gateway("node" + index, urls.get(index)))
+                .toList();
         return new Workload(gateways, recorder, seed, new Shape(width, batchSize, iterations, commitEvery));
     }
 

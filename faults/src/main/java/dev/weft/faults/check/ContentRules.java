@@ -27,7 +27,8 @@ final class ContentRules {
     static void oneVersionToARead(History history, Consumer<String> violation) {
         Map<String, String> blockCounts = new HashMap<>();
         for (Call call : history.answers(Ask.BLOCKS, Ask.PREDICT)) {
-            Set<Long> versions = call.rows().stream().map(row -> number(row, 0)).collect(Collectors.toCollection(TreeSet::new));
+            Set<Long> versions =
+                    call.rows().stream().map(row -> number(row, 0)).collect(Collectors.toCollection(TreeSet::new));
             Set<String> parts = call.rows().stream().map(row -> row.get(1)).collect(Collectors.toSet());
             if (versions.size() > 1) {
                 violation.accept(call.describe() + " mixed the versions " + versions);
@@ -39,7 +40,8 @@ final class ContentRules {
             for (List<String> row : call.rows()) {
                 String expected = blockCounts.computeIfAbsent(row.get(1), _ -> row.get(2));
                 if (STORED_PARTS.contains(row.get(1)) && !expected.equals(row.get(2))) {
-                    violation.accept("%s returned %s blocks of %s, not %s".formatted(call.describe(), row.get(2), row.get(1), expected));
+                    violation.accept("%s returned %s blocks of %s, not %s"
+                            .formatted(call.describe(), row.get(2), row.get(1), expected));
                 }
             }
         }
@@ -56,7 +58,8 @@ final class ContentRules {
             for (List<String> row : call.rows()) {
                 var commit = new Commit(call.subject(), number(row, 0));
                 if (times.get(commit) != number(row, 3)) {
-                    violation.accept("%s was committed at %s and at %d".formatted(commit, row.get(3), times.get(commit)));
+                    violation.accept(
+                            "%s was committed at %s and at %d".formatted(commit, row.get(3), times.get(commit)));
                 }
             }
         }
@@ -65,7 +68,9 @@ final class ContentRules {
     static void sameBits(History history, Consumer<String> violation) {
         List<Claim> claims = claims(history);
         Map<String, Claim> reference = new HashMap<>();
-        claims.stream().filter(claim -> claim.call().client().equals(Call.REFERENCE)).forEach(claim -> reference.put(claim.topic(), claim));
+        claims.stream()
+                .filter(claim -> claim.call().client().equals(Call.REFERENCE))
+                .forEach(claim -> reference.put(claim.topic(), claim));
         if (!reference.containsKey("weights of version " + history.setup().target())) {
             violation.accept("the record has no run without faults to compare with");
         }
@@ -87,8 +92,13 @@ final class ContentRules {
 
     private static void compare(Claim expected, Claim found, Consumer<String> violation) {
         if (expected != null && !expected.value().equals(found.value())) {
-            violation.accept("%s of %s: %s, but %s in %s".formatted(
-                    found.topic(), found.call().subject(), found.value(), expected.value(), expected.call().describe()));
+            violation.accept("%s of %s: %s, but %s in %s"
+                    .formatted(
+                            found.topic(),
+                            found.call().subject(),
+                            found.value(),
+                            expected.value(),
+                            expected.call().describe()));
         }
     }
 
@@ -96,12 +106,15 @@ final class ContentRules {
         List<Claim> claims = new ArrayList<>();
         for (Call call : history.answers(Ask.BLOCKS, Ask.PREDICT, Ask.VERSIONS, Ask.LOSSES, Ask.TRAIN)) {
             for (List<String> row : call.rows()) {
-                claims.add(switch (call.ask()) {
-                    case VERSIONS -> new Claim(call, "fingerprint of version " + row.get(0), row.get(1));
-                    case TRAIN -> new Claim(call, "fingerprint of version " + row.get(1), row.get(6));
-                    case LOSSES -> new Claim(call, "loss of iteration " + row.get(0), row.get(1));
-                    default -> new Claim(call, row.get(1) + " of version " + row.get(0), row.get(2) + "/" + row.get(3));
-                });
+                claims.add(
+                        switch (call.ask()) {
+                            case VERSIONS -> new Claim(call, "fingerprint of version " + row.get(0), row.get(1));
+                            case TRAIN -> new Claim(call, "fingerprint of version " + row.get(1), row.get(6));
+                            case LOSSES -> new Claim(call, "loss of iteration " + row.get(0), row.get(1));
+                            default ->
+                                new Claim(
+                                        call, row.get(1) + " of version " + row.get(0), row.get(2) + "/" + row.get(3));
+                        });
             }
         }
         return claims;

@@ -20,14 +20,18 @@ final class CopyRules {
 
     static void twoCopies(History history, Consumer<String> violation) {
         for (Call call : history.answers(Ask.VERSIONS)) {
-            call.rows().stream().filter(row -> number(row, 2) < COPIES).forEach(row ->
-                    violation.accept("version %s of %s was committed with %s copy".formatted(row.get(0), call.subject(), row.get(2))));
+            call.rows().stream()
+                    .filter(row -> number(row, 2) < COPIES)
+                    .forEach(row -> violation.accept("version %s of %s was committed with %s copy"
+                            .formatted(row.get(0), call.subject(), row.get(2))));
         }
         for (Call call : history.answers(Ask.PLACEMENT)) {
             // A holder that is down cannot say that it has a copy, so only a cluster that is well is held to this.
             if (call.client().equals(Call.REFERENCE) || call.client().equals(Call.LAST)) {
-                call.rows().stream().filter(row -> number(row, 1) < COPIES).forEach(row ->
-                        violation.accept("%s found a file of version %s on %s machines".formatted(call.describe(), row.get(0), row.get(1))));
+                call.rows().stream()
+                        .filter(row -> number(row, 1) < COPIES)
+                        .forEach(row -> violation.accept("%s found a file of version %s on %s machines"
+                                .formatted(call.describe(), row.get(0), row.get(1))));
             }
         }
         Map<Commit, Long> times = history.commitTimes();
@@ -35,7 +39,8 @@ final class CopyRules {
             for (List<String> row : call.rows()) {
                 Long committed = times.get(new Commit(call.subject(), number(row, 0)));
                 if (committed != null && number(row, 1) < COPIES - copiesDestroyed(history, committed, call.end())) {
-                    violation.accept("a file of version %s of %s was on %s disks".formatted(row.get(0), call.subject(), row.get(1)));
+                    violation.accept("a file of version %s of %s was on %s disks"
+                            .formatted(row.get(0), call.subject(), row.get(1)));
                 }
             }
         }
@@ -44,15 +49,21 @@ final class CopyRules {
     /** Kills and power losses excuse nothing: a copy that counts has been synced. */
     private static long copiesDestroyed(History history, long committed, long looked) {
         return history.faults().stream()
-                .filter(fault -> fault.effect().destroysCopies() && fault.overlaps(committed - SYNC_TO_COMMIT_MILLIS, looked))
-                .mapToLong(fault -> fault.nodes().size()).sum();
+                .filter(fault ->
+                        fault.effect().destroysCopies() && fault.overlaps(committed - SYNC_TO_COMMIT_MILLIS, looked))
+                .mapToLong(fault -> fault.nodes().size())
+                .sum();
     }
 
     /** The documents allow one false alarm: to a statement on a gateway that has been out of touch for a minute. */
     static void nothingLost(History history, Consumer<String> violation) {
         for (Call call : history.calls()) {
-            if (!call.succeeded() && call.error().contains(" is lost") && history.faults().stream().noneMatch(fault ->
-                    fault.nodes().contains(call.gateway()) && fault.end() - fault.start() >= 60_000 && fault.overlaps(call.start(), call.end()))) {
+            if (!call.succeeded()
+                    && call.error().contains(" is lost")
+                    && history.faults().stream()
+                            .noneMatch(fault -> fault.nodes().contains(call.gateway())
+                                    && fault.end() - fault.start() >= 60_000
+                                    && fault.overlaps(call.start(), call.end()))) {
                 violation.accept(call.describe() + " was told: " + call.error());
             }
         }

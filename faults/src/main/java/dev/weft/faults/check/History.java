@@ -24,9 +24,14 @@ public record History(Setup setup, List<Call> calls, List<Fault> faults, List<Tr
         if (events.isEmpty() || !(events.getFirst() instanceof Setup setup) || setup.format() != Setup.FORMAT) {
             throw new IllegalArgumentException("This is not a record of format " + Setup.FORMAT);
         }
-        return new History(setup,
-                all(events, Call.class).sorted(Comparator.comparingLong(Call::start)).toList(),
-                all(events, Fault.class).sorted(Comparator.comparingLong(Fault::start)).toList(),
+        return new History(
+                setup,
+                all(events, Call.class)
+                        .sorted(Comparator.comparingLong(Call::start))
+                        .toList(),
+                all(events, Fault.class)
+                        .sorted(Comparator.comparingLong(Fault::start))
+                        .toList(),
                 all(events, Trouble.class).toList());
     }
 
@@ -36,13 +41,16 @@ public record History(Setup setup, List<Call> calls, List<Fault> faults, List<Tr
 
     List<Call> answers(Ask... asks) {
         List<Ask> wanted = List.of(asks);
-        return calls.stream().filter(call -> call.succeeded() && wanted.contains(call.ask())).toList();
+        return calls.stream()
+                .filter(call -> call.succeeded() && wanted.contains(call.ask()))
+                .toList();
     }
 
     /** The answers that tell which version is the latest. */
     List<Call> sightings() {
         return answers(Ask.BLOCKS, Ask.PREDICT, Ask.VERSIONS, Ask.TRAIN).stream()
-                .filter(call -> call.argument() == Call.NO_ARGUMENT).toList();
+                .filter(call -> call.argument() == Call.NO_ARGUMENT)
+                .toList();
     }
 
     static long versionSeen(Call call) {
@@ -65,8 +73,10 @@ public record History(Setup setup, List<Call> calls, List<Fault> faults, List<Tr
             return false;
         }
         int nodes = fault.nodes().size();
-        int gateways = (int) fault.nodes().stream().filter(setup.gateways()::contains).count();
-        boolean restMayCommit = isMajority(setup.nodes() - nodes, setup.gateways().size() - gateways);
+        int gateways =
+                (int) fault.nodes().stream().filter(setup.gateways()::contains).count();
+        boolean restMayCommit =
+                isMajority(setup.nodes() - nodes, setup.gateways().size() - gateways);
         return !restMayCommit && !(fault.effect() == Effect.CUT_OFF && isMajority(nodes, gateways));
     }
 

@@ -24,7 +24,8 @@ final class OrderRules {
     /** Stronger than the promise to one client: no read is older than what any client had seen before it began. */
     static void neverBackwards(History history, Consumer<String> violation) {
         List<Call> byStart = history.sightings();
-        List<Call> byEnd = byStart.stream().sorted(Comparator.comparingLong(Call::end)).toList();
+        List<Call> byEnd =
+                byStart.stream().sorted(Comparator.comparingLong(Call::end)).toList();
         Map<String, Call> newestEnded = new HashMap<>();
         Map<List<String>, Call> clientsLast = new HashMap<>();
         int ended = 0;
@@ -44,7 +45,8 @@ final class OrderRules {
 
     private static void notOlder(Call call, Call earlier, Consumer<String> violation) {
         if (earlier != null && versionSeen(call) < versionSeen(earlier)) {
-            violation.accept("%s saw version %d after %s saw %d".formatted(call.describe(), versionSeen(call), earlier.describe(), versionSeen(earlier)));
+            violation.accept("%s saw version %d after %s saw %d"
+                    .formatted(call.describe(), versionSeen(call), earlier.describe(), versionSeen(earlier)));
         }
     }
 
@@ -53,9 +55,12 @@ final class OrderRules {
         Map<String, Long> seen = new HashMap<>();
         history.answers(Ask.VERSIONS, Ask.BATCHES).forEach(call -> seen.merge(call.subject(), call.end(), Math::min));
         Map<String, Long> dropped = new HashMap<>();
-        history.calls().stream().filter(call -> call.ask() == Ask.DROP).forEach(call -> dropped.merge(call.subject(), call.start(), Math::min));
+        history.calls().stream()
+                .filter(call -> call.ask() == Ask.DROP)
+                .forEach(call -> dropped.merge(call.subject(), call.start(), Math::min));
         for (Call call : history.calls()) {
-            if (!call.succeeded() && call.error().matches("(?s).*(Table|Schema|Model) '[^']*' does not exist.*")
+            if (!call.succeeded()
+                    && call.error().matches("(?s).*(Table|Schema|Model) '[^']*' does not exist.*")
                     && call.start() > seen.getOrDefault(call.subject(), Long.MAX_VALUE)
                     && call.end() < dropped.getOrDefault(call.subject(), Long.MAX_VALUE)) {
                 violation.accept(call.describe() + " was told: " + call.error());
@@ -66,9 +71,11 @@ final class OrderRules {
     static void noMinorityCommit(History history, Consumer<String> violation) {
         Map<Commit, Long> times = history.commitTimes();
         List<Call> sightings = history.sightings();
-        for (Fault fault : history.faults().stream().filter(history::leavesNoMajority).toList()) {
+        for (Fault fault :
+                history.faults().stream().filter(history::leavesNoMajority).toList()) {
             long from = fault.start() + IN_FLIGHT_MILLIS;
-            String during = " during the %s of %s from %d to %d".formatted(fault.kind(), fault.nodes(), fault.start(), fault.end());
+            String during = " during the %s of %s from %d to %d"
+                    .formatted(fault.kind(), fault.nodes(), fault.start(), fault.end());
             times.forEach((commit, at) -> {
                 if (at > from && at < fault.end() - IN_FLIGHT_MILLIS) {
                     violation.accept(commit + " was committed at " + at + during);
@@ -76,8 +83,10 @@ final class OrderRules {
             });
             // The same by the clients' eyes, without trusting the cluster's clock.
             Map<String, Set<Long>> seen = new HashMap<>();
-            sightings.stream().filter(call -> call.start() > from && call.end() < fault.end())
-                    .forEach(call -> seen.computeIfAbsent(call.subject(), _ -> new TreeSet<>()).add(versionSeen(call)));
+            sightings.stream()
+                    .filter(call -> call.start() > from && call.end() < fault.end())
+                    .forEach(call -> seen.computeIfAbsent(call.subject(), _ -> new TreeSet<>())
+                            .add(versionSeen(call)));
             seen.forEach((model, versions) -> {
                 if (versions.size() > 1) {
                     violation.accept(model + " went through the versions " + versions + during);

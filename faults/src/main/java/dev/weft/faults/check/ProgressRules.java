@@ -1,6 +1,5 @@
 package dev.weft.faults.check;
 
-
 import dev.weft.faults.record.Ask;
 import dev.weft.faults.record.Event.Call;
 import java.util.HashMap;
@@ -20,15 +19,24 @@ final class ProgressRules {
         Map<String, Call> previous = new HashMap<>();
         for (Call call : history.answers(Ask.JOBS)) {
             Call before = previous.put(call.gateway(), call);
-            if (call.rows().stream().anyMatch(job -> job.get(1).equals("stalled") && (job.get(2) == null || job.get(2).isBlank()))) {
+            if (call.rows().stream()
+                    .anyMatch(job -> job.get(1).equals("stalled")
+                            && (job.get(2) == null || job.get(2).isBlank()))) {
                 violation.accept(call.describe() + " shows a stalled job without a reason");
             }
-            boolean claimsToRun = call.rows().stream().anyMatch(job -> job.get(1).equals("running") && job.get(3) == null);
-            if (!claimsToRun || before == null || !before.rows().equals(call.rows()) || call.end() - before.end() > POLL_GAP_MILLIS) {
+            boolean claimsToRun =
+                    call.rows().stream().anyMatch(job -> job.get(1).equals("running") && job.get(3) == null);
+            if (!claimsToRun
+                    || before == null
+                    || !before.rows().equals(call.rows())
+                    || call.end() - before.end() > POLL_GAP_MILLIS) {
                 stillSince.put(call.gateway(), call);
             } else if (call.start() - stillSince.get(call.gateway()).end() > SILENT_STALL_MILLIS) {
-                violation.accept("the job stood still for %d s and gave no reason, from %s: %s".formatted(
-                        SILENT_STALL_MILLIS / 1000, stillSince.get(call.gateway()).describe(), call.rows()));
+                violation.accept("the job stood still for %d s and gave no reason, from %s: %s"
+                        .formatted(
+                                SILENT_STALL_MILLIS / 1000,
+                                stillSince.get(call.gateway()).describe(),
+                                call.rows()));
             }
         }
     }
@@ -36,8 +44,10 @@ final class ProgressRules {
     static void recovers(History history, Consumer<String> violation) {
         history.troubles().forEach(trouble -> violation.accept(trouble.what() + " (at " + trouble.at() + ")"));
         for (Call call : history.answers(Ask.JOBS)) {
-            call.rows().stream().filter(job -> job.get(1).equals("failed"))
-                    .forEach(job -> violation.accept("job %s of %s failed: %s".formatted(job.get(0), call.subject(), job.get(7))));
+            call.rows().stream()
+                    .filter(job -> job.get(1).equals("failed"))
+                    .forEach(job -> violation.accept(
+                            "job %s of %s failed: %s".formatted(job.get(0), call.subject(), job.get(7))));
         }
         for (Ask ask : List.of(Ask.BLOCKS, Ask.LOSSES, Ask.BATCHES)) {
             if (history.answers(ask).stream().noneMatch(call -> call.client().equals(Call.LAST))) {

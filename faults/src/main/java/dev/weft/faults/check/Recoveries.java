@@ -1,6 +1,5 @@
 package dev.weft.faults.check;
 
-
 import dev.weft.faults.record.Ask;
 import dev.weft.faults.record.Effect;
 import dev.weft.faults.record.Event.Fault;
@@ -36,7 +35,9 @@ final class Recoveries {
     private Recoveries(History history) {
         this.history = history;
         commits = new TreeSet<>(history.commitTimes().values());
-        history.answers(Ask.BLOCKS, Ask.PREDICT, Ask.VERSIONS).forEach(call -> reads.computeIfAbsent(call.gateway(), _ -> new TreeSet<>()).add(call.end()));
+        history.answers(Ask.BLOCKS, Ask.PREDICT, Ask.VERSIONS)
+                .forEach(call -> reads.computeIfAbsent(call.gateway(), _ -> new TreeSet<>())
+                        .add(call.end()));
     }
 
     static List<Recovery> in(History history) {
@@ -44,7 +45,9 @@ final class Recoveries {
         List<List<Fault>> episodes = episodes(history.faults());
         List<Recovery> all = new ArrayList<>();
         for (int index = 0; index < episodes.size(); index++) {
-            long until = index + 1 < episodes.size() ? episodes.get(index + 1).getFirst().start() : end(episodes.get(index));
+            long until = index + 1 < episodes.size()
+                    ? episodes.get(index + 1).getFirst().start()
+                    : end(episodes.get(index));
             all.add(recoveries.measure(episodes.get(index), until));
         }
         return all;
@@ -73,7 +76,9 @@ final class Recoveries {
         long from = ridesOut ? first.start() : end(episode);
         long read = history.setup().gateways().stream()
                 .filter(gateway -> !ridesOut || !first.nodes().contains(gateway))
-                .mapToLong(gateway -> longestWait(reads.getOrDefault(gateway, new TreeSet<>()), from, until)).max().orElse(0);
+                .mapToLong(gateway -> longestWait(reads.getOrDefault(gateway, new TreeSet<>()), from, until))
+                .max()
+                .orElse(0);
         String label = (episode.size() == 1 ? first.kind() : "several at once") + (ridesOut ? "" : " (from its end)");
         return new Recovery(label, episode, ridesOut, longestWait(commits, from, until), read);
     }

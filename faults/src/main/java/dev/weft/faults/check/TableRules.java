@@ -20,7 +20,8 @@ final class TableRules {
 
     static void unchanged(History history, Consumer<String> violation) {
         Map<Batch, Long> sent = new HashMap<>();
-        history.calls().stream().filter(call -> call.ask() == Ask.APPEND)
+        history.calls().stream()
+                .filter(call -> call.ask() == Ask.APPEND)
                 .forEach(call -> sent.merge(new Batch(call.subject(), call.argument()), call.start(), Math::min));
         for (Call call : history.answers(Ask.BATCHES)) {
             for (List<String> row : call.rows()) {
@@ -33,7 +34,8 @@ final class TableRules {
             }
         }
         for (Call call : history.answers(Ask.LOOKUP)) {
-            var written = List.of(List.of(String.valueOf(call.argument()), String.valueOf(Rows.label(call.argument()))));
+            var written =
+                    List.of(List.of(String.valueOf(call.argument()), String.valueOf(Rows.label(call.argument()))));
             if (!call.rows().equals(written)) {
                 violation.accept(call.describe() + " returned " + call.rows() + ", not " + written);
             }
@@ -43,10 +45,12 @@ final class TableRules {
     /** A write is confirmed by its answer, or by any read that has shown it. */
     static void writesKept(History history, Consumer<String> violation) {
         Map<Batch, Long> confirmed = new HashMap<>();
-        history.answers(Ask.APPEND).forEach(call -> confirmed.merge(new Batch(call.subject(), call.argument()), call.end(), Math::min));
+        history.answers(Ask.APPEND)
+                .forEach(call -> confirmed.merge(new Batch(call.subject(), call.argument()), call.end(), Math::min));
         List<Call> reads = history.answers(Ask.BATCHES);
         for (Call call : reads) {
-            call.rows().forEach(row -> confirmed.merge(new Batch(call.subject(), number(row, 0)), call.end(), Math::min));
+            call.rows()
+                    .forEach(row -> confirmed.merge(new Batch(call.subject(), number(row, 0)), call.end(), Math::min));
         }
         for (Call call : reads) {
             Set<Batch> found = new HashSet<>();
@@ -55,11 +59,13 @@ final class TableRules {
                 int written = Rows.inBatch(batch.number());
                 found.add(batch);
                 if (number(row, 1) != written || number(row, 2) != written) {
-                    violation.accept("%s has %s rows with %s ids, not %d".formatted(batch, row.get(1), row.get(2), written));
+                    violation.accept(
+                            "%s has %s rows with %s ids, not %d".formatted(batch, row.get(1), row.get(2), written));
                 }
             }
             confirmed.forEach((batch, at) -> {
-                boolean asked = batch.table().equals(call.subject()) && (batch.number() == 0 || batch.number() > call.argument());
+                boolean asked = batch.table().equals(call.subject())
+                        && (batch.number() == 0 || batch.number() > call.argument());
                 if (asked && at < call.start() && !found.contains(batch)) {
                     violation.accept("%s, confirmed at %d, is missing from %s".formatted(batch, at, call.describe()));
                 }

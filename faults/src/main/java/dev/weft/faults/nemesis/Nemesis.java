@@ -32,7 +32,9 @@ public final class Nemesis {
         this.recorder = recorder;
         this.stormShare = stormShare;
         random = new Random(seed);
-        lottery = kinds.stream().flatMap(kind -> Collections.nCopies(kind.weight, kind).stream()).toList();
+        lottery = kinds.stream()
+                .flatMap(kind -> Collections.nCopies(kind.weight, kind).stream())
+                .toList();
     }
 
     /** Stops after so many faults, or at the first episode's end after the deadline. */
@@ -52,7 +54,10 @@ public final class Nemesis {
 
     private List<Strike> draw(int count) {
         String leading = workload.leader().orElse("");
-        Node leader = nodes.stream().filter(node -> node.name().equals(leading)).findFirst().orElse(nodes.getFirst());
+        Node leader = nodes.stream()
+                .filter(node -> node.name().equals(leading))
+                .findFirst()
+                .orElse(nodes.getFirst());
         List<Strike> strikes = new ArrayList<>();
         for (int drawn = 0; drawn < count; drawn++) {
             Kind kind = lottery.get(random.nextInt(lottery.size()));
@@ -72,7 +77,8 @@ public final class Nemesis {
             // The next fault comes while this one lasts, or while a killed node is still starting.
             Strike.sleep(threads.isEmpty() ? 0 : stagger.nextLong(STORM_STAGGER_MILLIS));
             threads.add(Thread.ofPlatform()
-                    .uncaughtExceptionHandler((_, failure) -> recorder.trouble("Could not inject " + strike.kind() + ": " + failure))
+                    .uncaughtExceptionHandler(
+                            (_, failure) -> recorder.trouble("Could not inject " + strike.kind() + ": " + failure))
                     .start(strike::run));
         }
         for (Thread thread : threads) {
@@ -84,7 +90,8 @@ public final class Nemesis {
         if (recovers()) {
             return;
         }
-        recorder.trouble("The cluster was not well and committing " + Await.PATIENCE.toSeconds() + " s after the last fault");
+        recorder.trouble(
+                "The cluster was not well and committing " + Await.PATIENCE.toSeconds() + " s after the last fault");
         long now = recorder.now();
         nodes.parallelStream().forEach(node -> node.dumpThreads(now));
         Node.kill(nodes);

@@ -38,7 +38,9 @@ final class Strike {
         if (kind.harm.effect.destroysCopies() && other.kind.harm.effect.destroysCopies()) {
             return true;
         }
-        return !kind.harm.isInNetwork() && !other.kind.harm.isInNetwork() && victims.stream().anyMatch(other.victims::contains);
+        return !kind.harm.isInNetwork()
+                && !other.kind.harm.isInNetwork()
+                && victims.stream().anyMatch(other.victims::contains);
     }
 
     void run() {
@@ -73,21 +75,25 @@ final class Strike {
                 hold(() -> {});
                 Node.resume(victims);
             }
-            case SLOW -> hold(() -> {
-                Node.pause(victims);
-                sleep(700);
-                Node.resume(victims);
-            });
+            case SLOW ->
+                hold(() -> {
+                    Node.pause(victims);
+                    sleep(700);
+                    Node.resume(victims);
+                });
             case CUT -> holdUntilHealed(cut(others, 100));
-            case CUT_ONE_WAY -> holdUntilHealed(random.nextBoolean() ? Network.drop(victims, others, 100) : Network.drop(others, victims, 100));
+            case CUT_ONE_WAY ->
+                holdUntilHealed(
+                        random.nextBoolean() ? Network.drop(victims, others, 100) : Network.drop(others, victims, 100));
             case CUT_ONE_LINK -> holdUntilHealed(cut(List.of(others.get(random.nextInt(others.size()))), 100));
             case LOSE_PACKETS -> holdUntilHealed(cut(others, 20));
-            case FLAP -> hold(() -> {
-                Runnable heal = cut(others, 100);
-                sleep(random.nextLong(300, 3000));
-                heal.run();
-                sleep(random.nextLong(200, 1500));
-            });
+            case FLAP ->
+                hold(() -> {
+                    Runnable heal = cut(others, 100);
+                    sleep(random.nextLong(300, 3000));
+                    heal.run();
+                    sleep(random.nextLong(200, 1500));
+                });
         }
     }
 

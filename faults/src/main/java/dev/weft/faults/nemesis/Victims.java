@@ -10,7 +10,11 @@ import java.util.stream.Stream;
 
 /** Whom a fault hits. */
 enum Victims {
-    WORKER, FOLLOWER, LEADER, ANY, MINORITY,
+    WORKER,
+    FOLLOWER,
+    LEADER,
+    ANY,
+    MINORITY,
     /** Every gateway, with as many workers as still leaves them short of a majority. */
     GATEWAYS_IN_MINORITY,
     ALL;
@@ -21,11 +25,18 @@ enum Victims {
         Stream<Node> workers = shuffled.stream().filter(node -> node.index() >= Rig.GATEWAYS);
         return switch (this) {
             case WORKER -> workers.limit(1).toList();
-            case FOLLOWER -> shuffled.stream().filter(node -> node.index() < Rig.GATEWAYS && node != leader).limit(1).toList();
+            case FOLLOWER ->
+                shuffled.stream()
+                        .filter(node -> node.index() < Rig.GATEWAYS && node != leader)
+                        .limit(1)
+                        .toList();
             case LEADER -> List.of(leader);
             case ANY -> shuffled.subList(0, 1);
             case MINORITY -> shuffled.subList(0, (nodes.size() - 1) / 2);
-            case GATEWAYS_IN_MINORITY -> Stream.concat(nodes.stream().limit(Rig.GATEWAYS), workers).limit(Math.max(Rig.GATEWAYS, nodes.size() / 2)).toList();
+            case GATEWAYS_IN_MINORITY ->
+                Stream.concat(nodes.stream().limit(Rig.GATEWAYS), workers)
+                        .limit(Math.max(Rig.GATEWAYS, nodes.size() / 2))
+                        .toList();
             case ALL -> nodes;
         };
     }

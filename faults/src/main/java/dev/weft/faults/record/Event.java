@@ -8,7 +8,8 @@ import java.util.List;
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "event")
 @JsonSubTypes({
     @JsonSubTypes.Type(Event.Setup.class), @JsonSubTypes.Type(Event.Call.class),
-    @JsonSubTypes.Type(Event.Fault.class), @JsonSubTypes.Type(Event.Trouble.class)})
+    @JsonSubTypes.Type(Event.Fault.class), @JsonSubTypes.Type(Event.Trouble.class)
+})
 public sealed interface Event {
     /** The first line. Every model of the run is trained to {@code target}. */
     record Setup(int format, long seed, int nodes, List<String> gateways, int target) implements Event {
@@ -19,8 +20,18 @@ public sealed interface Event {
      * A statement and its outcome. {@code subject} is a model or a table, and {@link Ask} says what {@code argument}
      * and the columns mean. With an {@code error}, a change may or may not have been made.
      */
-    record Call(String client, String gateway, Ask ask, String subject, long argument, String sql,
-            long start, long end, List<List<String>> rows, String error) implements Event {
+    record Call(
+            String client,
+            String gateway,
+            Ask ask,
+            String subject,
+            long argument,
+            String sql,
+            long start,
+            long end,
+            List<List<String>> rows,
+            String error)
+            implements Event {
         /** The client that reads the run without faults. */
         public static final String REFERENCE = "reference";
 

@@ -22,10 +22,16 @@ public final class FaultLog {
                 throw new IllegalArgumentException("Expected 'unix-seconds kind nodes' in the fault log, not: " + line);
             }
             long at = Math.round(Double.parseDouble(words[0]) * 1000);
-            List<String> nodes = Arrays.stream(words).skip(2).map(node -> node.matches("[0-9]+") ? "node" + node : node).toList();
+            List<String> nodes = Arrays.stream(words)
+                    .skip(2)
+                    .map(node -> node.matches("[0-9]+") ? "node" + node : node)
+                    .toList();
             if (List.of("end", "heal", "resume", "restart").contains(words[1])) {
-                List<Fault> ending = open.stream().filter(fault -> nodes.isEmpty() || nodes.containsAll(fault.nodes())).toList();
-                ending.forEach(fault -> closed.add(new Fault(fault.kind(), fault.effect(), fault.nodes(), fault.start(), at)));
+                List<Fault> ending = open.stream()
+                        .filter(fault -> nodes.isEmpty() || nodes.containsAll(fault.nodes()))
+                        .toList();
+                ending.forEach(
+                        fault -> closed.add(new Fault(fault.kind(), fault.effect(), fault.nodes(), fault.start(), at)));
                 open.removeAll(ending);
             } else {
                 open.add(new Fault(words[1], effectOf(words[1]), nodes, at, at));

@@ -3,13 +3,13 @@ package dev.weft.faults.rig;
 import static dev.weft.faults.rig.Sandbox.shell;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.NoSuchFileException;
-import java.nio.file.StandardOpenOption;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -88,7 +88,10 @@ public final class Disk {
         list(data().resolve(folder), victims);
         victims.removeIf(file -> file.endsWith("identity.json"));
         Collections.shuffle(victims, random);
-        return (int) victims.stream().filter(file -> flipBit(file, random)).limit(files).count();
+        return (int) victims.stream()
+                .filter(file -> flipBit(file, random))
+                .limit(files)
+                .count();
     }
 
     /** Unlike {@link Files#walk}, this puts up with files that vanish. */
@@ -109,7 +112,8 @@ public final class Disk {
             long position = random.nextLong(channel.size());
             var value = ByteBuffer.allocate(1);
             channel.read(value, position);
-            channel.write(value.put(0, (byte) (value.get(0) ^ 1 << random.nextInt(8))).rewind(), position);
+            channel.write(
+                    value.put(0, (byte) (value.get(0) ^ 1 << random.nextInt(8))).rewind(), position);
             return true;
         } catch (NoSuchFileException _) {
             return false;

@@ -33,9 +33,12 @@ public final class Network {
         String table = "cut" + RULES.incrementAndGet();
         String addresses = senders.stream().map(node -> address(node.index())).collect(Collectors.joining(", "));
         String sample = percent == 100 ? "" : "numgen random mod 100 < " + percent;
-        shell(receivers.stream().map(node -> """
-                ip netns exec %s nft -f - <<< 'table inet %s { chain in { type filter hook input priority 0; ip saddr { %s } %s drop; }; }'"""
-                .formatted(node.name(), table, addresses, sample)).collect(Collectors.joining("\n")));
-        return () -> shell(receivers.stream().map(node -> "ip netns exec %s nft delete table inet %s".formatted(node.name(), table)).collect(Collectors.joining("\n")));
+        shell(receivers.stream()
+                .map(node -> """
+                ip netns exec %s nft -f - <<< 'table inet %s { chain in { type filter hook input priority 0; ip saddr { %s } %s drop; }; }'""".formatted(node.name(), table, addresses, sample))
+                .collect(Collectors.joining("\n")));
+        return () -> shell(receivers.stream()
+                .map(node -> "ip netns exec %s nft delete table inet %s".formatted(node.name(), table))
+                .collect(Collectors.joining("\n")));
     }
 }

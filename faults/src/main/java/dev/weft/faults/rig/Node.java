@@ -24,7 +24,8 @@ public final class Node {
         if (Sandbox.isInside()) {
             command.addAll(List.of("ip", "netns", "exec", name()));
         }
-        command.addAll(List.of(Distribution.launcher().toString(), "node", "--dir=" + disk.data(), "--machine=" + name()));
+        command.addAll(
+                List.of(Distribution.launcher().toString(), "node", "--dir=" + disk.data(), "--machine=" + name()));
         command.addAll(options);
     }
 
@@ -53,8 +54,10 @@ public final class Node {
             return;
         }
         try {
-            process = new ProcessBuilder(command).redirectErrorStream(true)
-                    .redirectOutput(Redirect.appendTo(logs.resolve("output.log").toFile())).start();
+            process = new ProcessBuilder(command)
+                    .redirectErrorStream(true)
+                    .redirectOutput(Redirect.appendTo(logs.resolve("output.log").toFile()))
+                    .start();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -62,7 +65,8 @@ public final class Node {
 
     /** {@code kill -9} of all at the same moment. Returns when they are gone. */
     public static void kill(List<Node> nodes) {
-        List<Process> dying = nodes.stream().filter(Node::isRunning).map(node -> node.process).toList();
+        List<Process> dying =
+                nodes.stream().filter(Node::isRunning).map(node -> node.process).toList();
         dying.forEach(Process::destroyForcibly);
         dying.forEach(process -> process.onExit().join());
     }
@@ -76,7 +80,10 @@ public final class Node {
     }
 
     private static void signal(String signal, List<Node> nodes) {
-        List<String> ids = nodes.stream().filter(Node::isRunning).map(node -> String.valueOf(node.process.pid())).toList();
+        List<String> ids = nodes.stream()
+                .filter(Node::isRunning)
+                .map(node -> String.valueOf(node.process.pid()))
+                .toList();
         Command.run("bash", "-c", "kill -" + signal + " " + String.join(" ", ids));
     }
 
@@ -93,6 +100,12 @@ public final class Node {
     /** Leaves evidence of a hang beside the logs. */
     public void dumpThreads(long time) {
         Path jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd");
-        Command.run("timeout", "20", jcmd.toString(), String.valueOf(process.pid()), "Thread.dump_to_file", logs.resolve("threads-" + time + ".txt").toString());
+        Command.run(
+                "timeout",
+                "20",
+                jcmd.toString(),
+                String.valueOf(process.pid()),
+                "Thread.dump_to_file",
+                logs.resolve("threads-" + time + ".txt").toString());
     }
 }

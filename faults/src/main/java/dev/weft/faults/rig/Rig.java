@@ -25,16 +25,27 @@ public final class Rig implements AutoCloseable {
         ports = PortRange.claim(size);
         Path secret = dir.resolve("secret");
         Distribution.weft("secret", secret.toString()).orThrow();
-        String gateways = IntStream.range(0, GATEWAYS).mapToObj(index -> url(index).getAuthority()).collect(Collectors.joining(","));
+        String gateways = IntStream.range(0, GATEWAYS)
+                .mapToObj(index -> url(index).getAuthority())
+                .collect(Collectors.joining(","));
         for (int index = 0; index < size; index++) {
-            nodes.add(new Node(index, dir, List.of("--gateways=" + gateways, "--host=" + url(index).getHost(), "--port=" + url(index).getPort(),
-                    "--secret-file=" + secret, "--memory=2G", "--threads=1")));
+            nodes.add(new Node(
+                    index,
+                    dir,
+                    List.of(
+                            "--gateways=" + gateways,
+                            "--host=" + url(index).getHost(),
+                            "--port=" + url(index).getPort(),
+                            "--secret-file=" + secret,
+                            "--memory=2G",
+                            "--threads=1")));
         }
         nodes.forEach(Node::start);
     }
 
     public URI url(int node) {
-        return URI.create("http://" + (Sandbox.isInside() ? Network.address(node) : "127.0.0.1") + ":" + (ports.first() + node));
+        return URI.create(
+                "http://" + (Sandbox.isInside() ? Network.address(node) : "127.0.0.1") + ":" + (ports.first() + node));
     }
 
     /** The gateways come first. */

@@ -28,7 +28,8 @@ public final class Sandbox {
 
     /** Runs {@code weft faults} again, inside. */
     public static int enter(List<String> arguments) throws IOException, InterruptedException {
-        List<String> words = new ArrayList<>(List.of("unshare", "--net", "--mount", Distribution.launcher().toString(), "faults"));
+        List<String> words = new ArrayList<>(
+                List.of("unshare", "--net", "--mount", Distribution.launcher().toString(), "faults"));
         words.addAll(arguments);
         var builder = new ProcessBuilder(words).inheritIO();
         builder.environment().put(MARK, "1");

@@ -38,18 +38,31 @@ final class Client {
         List<List<String>> rows = List.of();
         String error = null;
         try {
-            rows = CompletableFuture.supplyAsync(() -> run(gateway, statement.sql()), task -> Thread.ofPlatform().daemon().start(task))
+            rows = CompletableFuture.supplyAsync(
+                            () -> run(gateway, statement.sql()),
+                            task -> Thread.ofPlatform().daemon().start(task))
                     .get(limit.toSeconds(), TimeUnit.SECONDS);
         } catch (ExecutionException e) {
             error = String.valueOf(e.getCause().getMessage());
         } catch (TimeoutException _) {
             error = "No answer";
-            recorder.trouble("%s left this hanging for %d s: %s".formatted(gateway.name(), limit.toSeconds(), statement.sql()));
+            recorder.trouble(
+                    "%s left this hanging for %d s: %s".formatted(gateway.name(), limit.toSeconds(), statement.sql()));
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new IllegalStateException("Interrupted", e);
         }
-        var call = new Call(name, gateway.name(), statement.ask(), statement.subject(), statement.argument(), statement.sql(), start, recorder.now(), rows, error);
+        var call = new Call(
+                name,
+                gateway.name(),
+                statement.ask(),
+                statement.subject(),
+                statement.argument(),
+                statement.sql(),
+                start,
+                recorder.now(),
+                rows,
+                error);
         recorder.add(call);
         return call;
     }
@@ -80,7 +93,11 @@ final class Client {
 
     static List<List<String>> run(Gateway gateway, String text) {
         try (Sql sql = Sql.connect(gateway.jdbcUrl(), System.getProperty("user.name"))) {
-            return sql.rows(text).stream().map(row -> row.stream().map(value -> value == null ? null : value.toString()).toList()).toList();
+            return sql.rows(text).stream()
+                    .map(row -> row.stream()
+                            .map(value -> value == null ? null : value.toString())
+                            .toList())
+                    .toList();
         }
     }
 }

@@ -25,8 +25,14 @@ record Model(Table source, int round, Shape shape) {
     Statement create(long seed) {
         return other("""
                 CREATE MODEL IF NOT EXISTS %s WITH (label = 'label', id = 'id', hidden = ARRAY[%d, %2$d, %2$d], dropout = 0.1, \
-                batch_size = %d, seed = %d, keep_versions = %d) AS SELECT id, signal, label FROM %s WHERE round IN (0, %d)"""
-                .formatted(name(), shape.width(), shape.batchSize(), seed, round == 0 ? 10_000 : KEPT_VERSIONS, source.name(), round));
+                batch_size = %d, seed = %d, keep_versions = %d) AS SELECT id, signal, label FROM %s WHERE round IN (0, %d)""".formatted(
+                        name(),
+                        shape.width(),
+                        shape.batchSize(),
+                        seed,
+                        round == 0 ? 10_000 : KEPT_VERSIONS,
+                        source.name(),
+                        round));
     }
 
     Statement start(int nodes) {
@@ -38,15 +44,18 @@ record Model(Table source, int round, Shape shape) {
     }
 
     private String train(int nodes, boolean wait) {
-        return "TRAIN MODEL %s TO VERSION %d WITH (commit_every = %d, nodes = %d, wait = %b)".formatted(name(), shape.target(), shape.commitEvery(), nodes, wait);
+        return "TRAIN MODEL %s TO VERSION %d WITH (commit_every = %d, nodes = %d, wait = %b)"
+                .formatted(name(), shape.target(), shape.commitEvery(), nodes, wait);
     }
 
     /** Scans four tables in one statement, so that each must come from the same version. */
     Statement blocks(long version) {
         String asOf = version == Call.NO_ARGUMENT ? "" : " FOR VERSION AS OF " + version;
-        String stored = Stream.of("weights", "biases", "optimizer_state").map(table -> """
+        String stored = Stream.of("weights", "biases", "optimizer_state")
+                .map(table -> """
                 SELECT version, '%s', count(*), to_hex(checksum(ROW(layer, row_offset, col_offset, to_array(block)))) \
-                FROM %s.%1$s%s GROUP BY version""".formatted(table, name(), asOf)).collect(Collectors.joining(" UNION ALL "));
+                FROM %s.%1$s%s GROUP BY version""".formatted(table, name(), asOf))
+                .collect(Collectors.joining(" UNION ALL "));
         String history = """
                 SELECT max(iteration), 'history', count(*), to_hex(checksum(ROW(iteration, loss))) \
                 FROM %s.history%s HAVING count(*) > 0""".formatted(name(), asOf);
@@ -56,13 +65,16 @@ record Model(Table source, int round, Shape shape) {
     Statement predict(long version) {
         return new Statement(Ask.PREDICT, name(), version, """
                 SELECT model_version, 'predictions', count(*), to_hex(checksum(ROW(id, probabilities))) \
-                FROM TABLE(predict(model => '%s', input => TABLE(SELECT id, signal FROM %s WHERE id < 50)%s)) GROUP BY 1"""
-                .formatted(name(), source.name(), version == Call.NO_ARGUMENT ? "" : ", version => " + version));
+                FROM TABLE(predict(model => '%s', input => TABLE(SELECT id, signal FROM %s WHERE id < 50)%s)) GROUP BY 1""".formatted(
+                        name(), source.name(), version == Call.NO_ARGUMENT ? "" : ", version => " + version));
     }
 
     Statement versions() {
-        return new Statement(Ask.VERSIONS, name(),
-                "SELECT version, fingerprint, min_copies, CAST(to_unixtime(committed_at) * 1000 AS bigint) FROM %s.versions ORDER BY 1".formatted(name()));
+        return new Statement(
+                Ask.VERSIONS,
+                name(),
+                "SELECT version, fingerprint, min_copies, CAST(to_unixtime(committed_at) * 1000 AS bigint) FROM %s.versions ORDER BY 1"
+                        .formatted(name()));
     }
 
     Statement losses() {
@@ -70,12 +82,17 @@ record Model(Table source, int round, Shape shape) {
     }
 
     Statement placement() {
-        return new Statement(Ask.PLACEMENT, name(),
-                "SELECT version, min(cardinality(array_distinct(machines))) FROM system.placement WHERE model = '%s' GROUP BY 1".formatted(name()));
+        return new Statement(
+                Ask.PLACEMENT,
+                name(),
+                "SELECT version, min(cardinality(array_distinct(machines))) FROM system.placement WHERE model = '%s' GROUP BY 1"
+                        .formatted(name()));
     }
 
     Statement files() {
-        return other("SELECT version, array_join(array_agg(DISTINCT file), ' ') FROM system.placement WHERE model = '%s' GROUP BY 1".formatted(name()));
+        return other(
+                "SELECT version, array_join(array_agg(DISTINCT file), ' ') FROM system.placement WHERE model = '%s' GROUP BY 1"
+                        .formatted(name()));
     }
 
     Statement jobs() {

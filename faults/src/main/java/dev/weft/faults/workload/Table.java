@@ -5,17 +5,25 @@ import dev.weft.faults.record.Rows;
 
 /** The statements about one table. Every value of a row follows from its id, so a read can tell if it has changed. */
 record Table(String name) {
-    private static final String SIGNAL = "transform(sequence(1, 32), j -> CAST((id * j * 7919 + j * j) % 1009 AS real))";
+    private static final String SIGNAL =
+            "transform(sequence(1, 32), j -> CAST((id * j * 7919 + j * j) % 1009 AS real))";
 
     Statement create() {
-        return new Statement(Ask.OTHER, name, "CREATE TABLE IF NOT EXISTS " + name
-                + " (id bigint, batch bigint, round bigint, label bigint, signal array(real))");
+        return new Statement(
+                Ask.OTHER,
+                name,
+                "CREATE TABLE IF NOT EXISTS " + name
+                        + " (id bigint, batch bigint, round bigint, label bigint, signal array(real))");
     }
 
     Statement append(long batch, int round) {
         long first = Rows.firstId(batch);
-        return new Statement(Ask.APPEND, name, batch, "INSERT INTO %s SELECT id, %d, %d, %s, %s FROM UNNEST(sequence(%d, %d)) t(id)"
-                .formatted(name, batch, round, Rows.LABEL, SIGNAL, first, first + Rows.inBatch(batch) - 1));
+        return new Statement(
+                Ask.APPEND,
+                name,
+                batch,
+                "INSERT INTO %s SELECT id, %d, %d, %s, %s FROM UNNEST(sequence(%d, %d)) t(id)"
+                        .formatted(name, batch, round, Rows.LABEL, SIGNAL, first, first + Rows.inBatch(batch) - 1));
     }
 
     Statement batchesAbove(long batch) {

@@ -51,7 +51,8 @@ public final class Workload {
     /** Makes the tables, and trains and reads the model that all others must equal. Nothing may fail meanwhile. */
     public void runWithoutFaults(int nodes) {
         this.nodes = nodes;
-        recorder.add(new Setup(Setup.FORMAT, seed, nodes, gateways.stream().map(Gateway::name).toList(), shape.target()));
+        recorder.add(new Setup(
+                Setup.FORMAT, seed, nodes, gateways.stream().map(Gateway::name).toList(), shape.target()));
         Await.until("the cluster is well", this::isWell);
         Client client = client(Call.REFERENCE);
         for (Table table : List.of(source, ledger)) {
@@ -59,7 +60,8 @@ public final class Workload {
             client.demand(table.append(0, 0));
         }
         model = new Model(source, 0, shape);
-        Stream.of(model.create(seed), model.finish(nodes), model.losses(), model.placement()).forEach(client::demand);
+        Stream.of(model.create(seed), model.finish(nodes), model.losses(), model.placement())
+                .forEach(client::demand);
         List<List<String>> versions = client.demand(model.versions()).rows();
         gateways.parallelStream().forEach(gateway -> {
             var reader = new Client(Call.REFERENCE, List.of(gateway), recorder);
@@ -88,7 +90,9 @@ public final class Workload {
         repeat(client("roaming-analyst"), this::readModel);
         repeat(client("table-analyst"), this::readTables);
         for (Table table : List.of(source, ledger)) {
-            repeat(client("writer-" + table.name()), writer -> writer.send(table.append(lastBatch.incrementAndGet(), model.round())));
+            repeat(
+                    client("writer-" + table.name()),
+                    writer -> writer.send(table.append(lastBatch.incrementAndGet(), model.round())));
         }
     }
 
@@ -97,13 +101,30 @@ public final class Workload {
         repeat(client("auditor"), auditor -> {
             Model audited = model;
             Call files = auditor.send(audited.files());
-            List<List<String>> counts = files.rows().stream().map(row -> List.of(row.get(0),
-                    String.valueOf(Stream.of(row.get(1).split(" ")).mapToInt(disksHolding).min().orElseThrow()))).toList();
+            List<List<String>> counts = files.rows().stream()
+                    .map(row -> List.of(
+                            row.get(0),
+                            String.valueOf(Stream.of(row.get(1).split(" "))
+                                    .mapToInt(disksHolding)
+                                    .min()
+                                    .orElseThrow())))
+                    .toList();
             long looked = recorder.now();
             // The files of a version that has expired meanwhile are rightly gone.
-            List<String> kept = auditor.send(audited.versions()).rows().stream().map(List::getFirst).toList();
-            recorder.add(new Call("auditor", files.gateway(), Ask.DISKS, audited.name(), Call.NO_ARGUMENT, "", files.start(), looked,
-                    counts.stream().filter(row -> kept.contains(row.getFirst())).toList(), null));
+            List<String> kept = auditor.send(audited.versions()).rows().stream()
+                    .map(List::getFirst)
+                    .toList();
+            recorder.add(new Call(
+                    "auditor",
+                    files.gateway(),
+                    Ask.DISKS,
+                    audited.name(),
+                    Call.NO_ARGUMENT,
+                    "",
+                    files.start(),
+                    looked,
+                    counts.stream().filter(row -> kept.contains(row.getFirst())).toList(),
+                    null));
             LockSupport.parkNanos(THINKING.multipliedBy(4).toNanos());
         });
     }
@@ -129,7 +150,8 @@ public final class Workload {
     }
 
     private static void readWhole(Client client, Model model) {
-        Stream.of(model.versions(), model.blocks(Call.NO_ARGUMENT), model.predict(Call.NO_ARGUMENT), model.losses()).forEach(client::insist);
+        Stream.of(model.versions(), model.blocks(Call.NO_ARGUMENT), model.predict(Call.NO_ARGUMENT), model.losses())
+                .forEach(client::insist);
     }
 
     private void readModel(Client analyst) {
@@ -137,30 +159,42 @@ public final class Workload {
         switch (random.nextInt(8)) {
             case 0, 1, 2 -> analyst.send(model.blocks(Call.NO_ARGUMENT));
             case 3 -> analyst.send(model.predict(Call.NO_ARGUMENT));
-            case 4 -> analyst.send(model.blocks(Math.max(0, newestVersion / shape.commitEvery() - random.nextInt(30)) * shape.commitEvery()));
+            case 4 ->
+                analyst.send(model.blocks(
+                        Math.max(0, newestVersion / shape.commitEvery() - random.nextInt(30)) * shape.commitEvery()));
             default -> latestVersion(analyst, model).ifPresent(version -> newestVersion = version);
         }
     }
 
     private static Optional<Long> latestVersion(Client client, Model model) {
-        return client.send(model.versions()).rows().reversed().stream().findFirst().map(row -> Long.valueOf(row.getFirst()));
+        return client.send(model.versions()).rows().reversed().stream()
+                .findFirst()
+                .map(row -> Long.valueOf(row.getFirst()));
     }
 
     private void readTables(Client analyst) {
         var random = ThreadLocalRandom.current();
         Table table = random.nextBoolean() ? source : ledger;
-        analyst.send(random.nextBoolean() ? table.batchesAbove(lastBatch.get() - RECENT_BATCHES) : table.lookup(random.nextInt(Rows.inBatch(0))));
+        analyst.send(
+                random.nextBoolean()
+                        ? table.batchesAbove(lastBatch.get() - RECENT_BATCHES)
+                        : table.lookup(random.nextInt(Rows.inBatch(0))));
     }
 
     /** Whether every gateway says that all nodes are up and no copy is missing. */
     public boolean isWell() {
-        var health = new Statement(Ask.OTHER, "nodes", "SELECT count_if(alive), count(*), coalesce(sum(missing_copies), 0) FROM system.nodes");
+        var health = new Statement(
+                Ask.OTHER,
+                "nodes",
+                "SELECT count_if(alive), count(*), coalesce(sum(missing_copies), 0) FROM system.nodes");
         var well = List.of(List.of(String.valueOf(nodes), String.valueOf(nodes), "0"));
         return gateways.stream().allMatch(_ -> operator.send(health).rows().equals(well));
     }
 
     public int countNodes() {
-        return Integer.parseInt(Client.run(gateways.getFirst(), "SELECT count(*) FROM system.nodes").getFirst().getFirst());
+        return Integer.parseInt(Client.run(gateways.getFirst(), "SELECT count(*) FROM system.nodes")
+                .getFirst()
+                .getFirst());
     }
 
     public boolean hasCommittedSince(long time) {
@@ -169,7 +203,12 @@ public final class Workload {
 
     /** The machine of the leading gateway, if one is known. */
     public Optional<String> leader() {
-        return operator.send(new Statement(Ask.OTHER, "nodes", "SELECT machine FROM system.nodes WHERE leader")).rows().stream().findFirst().map(List::getFirst);
+        return operator
+                .send(new Statement(Ask.OTHER, "nodes", "SELECT machine FROM system.nodes WHERE leader"))
+                .rows()
+                .stream()
+                .findFirst()
+                .map(List::getFirst);
     }
 
     /** Lets the round finish, and reads everything once more through every gateway. */
@@ -184,7 +223,8 @@ public final class Workload {
         for (Gateway gateway : gateways) {
             var client = new Client(Call.LAST, List.of(gateway), recorder);
             readWhole(client, model);
-            Stream.of(model.placement(), model.jobs(), source.batchesAbove(0), ledger.batchesAbove(0)).forEach(client::insist);
+            Stream.of(model.placement(), model.jobs(), source.batchesAbove(0), ledger.batchesAbove(0))
+                    .forEach(client::insist);
         }
         Stream.of(model.drop(), source.drop(), ledger.drop()).forEach(operator::insist);
     }
@@ -203,7 +243,10 @@ public final class Workload {
     }
 
     private Thread spawn(String name, Runnable work) {
-        return Thread.ofPlatform().name(name).daemon()
-                .uncaughtExceptionHandler((_, failure) -> recorder.trouble("A " + name + " stopped: " + failure)).start(work);
+        return Thread.ofPlatform()
+                .name(name)
+                .daemon()
+                .uncaughtExceptionHandler((_, failure) -> recorder.trouble("A " + name + " stopped: " + failure))
+                .start(work);
     }
 }
