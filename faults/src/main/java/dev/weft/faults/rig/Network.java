@@ -35,10 +35,10 @@ public final class Network {
         String sample = percent == 100 ? "" : "numgen random mod 100 < " + percent;
         shell(receivers.stream()
                 .map(node -> """
-                ip netns exec %s nft -f - <<< 'table inet %s { chain in { type filter hook input priority 0; ip saddr { %s } %s drop; }; }'""".formatted(node.name(), table, addresses, sample))
+                nsenter --net=/run/netns/%s nft -f - <<< 'table inet %s { chain in { type filter hook input priority 0; ip saddr { %s } %s drop; }; }'""".formatted(node.name(), table, addresses, sample))
                 .collect(Collectors.joining("\n")));
         return () -> shell(receivers.stream()
-                .map(node -> "ip netns exec %s nft delete table inet %s".formatted(node.name(), table))
+                .map(node -> "nsenter --net=/run/netns/%s nft delete table inet %s".formatted(node.name(), table))
                 .collect(Collectors.joining("\n")));
     }
 }

@@ -22,7 +22,8 @@ public final class Node {
         logs = dir.resolve("logs").resolve(name());
         disk = new Disk(dir.resolve(name()), logs);
         if (Sandbox.isInside()) {
-            command.addAll(List.of("ip", "netns", "exec", name()));
+            // Not "ip netns exec": its mount namespace would keep every disk mounted through a power loss.
+            command.addAll(List.of("nsenter", "--net=/run/netns/" + name()));
         }
         command.addAll(
                 List.of(Distribution.launcher().toString(), "node", "--dir=" + disk.data(), "--machine=" + name()));
@@ -54,7 +55,10 @@ public final class Node {
             return;
         }
         try {
-            process = new ProcessBuilder(command)
+            var builder = new ProcessBuilder(command);
+            // Or each of the JVMs would size its thread pools for the whole machine.
+            builder.environment().merge("WEFT_JAVA_OPTS", "-XX:ActiveProcessorCount=3", (theirs, ours) -> ours + " " + theirs);
+            process = builder
                     .redirectErrorStream(true)
                     .redirectOutput(Redirect.appendTo(logs.resolve("output.log").toFile()))
                     .start();
