@@ -57,9 +57,9 @@ public final class Node {
         try {
             var builder = new ProcessBuilder(command);
             // Or each of the JVMs would size its thread pools for the whole machine.
-            builder.environment().merge("WEFT_JAVA_OPTS", "-XX:ActiveProcessorCount=3", (theirs, ours) -> ours + " " + theirs);
-            process = builder
-                    .redirectErrorStream(true)
+            builder.environment()
+                    .merge("WEFT_JAVA_OPTS", "-XX:ActiveProcessorCount=3", (theirs, ours) -> ours + " " + theirs);
+            process = builder.redirectErrorStream(true)
                     .redirectOutput(Redirect.appendTo(logs.resolve("output.log").toFile()))
                     .start();
         } catch (IOException e) {
