@@ -125,7 +125,7 @@ final class Training implements Callable<Integer> {
     private String createModel(String table) {
         int widest = hidden.stream().max(Integer::compare).orElse(Workload.INPUTS);
         // A step's effect on the output grows with the width.
-        double rate = learningRate > 0 ? learningRate : (optimizer.equals("adam") ? 0.1 : 10.0) / widest;
+        double rate = learningRate > 0 ? learningRate : (optimizer.equals("adam") ? 0.1 : 6.0) / widest;
         return String.format(
                 Locale.ROOT,
                 """

@@ -89,11 +89,11 @@ public final class Estimator {
         double seconds = (flops(task, slices) + FLOPS_PER_TASK * slices) / machine.flops();
         switch (task.work()) {
             case Work.Send send -> {
-                tally.network += seconds;
+                tally.network += seconds * machine.linkFactor();
                 trip.send(task, send.transfer(), travel(task, send, slices));
             }
             case Work.Receive receive -> {
-                tally.network += seconds;
+                tally.network += seconds * machine.linkFactor();
                 trip.receive(task, receive.transfer());
             }
             default -> {
@@ -152,8 +152,8 @@ public final class Estimator {
         double hop = bytes * costs.flopsPerByte() + slices * costs.flopsPerMessage();
         Tally sender = tallies.get(task.node());
         sender.sent += bytes;
-        double senderFlops = machines.get(task.node()).flops();
-        sender.network += hop / 2 / senderFlops;
+        Machine machine = machines.get(task.node());
+        sender.network += machine.linkSeconds(hop / 2);
         List<Integer> route = send.route();
         double passedOn = (route.size() - 1.0) / route.size();
         Set<Integer> ahead = strides.computeIfAbsent(route.size(), Relay::strides);
@@ -161,14 +161,13 @@ public final class Estimator {
             Tally taker = tallies.get(route.get(index));
             taker.received += bytes;
             taker.sent += bytes * passedOn;
-            taker.network +=
-                    hop / 2 * (1 + passedOn) / machines.get(route.get(index)).flops();
+            taker.network += machines.get(route.get(index)).linkSeconds(hop / 2 * (1 + passedOn));
             taker.senders.set(task.node());
             for (int stride : ahead) {
                 taker.senders.set(route.get(Math.floorMod(index - stride, route.size())));
             }
         }
-        return Relay.depth(route.size()) * (hop / slices / senderFlops + costs.latencySeconds());
+        return Relay.depth(route.size()) * (machine.linkSeconds(hop / slices) + costs.latencySeconds());
     }
 
     /** Memory that a task's result occupies for much of the iteration. Most micro-batches' results are gone at once. */

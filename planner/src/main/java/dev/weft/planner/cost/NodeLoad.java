@@ -14,8 +14,12 @@ public record NodeLoad(
         long memoryBytes,
         int fanIn) {
 
+    public double computeSeconds() {
+        return arithmeticSeconds + packingSeconds;
+    }
+
     public double busySeconds() {
-        return arithmeticSeconds + packingSeconds + networkSeconds;
+        return computeSeconds() + networkSeconds;
     }
 
     public long bytesMoved() {

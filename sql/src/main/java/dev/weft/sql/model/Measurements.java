@@ -26,7 +26,7 @@ final class Measurements {
                     "busy", "%10.3f", node -> node.perIteration(node.profile().busySeconds())),
             new Column("expected", "%10.3f", node -> node.expected().busySeconds()),
             new Column("GFLOP/s", "%10.0f", Measurements::gigaflops),
-            new Column("expected", "%10.0f", node -> node.flops() / 1e9),
+            new Column("expected", "%10.0f", node -> node.machine().flops() / 1e9),
             new Column(
                     "MB sent",
                     "%10.1f",

@@ -5,6 +5,7 @@ import dev.weft.cluster.catalog.Transaction;
 import dev.weft.planner.layout.Costs;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.ToDoubleFunction;
 
 /** The cost of the cluster's links as its last large job measured it, kept in the catalog for the next. */
 final class Calibration {
@@ -27,11 +28,18 @@ final class Calibration {
         if (nodes.isEmpty() || bytes / nodes.size() < BYTES_PER_NODE_MIN) {
             return Optional.empty();
         }
-        double measured = nodes.stream().mapToDouble(NodeProfile::linkSeconds).sum();
-        double expected = nodes.stream()
-                .mapToDouble(node -> node.expected().networkSeconds())
-                .sum();
-        Costs learned = assumed.times(Math.clamp(measured / expected, 1 / CHANGE_MAX, CHANGE_MAX));
+        double seconds = sum(nodes, NodeProfile::otherSeconds) / sum(nodes, NodeProfile::computeSeconds);
+        // A plan that was evened out has each node's own factor in its expectation already.
+        double expected = sum(
+                        nodes,
+                        node -> node.expected().networkSeconds()
+                                / node.machine().linkFactor())
+                / sum(nodes, node -> node.expected().computeSeconds());
+        Costs learned = assumed.times(Math.clamp(seconds / expected, 1 / CHANGE_MAX, CHANGE_MAX));
         return Optional.of(Transaction.on(snapshot).put(KEY, learned).build());
+    }
+
+    private static double sum(List<NodeProfile> nodes, ToDoubleFunction<NodeProfile> value) {
+        return nodes.stream().mapToDouble(value).sum();
     }
 }

@@ -2,15 +2,16 @@ package dev.weft.trainer.job.driver;
 
 import dev.weft.cluster.rpc.Address;
 import dev.weft.planner.cost.NodeLoad;
+import dev.weft.planner.layout.Machine;
 import dev.weft.trainer.exec.Activity;
 import dev.weft.trainer.exec.Profile;
 
 /**
  * What a node was expected to do in an iteration, and what it did in some whole iterations.
  *
- * @param flops the speed of one core that the plan assumed
+ * @param machine as the plan assumed it
  */
-public record NodeProfile(Address node, double flops, NodeLoad expected, Profile profile) {
+public record NodeProfile(Address node, Machine machine, NodeLoad expected, Profile profile) {
     public double perIteration(double total) {
         return total / Math.max(1, profile.iterations());
     }
@@ -25,9 +26,16 @@ public record NodeProfile(Address node, double flops, NodeLoad expected, Profile
         return busy + (elapsed - busy) / elapsed * Math.min(elapsed, expected.networkSeconds());
     }
 
-    /** What the links, with all that the kernel does for them, take from the arithmetic in an iteration. */
-    double linkSeconds() {
-        double displaced = perIteration(profile.seconds(Activity.DISPLACED)) / profile.threads();
-        return displaced * profile.elapsedSeconds() / profile.busySeconds();
+    /** Processor time of the kernels in an iteration. */
+    double computeSeconds() {
+        double kernels = profile.seconds(Activity.PRODUCTS)
+                + profile.seconds(Activity.ELEMENTWISE)
+                + profile.seconds(Activity.PACKING);
+        return perIteration(kernels) / profile.threads();
+    }
+
+    /** The rest of the time that it needs: mostly the links, and all that the operating system does for them. */
+    double otherSeconds() {
+        return Math.max(0, neededSeconds() - computeSeconds());
     }
 }

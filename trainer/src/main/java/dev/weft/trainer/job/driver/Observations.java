@@ -1,5 +1,6 @@
 package dev.weft.trainer.job.driver;
 
+import dev.weft.planner.cost.NodeLoad;
 import dev.weft.planner.layout.Machine;
 import dev.weft.trainer.exec.Profile;
 import java.util.ArrayList;
@@ -7,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 
 /** Gathers the profiles of an epoch's nodes, and notices when a few of them have long held up the rest. */
@@ -15,10 +17,13 @@ final class Observations {
     private static final int WARM_UP_ITERATIONS = 2;
 
     private static final double WINDOW_SECONDS_MIN = 6;
+    private static final int WINDOWS_REMEMBERED = 12;
+    private static final double CHANGED = 1.2;
+    private static final double LINK_FACTOR_MAX = 1.6;
 
     /**
      * @param machines those that were offered to the planner, with the speeds that they have shown
-     * @param slowestSeconds an iteration's time on the slowest node that was slow in two windows running
+     * @param slowestSeconds an iteration's time on the slowest node, bursts aside
      */
     record Finding(List<Machine> machines, double slowestSeconds) {}
 
@@ -27,7 +32,7 @@ final class Observations {
     private final Profile[] warm;
     private final Profile[] windowStart;
     private final Profile[] latest;
-    private List<NodeProfile> previousWindow = List.of();
+    private final List<List<NodeProfile>> windows = new ArrayList<>();
 
     Observations(Seating seating) {
         this.seating = seating;
@@ -48,12 +53,14 @@ final class Observations {
         if (!IntStream.range(0, latest.length).allMatch(this::hasFullWindow)) {
             return Optional.empty();
         }
-        List<NodeProfile> earlier = previousWindow;
-        previousWindow = IntStream.range(0, latest.length)
+        windows.add(IntStream.range(0, latest.length)
                 .mapToObj(each -> describe(each, latest[each].since(windowStart[each])))
-                .toList();
+                .toList());
         System.arraycopy(latest, 0, windowStart, 0, latest.length);
-        return earlier.isEmpty() ? Optional.empty() : Optional.of(compare(earlier, previousWindow));
+        if (windows.size() > WINDOWS_REMEMBERED) {
+            windows.removeFirst();
+        }
+        return windows.size() < 2 ? Optional.empty() : Optional.of(judge());
     }
 
     /** The epoch so far, without its warm-up if it has got beyond that. */
@@ -73,33 +80,57 @@ final class Observations {
                 && latest[place].elapsedSeconds() - windowStart[place].elapsedSeconds() >= WINDOW_SECONDS_MIN;
     }
 
-    private Finding compare(List<NodeProfile> earlier, List<NodeProfile> later) {
+    private Finding judge() {
         List<Machine> machines = new ArrayList<>(seating.machines());
         double slowest = 0;
-        for (int place = 0; place < later.size(); place++) {
-            double before = earlier.get(place).neededSeconds();
-            double now = later.get(place).neededSeconds();
-            slowest = Math.max(slowest, Math.min(before, now));
-            double expected = later.get(place).expected().busySeconds();
-            if (expected > 0) {
-                int index = seating.plan().layout().machines().get(place);
-                Machine machine = machines.get(index);
-                // Too little work for a node costs its share; too much costs everyone's. So a slowing counts in full.
-                double needed = Math.max(now, (before + now) / 2);
-                machines.set(
-                        index,
-                        new Machine(machine.flops() * expected / needed, machine.cores(), machine.memoryBytes()));
-            }
+        for (int place = 0; place < latest.length; place++) {
+            List<NodeProfile> history = history(place);
+            slowest = Math.max(
+                    slowest,
+                    Math.min(
+                            mean(history, NodeProfile::neededSeconds),
+                            history.getLast().neededSeconds()));
+            machines.set(seating.plan().layout().machines().get(place), shown(history));
         }
         return new Finding(machines, slowest);
+    }
+
+    /** A node's windows since it last changed for good. One slow window is a neighbour's burst; two are a new speed. */
+    private List<NodeProfile> history(int place) {
+        List<NodeProfile> all =
+                windows.stream().map(window -> window.get(place)).toList();
+        List<NodeProfile> recent = all.subList(all.size() - 2, all.size());
+        double usual = mean(all, NodeProfile::neededSeconds);
+        return recent.stream().allMatch(window -> window.neededSeconds() > CHANGED * usual) ? recent : all;
+    }
+
+    /** The machine for which the cost model would have been right. Time lost to anything but kernels is split by cause. */
+    private static Machine shown(List<NodeProfile> history) {
+        Machine assumed = history.getLast().machine();
+        NodeLoad expected = history.getLast().expected();
+        double compute = mean(history, NodeProfile::computeSeconds);
+        double other = mean(history, NodeProfile::otherSeconds);
+        if (expected.computeSeconds() == 0 || compute == 0) {
+            return assumed;
+        }
+        // Links that seem dearer than they can be mean that something else has the core, which slows the kernels too.
+        double typicalLinks = expected.networkSeconds() / assumed.linkFactor() * compute / expected.computeSeconds();
+        double links = Math.min(other, LINK_FACTOR_MAX * typicalLinks);
+        double slowdown = (compute + other - links) / expected.computeSeconds();
+        double linkFactor = links > 0
+                ? assumed.linkFactor() * links / (expected.networkSeconds() * slowdown)
+                : assumed.linkFactor();
+        return new Machine(assumed.flops() / slowdown, assumed.cores(), assumed.memoryBytes(), linkFactor);
+    }
+
+    private static double mean(List<NodeProfile> history, ToDoubleFunction<NodeProfile> value) {
+        return history.stream().mapToDouble(value).average().orElseThrow();
     }
 
     private NodeProfile describe(int place, Profile profile) {
         return new NodeProfile(
                 seating.seats().get(place).node().address(),
-                seating.machines()
-                        .get(seating.plan().layout().machines().get(place))
-                        .flops(),
+                seating.machines().get(seating.plan().layout().machines().get(place)),
                 seating.plan().estimate().nodes().get(place),
                 profile);
     }

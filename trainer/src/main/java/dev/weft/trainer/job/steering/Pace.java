@@ -18,6 +18,9 @@ final class Pace {
     /** A version that is being saved is a second copy of the node's state, in memory. */
     private static final long UNCOMMITTED_BYTES_MAX = 64L << 20;
 
+    /** With one, two commits in a row would drain the pipeline. The executor holds back by itself if memory is short. */
+    private static final int UNCOMMITTED_MIN = 2;
+
     private static final int UNCOMMITTED_MAX = 8;
     private static final long BYTES_SAVED_PER_MILLI_GUESS = 50_000;
 
@@ -43,7 +46,8 @@ final class Pace {
         this.end = end;
         this.deadline = deadline;
         this.commitEvery = commitEvery;
-        this.uncommittedMax = Math.clamp(UNCOMMITTED_BYTES_MAX / Math.max(1, bytesPerNode), 1, UNCOMMITTED_MAX);
+        this.uncommittedMax =
+                Math.clamp(UNCOMMITTED_BYTES_MAX / Math.max(1, bytesPerNode), UNCOMMITTED_MIN, UNCOMMITTED_MAX);
         this.commitCost = bytesPerNode / BYTES_SAVED_PER_MILLI_GUESS;
         this.granted = from;
         this.finished = from;
