@@ -74,13 +74,14 @@ public final class Engine implements AutoCloseable {
         extensions.forEach(extension -> extension.plugins().forEach(plugins::installPlugin));
         plugins.installPlugin(new Catalogs(context -> new WeftConnector(
                 node, store, scopes, context.getTypeManager(), providers, functions, Set.of(commands.procedure()))));
-        engine.part(AccessControlManager.class).setSystemAccessControls(List.of(new FixedCatalogs()));
 
         if (node.self().gateway()) {
             engine.startGateway(node);
             commands.gatewayStarted(engine.queries(), engine.part(DispatchManager.class));
             extensions.forEach(extension -> extension.gatewayStarted(engine.queries()));
         }
+        // Trino turns every statement away until this is set. Any earlier, it would say that tables do not exist.
+        engine.part(AccessControlManager.class).setSystemAccessControls(List.of(new FixedCatalogs()));
         engine.part(StartupStatus.class).startupComplete();
         LiveNodes.announce(node.membership());
         return engine;
