@@ -53,16 +53,20 @@ final class Recoveries {
         return all;
     }
 
-    /** Faults that overlap are one episode. */
     private static List<List<Fault>> episodes(List<Fault> faults) {
         List<List<Fault>> episodes = new ArrayList<>();
         for (Fault fault : faults) {
-            if (episodes.isEmpty() || fault.start() > end(episodes.getLast())) {
+            if (episodes.isEmpty() || !belongsTo(episodes.getLast(), fault)) {
                 episodes.add(new ArrayList<>());
             }
             episodes.getLast().add(fault);
         }
         return episodes;
+    }
+
+    private static boolean belongsTo(List<Fault> episode, Fault fault) {
+        return fault.start() <= end(episode)
+                || (fault.storm() > 0 && fault.storm() == episode.getLast().storm());
     }
 
     private static long end(List<Fault> episode) {

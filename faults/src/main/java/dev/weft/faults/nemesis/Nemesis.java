@@ -45,14 +45,15 @@ public final class Nemesis {
                 nodes.forEach(Node::backUp);
             }
             Strike.sleep(random.nextLong(1000));
-            List<Strike> strikes = draw(random.nextDouble() < stormShare ? random.nextInt(2, STORM_FAULTS_MAX + 1) : 1);
+            List<Strike> strikes =
+                    draw(episode, random.nextDouble() < stormShare ? random.nextInt(2, STORM_FAULTS_MAX + 1) : 1);
             carryOut(strikes);
             done += strikes.size();
             awaitRecovery();
         }
     }
 
-    private List<Strike> draw(int count) {
+    private List<Strike> draw(int episode, int count) {
         String leading = workload.leader().orElse("");
         Node leader = nodes.stream()
                 .filter(node -> node.name().equals(leading))
@@ -62,7 +63,7 @@ public final class Nemesis {
         for (int drawn = 0; drawn < count; drawn++) {
             Kind kind = lottery.get(random.nextInt(lottery.size()));
             var own = new Random(random.nextLong());
-            var strike = new Strike(kind, kind.victims.draw(nodes, leader, own), nodes, own, recorder);
+            var strike = new Strike(kind, kind.victims.draw(nodes, leader, own), nodes, episode + 1, own, recorder);
             if (strikes.stream().noneMatch(strike::clashesWith)) {
                 strikes.add(strike);
             }

@@ -18,9 +18,11 @@ final class Strike {
     private final List<Node> others;
     private final Random random;
     private final Recorder recorder;
+    private final int storm;
     private final long millis;
 
-    Strike(Kind kind, List<Node> victims, List<Node> nodes, Random random, Recorder recorder) {
+    Strike(Kind kind, List<Node> victims, List<Node> nodes, int storm, Random random, Recorder recorder) {
+        this.storm = storm;
         this.kind = kind;
         this.victims = victims;
         this.others = nodes.stream().filter(node -> !victims.contains(node)).toList();
@@ -134,7 +136,7 @@ final class Strike {
             repeated.run();
             sleep(100);
         } while (recorder.now() < start + millis);
-        recorder.add(new Fault(kind.toString(), kind.harm.effect, names, start, recorder.now()));
+        recorder.add(new Fault(kind.toString(), kind.harm.effect, names, start, recorder.now(), storm));
     }
 
     static void sleep(long millis) {

@@ -49,8 +49,15 @@ public sealed interface Event {
         }
     }
 
-    /** In force from {@code start} to {@code end}. A partition's nodes are one of its two sides. */
-    record Fault(String kind, Effect effect, List<String> nodes, long start, long end) implements Event {
+    /**
+     * In force from {@code start} to {@code end}. A partition's nodes are one of its two sides. Faults
+     * with the same {@code storm} above 0 came without a wait for recovery between them.
+     */
+    record Fault(String kind, Effect effect, List<String> nodes, long start, long end, int storm) implements Event {
+        public Fault(String kind, Effect effect, List<String> nodes, long start, long end) {
+            this(kind, effect, nodes, start, end, 0);
+        }
+
         public boolean overlaps(long from, long to) {
             return start <= to && from <= end;
         }
