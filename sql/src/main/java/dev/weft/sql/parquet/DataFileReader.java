@@ -26,7 +26,6 @@ import io.trino.spi.connector.ConnectorPageSource;
 import io.trino.spi.connector.MemoryContext;
 import io.trino.spi.connector.SourcePage;
 import io.trino.spi.predicate.TupleDomain;
-import io.trino.spi.type.ArrayType;
 import io.trino.spi.type.RowType;
 import io.trino.spi.type.TypeUtils;
 import java.io.IOException;
@@ -40,6 +39,7 @@ import java.util.OptionalLong;
 import java.util.function.Function;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.io.MessageColumnIO;
+import org.apache.parquet.io.PrimitiveColumnIO;
 import org.apache.parquet.schema.MessageType;
 import org.joda.time.DateTimeZone;
 
@@ -56,13 +56,12 @@ public final class DataFileReader implements ConnectorPageSource {
             .withSmallFileThreshold(DataSize.of(256, DataSize.Unit.KILOBYTE))
             .build();
 
-    /** Decoding an array takes several copies of a page, and is much faster while they fit in the processor's cache. */
-    private static final ParquetReaderOptions ARRAY_OPTIONS = ParquetReaderOptions.builder(OPTIONS)
-            .withMaxReadBlockSize(DataSize.of(256, DataSize.Unit.KILOBYTE))
-            .build();
+    /** Pages of vectors are kept this small, so that they stay in the processor's cache while they are used. */
+    private static final long VECTOR_PAGE_BYTES = 256 << 10;
 
     private final AggregatedMemoryContext memory = AggregatedMemoryContext.newSimpleAggregatedMemoryContext();
     private final List<Function<SourcePage, Block>> outputs = new ArrayList<>();
+    private final List<VectorColumn> vectors = new ArrayList<>();
     private final MemoryContext accounting;
     private final ParquetDataSource source;
     private final ParquetReader reader;
@@ -91,16 +90,16 @@ public final class DataFileReader implements ConnectorPageSource {
                             .filter(schema::containsField)
                             .map(schema::getType)
                             .toList());
-            List<Column> stored = planOutputs(file, columns, ParquetTypeUtils.getColumnIO(schema, requested));
+            List<RowGroupInfo> groups = rowGroups(footer, requested, start, length, predicate);
+            List<Column> stored = planOutputs(file, columns, ParquetTypeUtils.getColumnIO(schema, requested), groups);
             reader = new ParquetReader(
                     Optional.ofNullable(footer.getFileMetaData().getCreatedBy()),
                     stored,
-                    columns.contains(ROW_ID),
-                    rowGroups(footer, requested, start, length, predicate),
+                    columns.contains(ROW_ID) || !vectors.isEmpty(), groups,
                     source,
                     DateTimeZone.UTC,
                     memory,
-                    columns.stream().anyMatch(column -> column.type() instanceof ArrayType) ? ARRAY_OPTIONS : OPTIONS,
+                    options(),
                     failure ->
                             failure instanceof RuntimeException unchecked ? unchecked : new RuntimeException(failure),
                     Optional.empty(),
@@ -112,7 +111,7 @@ public final class DataFileReader implements ConnectorPageSource {
     }
 
     /** Decides where each output comes from, and returns the columns that must be read for them. */
-    private List<Column> planOutputs(FileRef file, List<FileColumn> columns, MessageColumnIO available) {
+    private List<Column> planOutputs(FileRef file, List<FileColumn> columns, MessageColumnIO available, List<RowGroupInfo> groups) {
         List<Column> stored = new ArrayList<>();
         for (FileColumn column : columns) {
             if (column.equals(ROW_ID)) {
@@ -124,8 +123,11 @@ public final class DataFileReader implements ConnectorPageSource {
             } else if (available.getChild(column.field()) == null) {
                 // The column was added after the file was written.
                 outputs.add(page -> RunLengthEncodedBlock.create(column.type(), null, page.getPositionCount()));
-            } else {
-                StoredType type = new StoredType(column.type());
+            } else if (column.type().equals(VectorPages.TYPE)) {
+                var vector = new VectorColumn(source, elementsOf(column, available), groups, memory);
+                vectors.add(vector);
+                outputs.add(page -> vector.read(page.getBlock(page.getChannelCount() - 1)));
+            } else { StoredType type = new StoredType(column.type());
                 int channel = stored.size();
                 stored.add(new Column(
                         column.field(),
@@ -135,6 +137,21 @@ public final class DataFileReader implements ConnectorPageSource {
             }
         }
         return stored;
+    }
+
+    private static ColumnDescriptor elementsOf(FileColumn column, MessageColumnIO available) {
+        return available.getLeaves().stream()
+                .map(PrimitiveColumnIO::getColumnDescriptor)
+                .filter(leaf -> leaf.getPath()[0].equals(column.field()))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Trino sizes pages by the columns that it reads itself, which leaves the vectors out. */
+    private ParquetReaderOptions options() {
+        long rowBytes = vectors.stream().mapToLong(VectorColumn::rowBytesMax).sum();
+        int rows = Math.clamp(VECTOR_PAGE_BYTES / Math.max(1, rowBytes), 1, OPTIONS.getMaxReadBlockRowCount());
+        return ParquetReaderOptions.builder(OPTIONS).withMaxReadBlockRowCount(rows).build();
     }
 
     private List<RowGroupInfo> rowGroups(
@@ -200,6 +217,7 @@ public final class DataFileReader implements ConnectorPageSource {
         if (!finished) {
             finished = true;
             accounting.setBytes(0);
+            vectors.forEach(VectorColumn::close);
             try {
                 reader.close();
             } catch (IOException e) {
