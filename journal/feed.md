@@ -70,7 +70,19 @@ That decoder copies each page several times, so after these runs we tried smalle
 |---|---|---|---|---|
 | MB a second of CPU | 266, 247 | 318, 278 | 350, 440 | 384, 432 |
 
-Arrays are now read in pages of 256 kB; smaller ones would starve scoring of rows. A decoder for dense arrays of floats
-is the next step. Nothing here was measured on more than four nodes.
+That was not enough: on 25 real one-core machines with 1 GB each, the scan had taken 20 s, 8% of a four-minute run.
+Parquet stores two levels for every element, in long runs, and Trino expands them one by one. `ARRAY(REAL)` now has a
+decoder of its own that works on the runs and copies the floats in bulk, in pages of 256 kB. The files are unchanged, and
+five runs gave the fingerprints that they gave before. On the same four nodes, now at a load of about 140:
+
+| | Wall time | CPU, all nodes |
+|---|---|---|
+| `SELECT sum(cardinality(signal))` | 1.4, 1.1 s | 4.2, 3.4 s |
+| The scan and spool of the five runs | 3.5, 2.1, 1.5, 1.7, 1.7 s | |
+| Two more runs, whole | 2.2, 2.0 s | Scanning threads 1.9 s each time; the JIT compiler 2.5 and 2.0 s |
+
+So a gigabyte takes 1.9 s of scanning, and at this size the compiler costs more than the scan. Skipping the values of rows
+that are not chosen would need a hash of the `id` alone; every page would still be read, checked and decompressed, as
+each holds some chosen row. We left it. The new decoder has not been timed on real machines.
 
 A filter meant to slow a test's scan to a few seconds (7.5 million SHA-512 calls in a lambda) made it take 103 s.

@@ -95,7 +95,8 @@ public final class DataFileReader implements ConnectorPageSource {
             reader = new ParquetReader(
                     Optional.ofNullable(footer.getFileMetaData().getCreatedBy()),
                     stored,
-                    columns.contains(ROW_ID) || !vectors.isEmpty(), groups,
+                    columns.contains(ROW_ID) || !vectors.isEmpty(),
+                    groups,
                     source,
                     DateTimeZone.UTC,
                     memory,
@@ -111,7 +112,8 @@ public final class DataFileReader implements ConnectorPageSource {
     }
 
     /** Decides where each output comes from, and returns the columns that must be read for them. */
-    private List<Column> planOutputs(FileRef file, List<FileColumn> columns, MessageColumnIO available, List<RowGroupInfo> groups) {
+    private List<Column> planOutputs(
+            FileRef file, List<FileColumn> columns, MessageColumnIO available, List<RowGroupInfo> groups) {
         List<Column> stored = new ArrayList<>();
         for (FileColumn column : columns) {
             if (column.equals(ROW_ID)) {
@@ -127,7 +129,8 @@ public final class DataFileReader implements ConnectorPageSource {
                 var vector = new VectorColumn(source, elementsOf(column, available), groups, memory);
                 vectors.add(vector);
                 outputs.add(page -> vector.read(page.getBlock(page.getChannelCount() - 1)));
-            } else { StoredType type = new StoredType(column.type());
+            } else {
+                StoredType type = new StoredType(column.type());
                 int channel = stored.size();
                 stored.add(new Column(
                         column.field(),
@@ -151,7 +154,9 @@ public final class DataFileReader implements ConnectorPageSource {
     private ParquetReaderOptions options() {
         long rowBytes = vectors.stream().mapToLong(VectorColumn::rowBytesMax).sum();
         int rows = Math.clamp(VECTOR_PAGE_BYTES / Math.max(1, rowBytes), 1, OPTIONS.getMaxReadBlockRowCount());
-        return ParquetReaderOptions.builder(OPTIONS).withMaxReadBlockRowCount(rows).build();
+        return ParquetReaderOptions.builder(OPTIONS)
+                .withMaxReadBlockRowCount(rows)
+                .build();
     }
 
     private List<RowGroupInfo> rowGroups(

@@ -5,6 +5,7 @@ import static io.trino.spi.type.BigintType.BIGINT;
 import com.google.common.collect.ImmutableListMultimap;
 import io.trino.memory.context.AggregatedMemoryContext;
 import io.trino.parquet.DiskRange;
+import io.trino.parquet.ParquetCorruptionException;
 import io.trino.parquet.ParquetDataSource;
 import io.trino.parquet.metadata.ColumnChunkMetadata;
 import io.trino.parquet.reader.ChunkedInputStream;
@@ -12,7 +13,6 @@ import io.trino.parquet.reader.PageReader;
 import io.trino.parquet.reader.RowGroupInfo;
 import io.trino.spi.block.Block;
 import io.trino.spi.block.BlockBuilder;
-import io.trino.parquet.ParquetCorruptionException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -41,13 +41,19 @@ final class VectorColumn implements AutoCloseable {
     private long nextRow;
     private long groupEndRow;
 
-    VectorColumn(ParquetDataSource source, ColumnDescriptor column, List<RowGroupInfo> groups, AggregatedMemoryContext memory) {
+    VectorColumn(
+            ParquetDataSource source,
+            ColumnDescriptor column,
+            List<RowGroupInfo> groups,
+            AggregatedMemoryContext memory) {
         this.source = source;
         this.column = column;
         this.groups = groups.iterator();
         this.memory = memory;
         rowBytesMax = groups.stream()
-                .mapToLong(group -> chunkOf(group, column).getValueCount() * Float.BYTES / Math.max(1, group.prunedBlockMetadata().getRowCount()))
+                .mapToLong(group -> chunkOf(group, column).getValueCount()
+                        * Float.BYTES
+                        / Math.max(1, group.prunedBlockMetadata().getRowCount()))
                 .max()
                 .orElse(0);
     }
@@ -86,11 +92,14 @@ final class VectorColumn implements AutoCloseable {
 
     private Block gather(long[] rows) {
         Block sample = decoded.getFirst().rows();
-        BlockBuilder out = VectorPages.TYPE.createBlockBuilder(null, rows.length, (int) (sample.getSizeInBytes() / sample.getPositionCount()));
+        BlockBuilder out = VectorPages.TYPE.createBlockBuilder(
+                null, rows.length, (int) (sample.getSizeInBytes() / sample.getPositionCount()));
         for (int index = 0; index < rows.length; ) {
             Decoded page = pageOf(rows[index]);
             int run = 1;
-            while (index + run < rows.length && rows[index + run] == rows[index] + run && rows[index + run] < page.endRow()) {
+            while (index + run < rows.length
+                    && rows[index + run] == rows[index] + run
+                    && rows[index + run] < page.endRow()) {
                 run++;
             }
             out.appendBlockRange(page.rows(), (int) (rows[index] - page.firstRow()), run);
@@ -100,7 +109,10 @@ final class VectorColumn implements AutoCloseable {
     }
 
     private Decoded pageOf(long row) {
-        return decoded.stream().filter(page -> page.firstRow() <= row && row < page.endRow()).findFirst().orElseThrow();
+        return decoded.stream()
+                .filter(page -> page.firstRow() <= row && row < page.endRow())
+                .findFirst()
+                .orElseThrow();
     }
 
     private void decode(long lowest, long highest) {
@@ -128,7 +140,8 @@ final class VectorColumn implements AutoCloseable {
         ColumnChunkMetadata metadata = chunkOf(group, column);
         var range = ImmutableListMultimap.of(column, new DiskRange(metadata.getStartingPos(), metadata.getTotalSize()));
         chunk = source.planRead(range, memory).get(column);
-        pages = new VectorPages(PageReader.createPageReader(source.getId(), chunk, metadata, column, null, Optional.empty(), Optional.empty(), Integer.MAX_VALUE));
+        pages = new VectorPages(PageReader.createPageReader(
+                source.getId(), chunk, metadata, column, null, Optional.empty(), Optional.empty(), Integer.MAX_VALUE));
     }
 
     private static ColumnChunkMetadata chunkOf(RowGroupInfo group, ColumnDescriptor column) {

@@ -60,7 +60,8 @@ final class VectorPages {
             Block elements = new IntArrayBlock(count, Optional.empty(), values(page.getValueEncoding(), input, count));
             return ArrayBlock.fromElementBlock(starts.length - 1, Optional.empty(), starts, elements);
         }
-        int present = (int) Arrays.stream(definitions).filter(level -> level == PRESENT).count();
+        int present = (int)
+                Arrays.stream(definitions).filter(level -> level == PRESENT).count();
         return withGaps(starts, definitions, values(page.getValueEncoding(), input, present));
     }
 
