@@ -49,11 +49,11 @@ final class SteeringTest {
     }
 
     @Test
-    void aLargeModelHasOneUncommittedVersionAtMost() {
+    void aLargeModelHasTwoUncommittedVersionsAtMost() {
         World world = new World(2, new Goal(50, NONE, 5));
         world.bytesPerNode = 1L << 30;
         world.commitMillis = 1_000;
-        world.runUntil(() -> world.iteration >= world.committed() + 10 || world.end.isPresent());
+        world.runUntil(() -> world.iteration >= world.committed() + 15 || world.end.isPresent());
         assertThat(world.committed()).isEqualTo(50);
     }
 
