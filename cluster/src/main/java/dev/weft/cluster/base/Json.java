@@ -8,7 +8,12 @@ import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.datatype.jdk8.Jdk8Module;
 import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
 
 /**
  * The JSON of catalog values and messages. Records, Optional and java.time need no annotations; helper methods such as
@@ -52,6 +57,25 @@ public final class Json {
     public static <T> T read(byte[] json, Class<T> type) {
         try {
             return MAPPER.readValue(json, type);
+        } catch (IOException e) {
+            throw malformed(type, e);
+        }
+    }
+
+    /** Compressed, for a value that grows with the cluster and that every node reads. */
+    public static byte[] pack(Object value) {
+        var packed = new ByteArrayOutputStream();
+        try (var out = new GZIPOutputStream(packed)) {
+            out.write(toBytes(value));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return packed.toByteArray();
+    }
+
+    public static <T> T unpack(byte[] packed, Class<T> type) {
+        try (var in = new GZIPInputStream(new ByteArrayInputStream(packed))) {
+            return MAPPER.readValue(in, type);
         } catch (IOException e) {
             throw malformed(type, e);
         }

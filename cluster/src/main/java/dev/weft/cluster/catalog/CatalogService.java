@@ -1,8 +1,10 @@
 package dev.weft.cluster.catalog;
 
+import com.google.common.cache.CacheBuilder;
 import dev.weft.cluster.rpc.Endpoint;
 import dev.weft.cluster.rpc.Rpc;
 import java.util.List;
+import java.util.Map;
 
 /** A gateway's side of {@link RemoteCatalog}. */
 public final class CatalogService {
@@ -10,11 +12,16 @@ public final class CatalogService {
     static final Endpoint<Transaction, Outcome> COMMIT =
             new Endpoint<>("catalog.commit", Transaction.class, Outcome.class);
 
-    private final Catalog catalog;
-    /** Every worker follows the same prefixes, so one scan serves them all. */
-    private volatile Scan lastScan = new Scan(-1, List.of(), List.of());
+    private static final int DIGESTS_MAX = 8;
 
-    private record Scan(long revision, List<String> prefixes, List<Entry> entries) {}
+    private final Catalog catalog;
+
+    /** Workers follow the same prefixes, except while they start, so one digest serves them all. */
+    private final Map<List<String>, Digest> followed = CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .maximumSize(DIGESTS_MAX)
+            .<List<String>, Digest>build()
+            .asMap();
 
     public CatalogService(Catalog catalog, Rpc rpc) {
         this.catalog = catalog;
@@ -24,17 +31,24 @@ public final class CatalogService {
 
     private Delta read(Delta.Since since) {
         Snapshot snapshot = catalog.snapshot();
-        return Delta.of(snapshot.revision(), Delta.entriesUnder(snapshot, since.prefixes()), since.revision());
+        Digest digest = followed.containsKey(since.prefixes())
+                ? digest(snapshot, since.prefixes())
+                : Digest.NONE.advance(snapshot, since.prefixes());
+        return digest.since(since.revision());
     }
 
     /** What a follower lacks of this gateway's latest snapshot. */
     public Delta news(Delta.Since since) {
-        Snapshot snapshot = catalog.latest();
-        Scan scan = lastScan;
-        if (scan.revision() != snapshot.revision() || !scan.prefixes().equals(since.prefixes())) {
-            scan = new Scan(snapshot.revision(), since.prefixes(), Delta.entriesUnder(snapshot, since.prefixes()));
-            lastScan = scan;
+        return digest(catalog.latest(), since.prefixes()).since(since.revision());
+    }
+
+    /** Of this snapshot or a later one. */
+    private synchronized Digest digest(Snapshot snapshot, List<String> prefixes) {
+        Digest digest = followed.getOrDefault(prefixes, Digest.NONE);
+        if (digest.revision() < snapshot.revision()) {
+            digest = digest.advance(snapshot, prefixes);
+            followed.put(prefixes, digest);
         }
-        return Delta.of(scan.revision(), scan.entries(), since.revision());
+        return digest;
     }
 }

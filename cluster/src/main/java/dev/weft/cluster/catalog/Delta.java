@@ -4,10 +4,12 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * What brings a copy of some prefixes up to date. Deletions are not listed, so that nobody has to remember them: the
- * receiver notices from the count that it holds too much, and starts again from nothing.
+ * What brings a copy of some prefixes up to date. Not every deletion need be listed, so nobody has to remember them all:
+ * the receiver notices from the count that it holds too much, and starts again from nothing.
+ *
+ * @param deleted some of the keys that the prefixes do not hold at the revision
  */
-public record Delta(long revision, List<Entry> written, int count) {
+public record Delta(long revision, List<Entry> written, List<String> deleted, int count) {
     /** What a receiver holds. */
     public record Since(List<String> prefixes, long revision) {
         public static Since of(Snapshot held) {
@@ -15,28 +17,11 @@ public record Delta(long revision, List<Entry> written, int count) {
         }
     }
 
-    /** @param entries all that the receiver's prefixes hold at the revision */
-    static Delta of(long revision, List<Entry> entries, long sinceRevision) {
-        return new Delta(
-                revision,
-                entries.stream()
-                        .filter(entry -> entry.revision() > sinceRevision)
-                        .toList(),
-                entries.size());
-    }
-
-    static List<Entry> entriesUnder(Snapshot snapshot, List<String> prefixes) {
-        return prefixes.stream()
-                .flatMap(prefix -> snapshot.scan(prefix).stream())
-                .distinct()
-                .toList();
-    }
-
-    /** Empty if keys have been deleted. */
+    /** Empty if other keys have been deleted too. */
     Optional<Snapshot> applyTo(Snapshot held) {
         if (revision <= held.revision()) {
             return Optional.of(held);
         }
-        return Optional.of(held.advance(revision, written, List.of())).filter(next -> next.size() == count);
+        return Optional.of(held.advance(revision, written, deleted)).filter(next -> next.size() == count);
     }
 }

@@ -7,12 +7,15 @@ import dev.weft.cluster.rpc.Endpoint;
 import dev.weft.cluster.rpc.Peer;
 import dev.weft.cluster.rpc.Rpc;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** The catalog on a worker: calls go to any gateway, and the followed prefixes arrive with heartbeats. */
 public final class RemoteCatalog implements Catalog {
@@ -36,8 +39,11 @@ public final class RemoteCatalog implements Catalog {
 
     @Override
     public Snapshot snapshot(String... prefixes) {
-        Snapshot last = lastRead;
-        Snapshot held = last.prefixes().equals(List.of(prefixes)) ? last : Snapshot.empty(List.of(prefixes));
+        Set<String> wanted = Set.copyOf(List.of(prefixes));
+        Snapshot held = Stream.of(latest(), lastRead)
+                .filter(known -> Set.copyOf(known.prefixes()).equals(wanted))
+                .max(Comparator.comparingLong(Snapshot::revision))
+                .orElseGet(() -> Snapshot.empty(List.of(prefixes)));
         Snapshot read = refresh(held, since -> call(CatalogService.READ, since));
         lastRead = read;
         return read;
@@ -58,7 +64,7 @@ public final class RemoteCatalog implements Catalog {
         }
     }
 
-    /** Brings the followed prefixes up to date, by asking a gateway once or, after a deletion, twice. */
+    /** Brings the followed prefixes up to date, by asking a gateway once or, after a deletion that it does not recall, twice. */
     public void catchUp(Function<Delta.Since, Delta> ask) {
         publisher.offer(refresh(latest(), ask));
     }

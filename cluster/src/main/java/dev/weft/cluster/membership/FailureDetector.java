@@ -16,13 +16,17 @@ final class FailureDetector {
     /** Time during which the judge itself was stalled says nothing of the others, so no tick counts for more. */
     static final Duration TICK_MAX = Duration.ofMillis(500);
 
+    /** A joiner must fetch the list of members before it can beat, and hundreds may be doing so at once. */
+    static final Duration JOINING_TIME = Duration.ofSeconds(10);
+
     private final Map<String, Health> members = new TreeMap<>();
     private Duration now = Duration.ZERO;
 
     private record Health(boolean alive, Duration heardAt, Optional<Pulse> pulse) {}
 
-    /** Follows the catalog's list. A newcomer counts as just heard from, as do all when a gateway starts. */
+    /** Follows the catalog's list. When a gateway starts, all count as just heard from; a newcomer gets longer. */
     List<Change> track(Set<String> ids) {
+        Duration heardAt = members.isEmpty() ? now : now.plus(JOINING_TIME);
         List<Change> changes = new ArrayList<>();
         for (String id : List.copyOf(members.keySet())) {
             if (!ids.contains(id) && members.remove(id).alive()) {
@@ -30,7 +34,7 @@ final class FailureDetector {
             }
         }
         for (String id : ids) {
-            if (members.putIfAbsent(id, new Health(true, now, Optional.empty())) == null) {
+            if (members.putIfAbsent(id, new Health(true, heardAt, Optional.empty())) == null) {
                 changes.add(new Change(id, true));
             }
         }

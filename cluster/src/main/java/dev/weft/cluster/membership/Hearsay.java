@@ -9,6 +9,7 @@ import dev.weft.cluster.base.Listeners;
 import dev.weft.cluster.base.Registration;
 import dev.weft.cluster.catalog.Delta;
 import dev.weft.cluster.catalog.RemoteCatalog;
+import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.membership.Membership.Change;
 import dev.weft.cluster.rpc.Address;
 import java.time.Duration;
@@ -30,6 +31,8 @@ public final class Hearsay implements Liveness {
     private final Listeners<Change> listeners = new Listeners<>();
     private volatile Heartbeat.Reply believed = new Heartbeat.Reply(Optional.empty(), Set.of(), Optional.empty());
     private Set<String> alive = Set.of();
+    private long announcedRevision = -1;
+    private Set<String> announcedDown = Set.of();
     private Address source;
     private Deadline loyalUntil;
 
@@ -60,7 +63,13 @@ public final class Hearsay implements Liveness {
     }
 
     private synchronized void announce() {
-        Set<String> now = Member.allIn(catalog.latest()).stream()
+        Snapshot latest = catalog.latest();
+        if (latest.revision() == announcedRevision && believed.down().equals(announcedDown)) {
+            return;
+        }
+        announcedRevision = latest.revision();
+        announcedDown = believed.down();
+        Set<String> now = Member.allIn(latest).stream()
                 .map(Member::id)
                 .filter(id -> !isDown(id))
                 .collect(toSet());

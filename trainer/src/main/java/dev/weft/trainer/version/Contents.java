@@ -27,12 +27,12 @@ public record Contents(int format, List<Tile> tiles, History history) {
     }
 
     public static Contents read(Store store, FileRef manifest) {
-        return Json.read(store.readManifest(manifest).payload(), Contents.class);
+        return Json.unpack(store.readManifest(manifest).payload(), Contents.class);
     }
 
     public Manifest toManifest() {
         Stream<FileRef> segments = history.segments().stream().map(History.Segment::file);
-        return new Manifest(Stream.concat(tileFiles().stream(), segments).toList(), Json.toBytes(this));
+        return new Manifest(Stream.concat(tileFiles().stream(), segments).toList(), Json.pack(this));
     }
 
     public List<FileRef> tileFiles() {

@@ -50,10 +50,10 @@ public final class Agents implements AutoCloseable {
         this.memoryBytes = memoryBytes;
         this.executor = executor;
         this.speedometer = new Speedometer(byJob::isEmpty);
-        cluster.rpc()
-                .handle(
-                        Calls.START,
-                        assignment -> start(assignment, assignment.model().program()));
+        cluster.rpc().handle(Calls.START, packed -> {
+            Assignment assignment = packed.unpack();
+            return start(assignment, assignment.model().program());
+        });
         cluster.rpc().handle(Calls.PERMIT, this::permit);
         cluster.rpc().handle(Calls.MEASURE, _ -> speedometer.sustainedFlops(threads));
         cluster.rpc().handle(Calls.CLOSE, run -> {

@@ -27,6 +27,7 @@ final class Crew implements AutoCloseable {
 
     private final ClusterNode cluster;
     private final Assignment assignment;
+    private final Assignment.Packed packed;
     private final Leases leases;
     private final Consumer<Event> events;
     private final Mailbox<Grant> grants = new Mailbox<>();
@@ -35,6 +36,7 @@ final class Crew implements AutoCloseable {
     Crew(ClusterNode cluster, Assignment assignment, Leases leases, Consumer<Event> events) {
         this.cluster = cluster;
         this.assignment = assignment;
+        this.packed = assignment.pack();
         this.leases = leases;
         this.events = events;
     }
@@ -68,7 +70,7 @@ final class Crew implements AutoCloseable {
     private void deliver(Peer node, Mailbox<Permit> mailbox) throws InterruptedException {
         String reason = "has lost its share of the job";
         try {
-            boolean willing = insist(node, Calls.START, assignment);
+            boolean willing = insist(node, Calls.START, packed);
             while (willing) {
                 willing = insist(node, Calls.PERMIT, mailbox.take());
             }

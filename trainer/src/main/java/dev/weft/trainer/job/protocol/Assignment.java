@@ -1,5 +1,6 @@
 package dev.weft.trainer.job.protocol;
 
+import dev.weft.cluster.base.Json;
 import dev.weft.cluster.rpc.Peer;
 import dev.weft.planner.layout.Layout;
 import dev.weft.trainer.model.Model;
@@ -17,6 +18,17 @@ public record Assignment(
         RunId run, Peer.Named driver, Model model, Layout layout, List<Seat> seats, Optional<Version> from) {
     /** @param memoryBytes what the planner expects the node to need */
     public record Seat(Peer.Named node, long memoryBytes) {}
+
+    /** It lists every node and goes to every node, so it is encoded only once, and compressed. */
+    public record Packed(byte[] bytes) {
+        public Assignment unpack() {
+            return Json.unpack(bytes, Assignment.class);
+        }
+    }
+
+    public Packed pack() {
+        return new Packed(Json.pack(this));
+    }
 
     public List<Peer.Named> nodes() {
         return seats.stream().map(Seat::node).toList();

@@ -4,8 +4,8 @@ import dev.weft.cluster.rpc.Endpoint;
 
 public final class Calls {
     /** Driver to agent. Answers false if the agent has seen a later epoch, or the end of this one. */
-    public static final Endpoint<Assignment, Boolean> START =
-            new Endpoint<>("job.start", Assignment.class, Boolean.class);
+    public static final Endpoint<Assignment.Packed, Boolean> START =
+            new Endpoint<>("job.start", Assignment.Packed.class, Boolean.class);
 
     /** Driver to agent. Answers false if the agent does not have the run. */
     public static final Endpoint<Permit, Boolean> PERMIT = new Endpoint<>("job.permit", Permit.class, Boolean.class);
