@@ -105,3 +105,33 @@ SHOW STATS FOR nation;
 > name | 302.0 | 25.0 | 0.0 | NULL | NULL | NULL
 > regionkey | NULL | 4.0 | 0.2 | NULL | 1 | 4
 > NULL | NULL | NULL | NULL | 25.0 | NULL | NULL
+
+-- OPTIMIZE merges small files, and changes no row.
+CREATE TABLE events (zone VARCHAR, kind INTEGER, a INTEGER, b INTEGER) WITH (bucketed_by = ARRAY['kind'], bucket_count = 1);
+INSERT INTO events VALUES ('x', 1, 10, 100);
+> changed: 1
+INSERT INTO events VALUES ('y', 2, 20, 200);
+> changed: 1
+INSERT INTO events VALUES ('z', 1, 30, 300);
+> changed: 1
+ALTER TABLE events EXECUTE optimize WHERE kind = 1;
+> ERROR: OPTIMIZE takes no WHERE clause
+ALTER TABLE events EXECUTE optimize WHERE a + b = 110;
+> ERROR: Unexpected FilterNode found in plan; probably connector was not able to handle provided WHERE expression
+ALTER TABLE events EXECUTE optimize WHERE false;
+ALTER TABLE events EXECUTE optimize;
+SELECT * FROM events ORDER BY zone;
+> zone | kind | a | b
+> x | 1 | 10 | 100
+> y | 2 | 20 | 200
+> z | 1 | 30 | 300
+SELECT operation, row_count, file_count FROM "events$versions" WHERE version >= 4 ORDER BY version;
+> operation | row_count | file_count
+> INSERT | 3 | 3
+> OPTIMIZE | 3 | 1
+INSERT INTO nation VALUES (25, 'ATLANTIS', 1);
+> changed: 1
+ALTER TABLE nation EXECUTE optimize;
+SELECT count(*), sum(nationkey), sum(regionkey) FROM nation;
+> _col0 | _col1 | _col2
+> 26 | 325 | 51

@@ -1,6 +1,5 @@
 package dev.weft.sql.connector;
 
-import dev.weft.sql.table.FileFilter;
 import dev.weft.sql.table.ManifestEntry;
 import dev.weft.sql.table.Manifests;
 import dev.weft.sql.table.TableVersion;
@@ -20,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Hands out a scan's files a batch at a time, skipping those that its predicate or a join's keys rule out. */
@@ -57,7 +57,7 @@ final class FileSplitSource implements ConnectorSplitSource {
     public CompletableFuture<List<ConnectorSplit>> getNextBatch(int maxSize, DynamicFilterSnapshot joinKeys) {
         return CompletableFuture.supplyAsync(
                 () -> nextBatch(
-                        maxSize, new FileFilter(version.definition(), scan.predicateWith(joinKeys.currentPredicate()))),
+                        maxSize, scan.files(version, joinKeys.currentPredicate())),
                 executor);
     }
 
@@ -71,10 +71,13 @@ final class FileSplitSource implements ConnectorSplitSource {
         return finished;
     }
 
-    @Override
-    public void close() {}
+    /** Trino insists on being told something after the scan of an OPTIMIZE. */
+@Override
+public Optional<List<Object>> getTableExecuteSplitsInfo() { return scan.smallFilesOnly() ? Optional.of(List.of()) : Optional.empty(); }
 
-    private synchronized List<ConnectorSplit> nextBatch(int maxSize, FileFilter filter) {
+@Override public void close() {}
+
+    private synchronized List<ConnectorSplit> nextBatch(int maxSize, Predicate<ManifestEntry> filter) {
         boolean exhausted = false;
         while (ready.size() < maxSize && !exhausted) {
             Optional<ManifestEntry> next = cursor.next(filter);

@@ -19,7 +19,6 @@ import io.trino.spi.type.ArrayType;
 import io.trino.spi.type.TimestampWithTimeZoneType;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /** The tables {@code t$versions} and {@code t$files}, which describe a stored table {@code t}. */
 record Listings(Store store, Manifests manifests) {
@@ -68,10 +67,7 @@ record Listings(Store store, Manifests manifests) {
     }
 
     private List<List<Object>> files(TableVersion version) {
-        Manifests.Cursor cursor = manifests.files(version);
-        return Stream.generate(() -> cursor.next(_ -> true))
-                .takeWhile(Optional::isPresent)
-                .map(Optional::get)
+        return manifests.files(version).stream(_ -> true)
                 .map(file -> List.<Object>of(
                         file.ref().toString(),
                         file.firstBucket(),

@@ -7,7 +7,6 @@ import static io.trino.spi.type.SmallintType.SMALLINT;
 import static io.trino.spi.type.TinyintType.TINYINT;
 
 import dev.weft.sql.extension.ProvidedTable;
-import dev.weft.sql.table.FileFilter;
 import dev.weft.sql.table.Manifests;
 import dev.weft.sql.table.Relation;
 import dev.weft.sql.table.Statistics;
@@ -51,7 +50,7 @@ abstract class ReadMetadata implements ConnectorMetadata {
     final Scope scope;
     final Names names;
     final TableDefinitions definitions;
-    private final Manifests manifests;
+    final Manifests manifests;
 
     ReadMetadata(Scope scope, Names names, TableDefinitions definitions, Manifests manifests) {
         this.scope = scope;
@@ -114,8 +113,7 @@ abstract class ReadMetadata implements ConnectorMetadata {
                         source instanceof Source.Provided provided
                                 ? Optional.of(provided.provider())
                                 : Optional.empty(),
-                        TupleDomain.all()))
-                .orElse(null);
+                        TupleDomain.all(), false)).orElse(null);
     }
 
     @Override
@@ -174,7 +172,7 @@ abstract class ReadMetadata implements ConnectorMetadata {
             return Optional.empty();
         }
         return Optional.of(new ConstraintApplicationResult<>(
-                new ScanHandle(scan.name(), scan.version(), scan.provider(), predicate),
+                scan.where(predicate),
                 constraint.getSummary(),
                 constraint.getExpression(),
                 false));
@@ -192,15 +190,13 @@ abstract class ReadMetadata implements ConnectorMetadata {
         });
     }
 
-    static FileFilter fileFilter(TableVersion version, ScanHandle scan) {
-        return new FileFilter(version.definition(), scan.predicateWith(TupleDomain.all()));
-    }
+    
 
     private TableStatistics statistics(TableVersion version, ScanHandle scan) {
         Statistics known = new Statistics(
                 manifests,
                 version,
-                scan.predicate().isAll() ? Optional.empty() : Optional.of(fileFilter(version, scan)));
+                scan.predicate().isAll() ? Optional.empty() : Optional.of(scan.files(version, TupleDomain.all())));
         TableStatistics.Builder statistics = TableStatistics.builder().setRowCount(Estimate.of(known.rows()));
         definitions
                 .handles(version.definition())

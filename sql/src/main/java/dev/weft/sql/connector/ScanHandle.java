@@ -1,5 +1,8 @@
 package dev.weft.sql.connector;
 
+import dev.weft.sql.table.FileFilter;
+import dev.weft.sql.table.ManifestEntry;
+import dev.weft.sql.table.TableVersion;
 import io.trino.spi.connector.ColumnHandle;
 import io.trino.spi.connector.ConnectorTableHandle;
 import io.trino.spi.connector.SchemaTableName;
@@ -7,6 +10,7 @@ import io.trino.spi.predicate.TupleDomain;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -14,11 +18,23 @@ import java.util.stream.Collectors;
  *
  * @param provider absent for a stored table
  * @param predicate only saves work; the engine applies it again
+ * @param smallFilesOnly whether it reads just the files that are worth merging
  */
 public record ScanHandle(
-        SchemaTableName name, OptionalLong version, Optional<String> provider, TupleDomain<WeftColumn> predicate)
+        SchemaTableName name, OptionalLong version, Optional<String> provider, TupleDomain<WeftColumn> predicate, boolean smallFilesOnly)
         implements ConnectorTableHandle {
-    /** The scan's own predicate together with one found later, by field. */
+    private static final long SMALL_FILE_BYTES = 32 << 20;
+
+ScanHandle where(TupleDomain<WeftColumn> narrower) { return new ScanHandle(name, version, provider, narrower, smallFilesOnly); }
+
+ScanHandle ofSmallFiles() { return new ScanHandle(name, version, provider, predicate, true); }
+
+/** Passes the files that the scan reads, and the manifests above them. */
+Predicate<ManifestEntry> files(TableVersion table, TupleDomain<ColumnHandle> joinKeys) {
+ return new FileFilter(table.definition(), predicateWith(joinKeys)).and(entry -> !smallFilesOnly || entry.ref().manifest() || entry.tree().bytes() < SMALL_FILE_BYTES);
+}
+
+/** The scan's own predicate together with one found later, by field. */
     TupleDomain<String> predicateWith(TupleDomain<ColumnHandle> other) {
         return predicate.intersect(other.transformKeys(WeftColumn.class::cast)).transformKeys(WeftColumn::field);
     }

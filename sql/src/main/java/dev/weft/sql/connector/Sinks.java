@@ -10,6 +10,7 @@ import io.trino.spi.connector.ConnectorPageSinkId;
 import io.trino.spi.connector.ConnectorPageSinkProvider;
 import io.trino.spi.connector.ConnectorSession;
 import io.trino.spi.connector.ConnectorTableCredentials;
+import io.trino.spi.connector.ConnectorTableExecuteHandle;
 import io.trino.spi.connector.ConnectorTransactionHandle;
 import java.util.Optional;
 import java.util.concurrent.Executor;
@@ -37,7 +38,10 @@ record Sinks(Store store, Executor executor, long heapBytesEach) implements Conn
     }
 
     @Override
-    public ConnectorMergeSink createMergeSink(
+public ConnectorPageSink createPageSink(ConnectorTransactionHandle transaction, ConnectorSession session, ConnectorTableExecuteHandle handle, Optional<ConnectorTableCredentials> credentials, ConnectorPageSinkId id) {
+ return sink((WriteHandle) handle); }
+
+@Override public ConnectorMergeSink createMergeSink(
             ConnectorTransactionHandle transaction,
             ConnectorSession session,
             ConnectorMergeTableHandle handle,

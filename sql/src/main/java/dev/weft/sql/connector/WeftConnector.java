@@ -16,6 +16,8 @@ import io.trino.spi.connector.ConnectorPageSourceProvider;
 import io.trino.spi.connector.ConnectorSession;
 import io.trino.spi.connector.ConnectorSplitManager;
 import io.trino.spi.connector.ConnectorTransactionHandle;
+import io.trino.spi.connector.TableProcedureExecutionMode;
+import io.trino.spi.connector.TableProcedureMetadata;
 import io.trino.spi.function.FunctionProvider;
 import io.trino.spi.function.table.Argument;
 import io.trino.spi.function.table.ArgumentSpecification;
@@ -140,7 +142,11 @@ public final class WeftConnector implements Connector {
     }
 
     @Override
-    public List<PropertyMetadata<?>> getTableProperties() {
+public Set<TableProcedureMetadata> getTableProcedures() {
+ return Set.of(new TableProcedureMetadata("OPTIMIZE", TableProcedureExecutionMode.distributedWithFilteringAndRepartitioning(), List.of()));
+}
+
+@Override public List<PropertyMetadata<?>> getTableProperties() {
         return TableDefinitions.PROPERTIES;
     }
 

@@ -8,21 +8,26 @@ import dev.weft.sql.parquet.DataFileReader;
 import dev.weft.sql.table.Column;
 import dev.weft.sql.table.Committer;
 import dev.weft.sql.table.Definition;
+import dev.weft.sql.table.FileChanges;
+import dev.weft.sql.table.ManifestEntry;
 import dev.weft.sql.table.Manifests;
 import dev.weft.sql.table.Relation;
 import dev.weft.sql.table.TableRules;
 import dev.weft.sql.table.Tables;
 import io.airlift.slice.Slice;
 import io.trino.spi.TrinoException;
+import io.trino.spi.connector.BeginTableExecuteResult;
 import io.trino.spi.connector.ColumnHandle;
 import io.trino.spi.connector.ColumnMetadata;
 import io.trino.spi.connector.ColumnPosition;
+import io.trino.spi.connector.ConnectorAccessControl;
 import io.trino.spi.connector.ConnectorInsertTableHandle;
 import io.trino.spi.connector.ConnectorMergeTableHandle;
 import io.trino.spi.connector.ConnectorOutputMetadata;
 import io.trino.spi.connector.ConnectorOutputTableHandle;
 import io.trino.spi.connector.ConnectorPartitioningHandle;
 import io.trino.spi.connector.ConnectorSession;
+import io.trino.spi.connector.ConnectorTableExecuteHandle;
 import io.trino.spi.connector.ConnectorTableHandle;
 import io.trino.spi.connector.ConnectorTableLayout;
 import io.trino.spi.connector.ConnectorTableMetadata;
@@ -297,7 +302,7 @@ final class WeftMetadata extends ReadMetadata {
                 "CHANGE",
                 write.lease(),
                 Fragments.decode(fragments),
-                fileFilter(write.table().current(), write.scan().orElseThrow()));
+                write.scannedFiles());
     }
 
     @Override
@@ -316,7 +321,38 @@ final class WeftMetadata extends ReadMetadata {
         executeDelete(session, table);
     }
 
-    private WriteHandle beginWrite(
+    /** The only table procedure is OPTIMIZE, which rewrites a table's small files as fewer and larger ones. */
+@Override
+public Optional<ConnectorTableExecuteHandle> getTableHandleForExecute(ConnectorSession session, ConnectorAccessControl access, ConnectorTableHandle table, String procedure, Map<String, Object> properties, RetryMode retries) {
+ Source.Stored stored = names.writable(table);
+ return Optional.of(beginWrite(stored.name(), stored.table(), false, Optional.of(((ScanHandle) table).ofSmallFiles())));
+}
+
+@Override
+public Optional<ConnectorTableLayout> getLayoutForTableExecute(ConnectorSession session, ConnectorTableExecuteHandle handle) {
+ return Routing.layout(((WriteHandle) handle).definition());
+}
+
+@Override
+public BeginTableExecuteResult<ConnectorTableExecuteHandle, ConnectorTableHandle> beginTableExecute(ConnectorSession session, ConnectorTableExecuteHandle handle, ConnectorTableHandle source) {
+ if (!((ScanHandle) source).predicate().isAll()) { throw new TrinoException(NOT_SUPPORTED, "OPTIMIZE takes no WHERE clause"); }
+ return new BeginTableExecuteResult<>(handle, ((WriteHandle) handle).getTableHandle());
+}
+
+@Override
+public Map<String, Long> finishTableExecute(ConnectorSession session, ConnectorTableExecuteHandle handle, Collection<Slice> fragments, List<Object> state) {
+ WriteHandle write = (WriteHandle) handle;
+ FileChanges written = Fragments.decode(fragments);
+ List<ManifestEntry> read = manifests.files(write.table().current()).stream(write.scannedFiles()).toList();
+ if (rows(read) != rows(written.added())) { throw new TrinoException(NOT_SUPPORTED, "OPTIMIZE must keep every row; nothing was changed"); }
+ FileChanges changes = new FileChanges(written.added(), written.distinct(), read.stream().map(ManifestEntry::ref).toList());
+ committer.change(write.name(), write.table(), "OPTIMIZE", write.lease(), changes, write.scannedFiles());
+ return Map.of("files_read", (long) read.size(), "files_written", (long) written.added().size());
+}
+
+private static long rows(List<ManifestEntry> files) { return files.stream().mapToLong(file -> file.tree().rows()).sum(); }
+
+private WriteHandle beginWrite(
             SchemaTableName name, Relation.Table table, boolean replace, Optional<ScanHandle> scan) {
         return new WriteHandle(
                 name,

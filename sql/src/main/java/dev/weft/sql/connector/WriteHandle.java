@@ -1,15 +1,19 @@
 package dev.weft.sql.connector;
 
 import dev.weft.sql.table.Definition;
+import dev.weft.sql.table.ManifestEntry;
 import dev.weft.sql.table.Relation;
 import dev.weft.store.Lease;
 import io.trino.spi.connector.ConnectorInsertTableHandle;
 import io.trino.spi.connector.ConnectorMergeTableHandle;
 import io.trino.spi.connector.ConnectorOutputTableHandle;
+import io.trino.spi.connector.ConnectorTableExecuteHandle;
 import io.trino.spi.connector.ConnectorTableHandle;
 import io.trino.spi.connector.SchemaTableName;
+import io.trino.spi.predicate.TupleDomain;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * All that a writer on any node needs to know.
@@ -24,13 +28,14 @@ public record WriteHandle(
         Lease lease,
         boolean replace,
         Optional<ScanHandle> scan)
-        implements ConnectorOutputTableHandle, ConnectorInsertTableHandle, ConnectorMergeTableHandle {
+        implements ConnectorOutputTableHandle, ConnectorInsertTableHandle, ConnectorMergeTableHandle, ConnectorTableExecuteHandle {
     Definition definition() {
         return table.current().definition();
     }
 
-    @Override
-    public ConnectorTableHandle getTableHandle() {
+    Predicate<ManifestEntry> scannedFiles() { return scan.orElseThrow().files(table.current(), TupleDomain.all()); }
+
+@Override public ConnectorTableHandle getTableHandle() {
         return scan.orElseThrow();
     }
 

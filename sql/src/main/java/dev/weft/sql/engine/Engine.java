@@ -13,6 +13,7 @@ import dev.weft.store.Store;
 import io.airlift.bootstrap.Bootstrap;
 import io.airlift.bootstrap.LifeCycleManager;
 import io.airlift.log.Logger;
+import io.airlift.stats.PauseMeter;
 import io.trino.connector.CatalogStoreManager;
 import io.trino.connector.ConnectorServicesProvider;
 import io.trino.dispatcher.DispatchManager;
@@ -82,7 +83,9 @@ public final class Engine implements AutoCloseable {
         }
         // Trino turns every statement away until this is set. Any earlier, it would say that tables do not exist.
         engine.part(AccessControlManager.class).setSystemAccessControls(List.of(new FixedCatalogs()));
-        engine.part(StartupStatus.class).startupComplete();
+        // It wakes a hundred times a second, for a figure that nothing here reads.
+engine.part(PauseMeter.class).stop();
+engine.part(StartupStatus.class).startupComplete();
         LiveNodes.announce(node.membership());
         return engine;
     }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Reads the trees of manifests that list tables' files. Manifests never change, so they are cached by name. */
 public final class Manifests {
@@ -54,7 +55,11 @@ public final class Manifests {
             roots.forEach(root -> pending.add(new ManifestEntry(root, 0, Integer.MAX_VALUE, Map.of())));
         }
 
-        /** The next file that passes the filter, which may grow stricter from call to call. */
+        /** All the remaining files that pass the filter. */
+public Stream<ManifestEntry> stream(Predicate<ManifestEntry> filter) {
+ return Stream.generate(() -> next(filter)).takeWhile(Optional::isPresent).map(Optional::get); }
+
+/** The next file that passes the filter, which may grow stricter from call to call. */
         public Optional<ManifestEntry> next(Predicate<ManifestEntry> filter) {
             for (ManifestEntry entry = pending.poll(); entry != null; entry = pending.poll()) {
                 if (!filter.test(entry)) {

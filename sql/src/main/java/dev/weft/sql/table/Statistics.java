@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 
 /** What the optimizer is told about the files that a scan will read. */
 public final class Statistics {
@@ -24,7 +25,7 @@ public final class Statistics {
     private final DistinctCounts distinct;
 
     /** @param filter absent if every file is read */
-    public Statistics(Manifests manifests, TableVersion version, Optional<FileFilter> filter) {
+    public Statistics(Manifests manifests, TableVersion version, Optional<Predicate<ManifestEntry>> filter) {
         List<ManifestNode> roots =
                 version.roots().stream().map(root -> manifests.read(root.ref())).toList();
         Deque<ManifestEntry> pending = new ArrayDeque<>();

@@ -26,7 +26,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -167,10 +166,7 @@ final class CommitterTest {
     private List<FileRef> list(TupleDomain<String> predicate) {
         TableVersion version = table().current();
         FileFilter filter = new FileFilter(version.definition(), predicate);
-        Manifests.Cursor uncached = new Manifests(store, 0).files(version);
-        return Stream.generate(() -> uncached.next(filter))
-                .takeWhile(Optional::isPresent)
-                .map(entry -> entry.get().ref())
+        return new Manifests(store, 0).files(version).stream(filter).map(ManifestEntry::ref)
                 .toList();
     }
 }

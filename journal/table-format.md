@@ -1,0 +1,65 @@
+# The table format
+
+**The problem.** The user has 40 TB, which is hundreds of thousands of files, and several gateways append to one table
+at once. A commit must be one small record in the Raft log, an append must not rewrite the list of files, and a lookup
+must not read it.
+
+## What we chose
+
+- A table's record names its columns and a few dozen **roots**. Each root is a tree of immutable manifests with up to 512
+  entries each. An entry has the same shape for a file and for a manifest: rows, bytes, a range of buckets and each
+  column's bounds. So one filter prunes at every level, and a million files are three levels deep.
+- **An append adds one root.** Its files and manifests are written before the commit, so losing a race to another gateway
+  costs one more round in the log and no writing. When eight roots are of about the same size, the next commit merges
+  them. If a rival has changed one of the eight, the merger is dropped and the commit goes ahead without it.
+- **Partition values are not stored.** A file holds one partition, so its bounds are its partition values. That removed a
+  concept, and made it harmless for two partitions to share a file.
+- **Bounds are bytes that sort as the values do**, so manifests are merged without knowing any types. NaN removes a
+  file's bounds, the two zeros are widened to cover each other, and long text is cut to 48 bytes, rounding the upper bound up.
+- **DELETE and UPDATE copy the file.** Scans, which are most of the load, then have nothing to merge. A change conflicts
+  exactly when a file that it removes is gone, which the commit finds by counting files.
+- **Distinct values** are a 1,024-bucket HyperLogLog per column and root. The optimizer is given figures for the files that
+  survive pruning, or else a lookup in a huge table would be planned as a huge query.
+- **Types that Parquet lacks** are stored as the number or bytes that hold them in memory. Other tools will see a
+  `TIMESTAMP WITH TIME ZONE` as a packed integer; the alternative loses the zone.
+
+## Considered, and not built
+
+| Option | Why not |
+|---|---|
+| Iceberg or Delta through Trino's connectors | They expect an object store with paths and listing. Our store finds live files by following manifests, and scans must run where a copy lies |
+| A flat list of manifests, never merged | The record grows with every `INSERT` |
+| One tree with a single root | Every append rewrites a path inside the commit's retry loop, with synced writes in it |
+| Deletion vectors | Cheaper small changes, but a cost in every scan. Worth adding if single-row changes become common |
+
+None of these was measured.
+
+## Where rows are written
+
+Rows of a table with no layout are written by the node that produced them, with no shuffle. Trino's default starts with
+one writer and adds at most one every 200 ms, which would take over a minute to reach 400 nodes. The price is that a small
+result from a wide scan makes many small files. So a file's copy group is chosen only when its first bytes leave the
+Parquet writer: by then we know if it is under 1 MB, and all such files of a table go to one group.
+
+Partitioned tables are shuffled by partition. A writer keeps plain rows for each partition, and opens a Parquet writer,
+which is costly in memory, only past 256 KB. When its memory is used up it finishes the largest file.
+
+## Figures
+
+Four nodes with one core and a 1 GB heap each, on loopback, three copies, on a machine that was busy with other work
+(load 35 to 55 on 32 cores). One run each. The table is TPC-H's `lineitem` at scale 1: 6,001,215 rows, 207 MB stored.
+
+| | |
+|---|---|
+| Generate and store it, on cold nodes | 13.9 s |
+| Copy it into 2,526 daily partitions | 32 s, 4,549 files |
+| Count one day of that copy; count all of it | 0.27 s; 2.7 s |
+| `UPDATE` of 6,081 rows spread over all its files | 8.7 s |
+
+`MillionFilesTest` commits a million synthetic entries, then looks up and updates a row across a restart.
+
+## Known weaknesses
+
+- Buckets prune, but joins do not yet use them to avoid a shuffle.
+- Distinct counts do not fall after a `DELETE`; they are only capped by the row count and the bounds.
+- The gateway holds all the entries of one statement in memory while it commits.
