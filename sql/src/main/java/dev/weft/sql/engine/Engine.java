@@ -77,7 +77,7 @@ public final class Engine implements AutoCloseable {
                 node, store, scopes, context.getTypeManager(), providers, functions, Set.of(commands.procedure()))));
 
         if (node.self().gateway()) {
-            engine.startGateway(node);
+            engine.startGateway();
             commands.gatewayStarted(engine.queries(), engine.part(DispatchManager.class));
             extensions.forEach(extension -> extension.gatewayStarted(engine.queries()));
         }
@@ -101,11 +101,11 @@ engine.part(StartupStatus.class).startupComplete();
         part(LifeCycleManager.class).stop();
     }
 
-    private void startGateway(ClusterNode node) {
+    private void startGateway() {
         part(CatalogStoreManager.class).loadConfiguredCatalogStore();
         part(ConnectorServicesProvider.class).loadInitialCatalogs();
         part(EventListenerManager.class).loadEventListeners();
-        Catalogs.create(part(CatalogManager.class), node);
+        Catalogs.create(part(CatalogManager.class));
         LiveNodes nodes = part(LiveNodes.class);
         RunningTasks tasks = part(RunningTasks.class);
         nodes.refreshNodes(true);

@@ -106,7 +106,7 @@ setBytes("memory.heap-headroom-per-node", heapBytes * 45 / 100); setBytes("query
 
     private void gateway(int cores) {
         set("catalog.store", "memory");
-        // Gateways would prune each other's catalogs from the workers.
+        // The catalogs never change, so there is no need to ask the workers about them.
         set("catalog.prune.enabled", false);
         set("query.max-history", 100);
         set("query.min-expire-age", "10s");
