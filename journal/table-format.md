@@ -58,6 +58,26 @@ Four nodes with one core and a 1 GB heap each, on loopback, three copies, on a m
 
 `MillionFilesTest` commits a million synthetic entries, then looks up and updates a row across a restart.
 
+## Vectors
+
+Storing the training benchmark's table, which is nearly all one `ARRAY(REAL)`, was slow. Two thirds of the profile's
+samples were in Parquet's list writer, which emits a float a byte at a time. We tried storing such a column as one
+string of floats per row. For 1.2 GB on the same four nodes (load about 100; one run each):
+
+| | As a list | Packed |
+|---|---|---|
+| Generate and store | 7.2 s | 5.4 s |
+| User CPU of one worker for that | 6.0 s | 3.8 s |
+| Scan the vectors | 3.6 s | 1.1 s |
+
+We did not keep it. Other tools would see only bytes, `VectorPages` speeds up reading ordinary lists instead, and the
+saving is about 7 s of CPU per GB, where 25 real one-core machines took 240 s for a GB each. Most of that is still
+unexplained; the network and the disks are the suspects.
+
+A wrong guess: each writer first sent all but its first file to a random copy
+group, in case it was the only writer. That is three transfers instead of two for nearly every byte of a large load. It
+now does so only after 2 GB.
+
 ## Known weaknesses
 
 - Buckets prune, but joins do not yet use them to avoid a shuffle.

@@ -71,3 +71,26 @@ CREATE TABLE blocks AS SELECT 1 AS r, to_matrix(ARRAY[ARRAY[REAL '1', REAL '2'],
 SELECT to_array(matmul(m, m)) FROM blocks;
 > _col0
 > [[7.0, 10.0], [15.0, 22.0]]
+
+-- Vectors keep their NULLs, NaNs and lengths.
+CREATE VIEW made AS SELECT n, CASE
+    WHEN n % 97 = 0 THEN NULL
+    WHEN n % 89 = 0 THEN ARRAY[]
+    WHEN n % 83 = 0 THEN ARRAY[REAL '-0.0', NULL, CAST(nan() AS REAL), from_ieee754_32(x'ffa5a5a5')]
+    ELSE transform(sequence(1, 1 + n % 70), i -> CAST(n AS REAL) / i) END AS v
+  FROM UNNEST(sequence(1, 9000)) t(n);
+CREATE TABLE vectors AS SELECT * FROM made;
+> changed: 9000
+INSERT INTO vectors SELECT n + 9000, ARRAY[REAL '1.5', NULL] FROM made WHERE n <= 8000;
+> changed: 8000
+DELETE FROM vectors WHERE n % 10 = 1;
+> changed: 1700
+SELECT count(*) AS total, count_if(vectors.v IS NOT DISTINCT FROM made.v) AS same FROM vectors JOIN made USING (n);
+> total | same
+> 8100 | 8100
+SELECT v, count(*) FROM vectors WHERE n > 9000 OR n IN (83, 89, 97) GROUP BY v ORDER BY min(n);
+> v | _col1
+> [-0.0, NULL, NaN, NaN] | 1
+> [] | 1
+> NULL | 1
+> [1.5, NULL] | 7200

@@ -56,9 +56,7 @@ final class FileSplitSource implements ConnectorSplitSource {
     @Override
     public CompletableFuture<List<ConnectorSplit>> getNextBatch(int maxSize, DynamicFilterSnapshot joinKeys) {
         return CompletableFuture.supplyAsync(
-                () -> nextBatch(
-                        maxSize, scan.files(version, joinKeys.currentPredicate())),
-                executor);
+                () -> nextBatch(maxSize, scan.files(version, joinKeys.currentPredicate())), executor);
     }
 
     @Override
@@ -72,10 +70,13 @@ final class FileSplitSource implements ConnectorSplitSource {
     }
 
     /** Trino insists on being told something after the scan of an OPTIMIZE. */
-@Override
-public Optional<List<Object>> getTableExecuteSplitsInfo() { return scan.smallFilesOnly() ? Optional.of(List.of()) : Optional.empty(); }
+    @Override
+    public Optional<List<Object>> getTableExecuteSplitsInfo() {
+        return scan.smallFilesOnly() ? Optional.of(List.of()) : Optional.empty();
+    }
 
-@Override public void close() {}
+    @Override
+    public void close() {}
 
     private synchronized List<ConnectorSplit> nextBatch(int maxSize, Predicate<ManifestEntry> filter) {
         boolean exhausted = false;

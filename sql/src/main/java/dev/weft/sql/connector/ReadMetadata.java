@@ -113,7 +113,9 @@ abstract class ReadMetadata implements ConnectorMetadata {
                         source instanceof Source.Provided provided
                                 ? Optional.of(provided.provider())
                                 : Optional.empty(),
-                        TupleDomain.all(), false)).orElse(null);
+                        TupleDomain.all(),
+                        false))
+                .orElse(null);
     }
 
     @Override
@@ -172,10 +174,7 @@ abstract class ReadMetadata implements ConnectorMetadata {
             return Optional.empty();
         }
         return Optional.of(new ConstraintApplicationResult<>(
-                scan.where(predicate),
-                constraint.getSummary(),
-                constraint.getExpression(),
-                false));
+                scan.where(predicate), constraint.getSummary(), constraint.getExpression(), false));
     }
 
     @Override
@@ -189,8 +188,6 @@ abstract class ReadMetadata implements ConnectorMetadata {
             case Source.Provided _ -> TableStatistics.empty();
         });
     }
-
-    
 
     private TableStatistics statistics(TableVersion version, ScanHandle scan) {
         Statistics known = new Statistics(

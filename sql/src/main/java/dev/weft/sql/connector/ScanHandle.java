@@ -21,20 +21,31 @@ import java.util.stream.Collectors;
  * @param smallFilesOnly whether it reads just the files that are worth merging
  */
 public record ScanHandle(
-        SchemaTableName name, OptionalLong version, Optional<String> provider, TupleDomain<WeftColumn> predicate, boolean smallFilesOnly)
+        SchemaTableName name,
+        OptionalLong version,
+        Optional<String> provider,
+        TupleDomain<WeftColumn> predicate,
+        boolean smallFilesOnly)
         implements ConnectorTableHandle {
     private static final long SMALL_FILE_BYTES = 32 << 20;
 
-ScanHandle where(TupleDomain<WeftColumn> narrower) { return new ScanHandle(name, version, provider, narrower, smallFilesOnly); }
+    ScanHandle where(TupleDomain<WeftColumn> narrower) {
+        return new ScanHandle(name, version, provider, narrower, smallFilesOnly);
+    }
 
-ScanHandle ofSmallFiles() { return new ScanHandle(name, version, provider, predicate, true); }
+    ScanHandle ofSmallFiles() {
+        return new ScanHandle(name, version, provider, predicate, true);
+    }
 
-/** Passes the files that the scan reads, and the manifests above them. */
-Predicate<ManifestEntry> files(TableVersion table, TupleDomain<ColumnHandle> joinKeys) {
- return new FileFilter(table.definition(), predicateWith(joinKeys)).and(entry -> !smallFilesOnly || entry.ref().manifest() || entry.tree().bytes() < SMALL_FILE_BYTES);
-}
+    /** Passes the files that the scan reads, and the manifests above them. */
+    Predicate<ManifestEntry> files(TableVersion table, TupleDomain<ColumnHandle> joinKeys) {
+        return new FileFilter(table.definition(), predicateWith(joinKeys))
+                .and(entry -> !smallFilesOnly
+                        || entry.ref().manifest()
+                        || entry.tree().bytes() < SMALL_FILE_BYTES);
+    }
 
-/** The scan's own predicate together with one found later, by field. */
+    /** The scan's own predicate together with one found later, by field. */
     TupleDomain<String> predicateWith(TupleDomain<ColumnHandle> other) {
         return predicate.intersect(other.transformKeys(WeftColumn.class::cast)).transformKeys(WeftColumn::field);
     }

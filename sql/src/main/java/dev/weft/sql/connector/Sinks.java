@@ -38,10 +38,17 @@ record Sinks(Store store, Executor executor, long heapBytesEach) implements Conn
     }
 
     @Override
-public ConnectorPageSink createPageSink(ConnectorTransactionHandle transaction, ConnectorSession session, ConnectorTableExecuteHandle handle, Optional<ConnectorTableCredentials> credentials, ConnectorPageSinkId id) {
- return sink((WriteHandle) handle); }
+    public ConnectorPageSink createPageSink(
+            ConnectorTransactionHandle transaction,
+            ConnectorSession session,
+            ConnectorTableExecuteHandle handle,
+            Optional<ConnectorTableCredentials> credentials,
+            ConnectorPageSinkId id) {
+        return sink((WriteHandle) handle);
+    }
 
-@Override public ConnectorMergeSink createMergeSink(
+    @Override
+    public ConnectorMergeSink createMergeSink(
             ConnectorTransactionHandle transaction,
             ConnectorSession session,
             ConnectorMergeTableHandle handle,

@@ -33,6 +33,7 @@ import java.util.stream.IntStream;
  */
 final class TableSink implements ConnectorPageSink {
     private static final long FILE_BYTES = 128 << 20;
+    private static final long LOCAL_BYTES = 2L << 30;
     private static final long SMALL_FILE_BYTES = 1 << 20;
     /** A table's small files gather on one copy group until the table has grown by this much. */
     private static final long SMALL_TABLE_BYTES = 64 << 20;
@@ -150,8 +151,8 @@ final class TableSink implements ConnectorPageSink {
             long grownBy = write.table().current().bytes() + finishedBytes;
             return Placement.table().byKey(table + grownBy / SMALL_TABLE_BYTES);
         }
-        // This may be the only writer, and must not put a whole large table on its own group.
-        return finishedBytes < FILE_BYTES
+        // A local copy saves a transfer. But this may be the only writer, and must not fill its own group.
+        return finishedBytes < LOCAL_BYTES
                 ? Placement.table()
                 : Placement.table().byKey(ThreadLocalRandom.current().nextLong());
     }

@@ -142,11 +142,13 @@ public final class WeftConnector implements Connector {
     }
 
     @Override
-public Set<TableProcedureMetadata> getTableProcedures() {
- return Set.of(new TableProcedureMetadata("OPTIMIZE", TableProcedureExecutionMode.distributedWithFilteringAndRepartitioning(), List.of()));
-}
+    public Set<TableProcedureMetadata> getTableProcedures() {
+        return Set.of(new TableProcedureMetadata(
+                "OPTIMIZE", TableProcedureExecutionMode.distributedWithFilteringAndRepartitioning(), List.of()));
+    }
 
-@Override public List<PropertyMetadata<?>> getTableProperties() {
+    @Override
+    public List<PropertyMetadata<?>> getTableProperties() {
         return TableDefinitions.PROPERTIES;
     }
 

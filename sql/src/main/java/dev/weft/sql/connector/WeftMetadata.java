@@ -322,37 +322,61 @@ final class WeftMetadata extends ReadMetadata {
     }
 
     /** The only table procedure is OPTIMIZE, which rewrites a table's small files as fewer and larger ones. */
-@Override
-public Optional<ConnectorTableExecuteHandle> getTableHandleForExecute(ConnectorSession session, ConnectorAccessControl access, ConnectorTableHandle table, String procedure, Map<String, Object> properties, RetryMode retries) {
- Source.Stored stored = names.writable(table);
- return Optional.of(beginWrite(stored.name(), stored.table(), false, Optional.of(((ScanHandle) table).ofSmallFiles())));
-}
+    @Override
+    public Optional<ConnectorTableExecuteHandle> getTableHandleForExecute(
+            ConnectorSession session,
+            ConnectorAccessControl access,
+            ConnectorTableHandle table,
+            String procedure,
+            Map<String, Object> properties,
+            RetryMode retries) {
+        Source.Stored stored = names.writable(table);
+        return Optional.of(
+                beginWrite(stored.name(), stored.table(), false, Optional.of(((ScanHandle) table).ofSmallFiles())));
+    }
 
-@Override
-public Optional<ConnectorTableLayout> getLayoutForTableExecute(ConnectorSession session, ConnectorTableExecuteHandle handle) {
- return Routing.layout(((WriteHandle) handle).definition());
-}
+    @Override
+    public Optional<ConnectorTableLayout> getLayoutForTableExecute(
+            ConnectorSession session, ConnectorTableExecuteHandle handle) {
+        return Routing.layout(((WriteHandle) handle).definition());
+    }
 
-@Override
-public BeginTableExecuteResult<ConnectorTableExecuteHandle, ConnectorTableHandle> beginTableExecute(ConnectorSession session, ConnectorTableExecuteHandle handle, ConnectorTableHandle source) {
- if (!((ScanHandle) source).predicate().isAll()) { throw new TrinoException(NOT_SUPPORTED, "OPTIMIZE takes no WHERE clause"); }
- return new BeginTableExecuteResult<>(handle, ((WriteHandle) handle).getTableHandle());
-}
+    @Override
+    public BeginTableExecuteResult<ConnectorTableExecuteHandle, ConnectorTableHandle> beginTableExecute(
+            ConnectorSession session, ConnectorTableExecuteHandle handle, ConnectorTableHandle source) {
+        if (!((ScanHandle) source).predicate().isAll()) {
+            throw new TrinoException(NOT_SUPPORTED, "OPTIMIZE takes no WHERE clause");
+        }
+        return new BeginTableExecuteResult<>(handle, ((WriteHandle) handle).getTableHandle());
+    }
 
-@Override
-public Map<String, Long> finishTableExecute(ConnectorSession session, ConnectorTableExecuteHandle handle, Collection<Slice> fragments, List<Object> state) {
- WriteHandle write = (WriteHandle) handle;
- FileChanges written = Fragments.decode(fragments);
- List<ManifestEntry> read = manifests.files(write.table().current()).stream(write.scannedFiles()).toList();
- if (rows(read) != rows(written.added())) { throw new TrinoException(NOT_SUPPORTED, "OPTIMIZE must keep every row; nothing was changed"); }
- FileChanges changes = new FileChanges(written.added(), written.distinct(), read.stream().map(ManifestEntry::ref).toList());
- committer.change(write.name(), write.table(), "OPTIMIZE", write.lease(), changes, write.scannedFiles());
- return Map.of("files_read", (long) read.size(), "files_written", (long) written.added().size());
-}
+    @Override
+    public Map<String, Long> finishTableExecute(
+            ConnectorSession session,
+            ConnectorTableExecuteHandle handle,
+            Collection<Slice> fragments,
+            List<Object> state) {
+        WriteHandle write = (WriteHandle) handle;
+        FileChanges written = Fragments.decode(fragments);
+        List<ManifestEntry> read = manifests.files(write.table().current()).stream(write.scannedFiles())
+                .toList();
+        if (rows(read) != rows(written.added())) {
+            throw new TrinoException(NOT_SUPPORTED, "OPTIMIZE must keep every row; nothing was changed");
+        }
+        FileChanges changes = new FileChanges(
+                written.added(),
+                written.distinct(),
+                read.stream().map(ManifestEntry::ref).toList());
+        committer.change(write.name(), write.table(), "OPTIMIZE", write.lease(), changes, write.scannedFiles());
+        return Map.of("files_read", (long) read.size(), "files_written", (long)
+                written.added().size());
+    }
 
-private static long rows(List<ManifestEntry> files) { return files.stream().mapToLong(file -> file.tree().rows()).sum(); }
+    private static long rows(List<ManifestEntry> files) {
+        return files.stream().mapToLong(file -> file.tree().rows()).sum();
+    }
 
-private WriteHandle beginWrite(
+    private WriteHandle beginWrite(
             SchemaTableName name, Relation.Table table, boolean replace, Optional<ScanHandle> scan) {
         return new WriteHandle(
                 name,

@@ -28,14 +28,20 @@ public record WriteHandle(
         Lease lease,
         boolean replace,
         Optional<ScanHandle> scan)
-        implements ConnectorOutputTableHandle, ConnectorInsertTableHandle, ConnectorMergeTableHandle, ConnectorTableExecuteHandle {
+        implements ConnectorOutputTableHandle,
+                ConnectorInsertTableHandle,
+                ConnectorMergeTableHandle,
+                ConnectorTableExecuteHandle {
     Definition definition() {
         return table.current().definition();
     }
 
-    Predicate<ManifestEntry> scannedFiles() { return scan.orElseThrow().files(table.current(), TupleDomain.all()); }
+    Predicate<ManifestEntry> scannedFiles() {
+        return scan.orElseThrow().files(table.current(), TupleDomain.all());
+    }
 
-@Override public ConnectorTableHandle getTableHandle() {
+    @Override
+    public ConnectorTableHandle getTableHandle() {
         return scan.orElseThrow();
     }
 

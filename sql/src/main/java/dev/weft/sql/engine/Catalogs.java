@@ -1,6 +1,6 @@
 package dev.weft.sql.engine;
 
-import  static io.trino.spi.StandardErrorCode.NOT_SUPPORTED;
+import static io.trino.spi.StandardErrorCode.NOT_SUPPORTED;
 
 import com.google.common.collect.ImmutableList;
 import dev.weft.sql.connector.WeftConnector;
@@ -24,19 +24,21 @@ import java.util.stream.Stream;
 record Catalogs(Function<ConnectorContext, Connector> weft) implements Plugin {
     private static final String MEMORY = "memory";
 
-/** Only benchmarks ask for it: each gateway numbers memory tables by itself, and two would mix their rows on the workers. */
-private static final Optional<String> MEMORY_SIZE = Optional.ofNullable(System.getProperty("weft.memory-catalog-size"));
+    /** Only benchmarks ask for it: each gateway numbers memory tables by itself, and two would mix their rows on the workers. */
+    private static final Optional<String> MEMORY_SIZE =
+            Optional.ofNullable(System.getProperty("weft.memory-catalog-size"));
 
     @Override
     public Iterable<ConnectorFactory> getConnectorFactories() {
         ConnectorFactory memory =
                 new MemoryPlugin().getConnectorFactories().iterator().next();
-        
+
         return ImmutableList.<ConnectorFactory>builder()
                 .add(new Factory(WeftConnector.NAME, weft))
                 .add(new Factory(
                         MEMORY,
-                        context -> memory.create(MEMORY, Map.of("memory.max-data-per-node", MEMORY_SIZE.orElseThrow()), context)))
+                        context -> memory.create(
+                                MEMORY, Map.of("memory.max-data-per-node", MEMORY_SIZE.orElseThrow()), context)))
                 .addAll(new TpchPlugin().getConnectorFactories())
                 .addAll(new TpcdsPlugin().getConnectorFactories())
                 .build();
@@ -44,8 +46,11 @@ private static final Optional<String> MEMORY_SIZE = Optional.ofNullable(System.g
 
     /** Workers create a catalog when their first task for it arrives. */
     static void create(CatalogManager catalogs) {
-        Stream.concat(Stream.of(WeftConnector.NAME, "tpch", "tpcds"), MEMORY_SIZE.stream().map(_ -> MEMORY))
-            .forEach(name -> catalogs.createCatalog(new CatalogName(name), new ConnectorName(name), Map.of(), false));
+        Stream.concat(
+                        Stream.of(WeftConnector.NAME, "tpch", "tpcds"),
+                        MEMORY_SIZE.stream().map(_ -> MEMORY))
+                .forEach(name ->
+                        catalogs.createCatalog(new CatalogName(name), new ConnectorName(name), Map.of(), false));
     }
 
     private record Factory(String name, Function<ConnectorContext, Connector> connector) implements ConnectorFactory {

@@ -84,8 +84,8 @@ public final class Engine implements AutoCloseable {
         // Trino turns every statement away until this is set. Any earlier, it would say that tables do not exist.
         engine.part(AccessControlManager.class).setSystemAccessControls(List.of(new FixedCatalogs()));
         // It wakes a hundred times a second, for a figure that nothing here reads.
-engine.part(PauseMeter.class).stop();
-engine.part(StartupStatus.class).startupComplete();
+        engine.part(PauseMeter.class).stop();
+        engine.part(StartupStatus.class).startupComplete();
         LiveNodes.announce(node.membership());
         return engine;
     }

@@ -66,7 +66,8 @@ final class TrinoConfig {
     private void memory(long heapBytes, Path scratch) {
         long buffer = Math.clamp(heapBytes / 128, 4 << 20, 32 << 20);
         // On a small node, long-lived data must fit in two thirds of the heap, together with all that is not counted.
-setBytes("memory.heap-headroom-per-node", heapBytes * 45 / 100); setBytes("query.max-memory-per-node", heapBytes * 40 / 100);
+        setBytes("memory.heap-headroom-per-node", heapBytes * 45 / 100);
+        setBytes("query.max-memory-per-node", heapBytes * 40 / 100);
         set("query.max-memory", "1PB");
         setBytes("sink.max-buffer-size", buffer);
         setBytes("sink.max-broadcast-buffer-size", 4 * buffer);

@@ -56,10 +56,13 @@ public final class Manifests {
         }
 
         /** All the remaining files that pass the filter. */
-public Stream<ManifestEntry> stream(Predicate<ManifestEntry> filter) {
- return Stream.generate(() -> next(filter)).takeWhile(Optional::isPresent).map(Optional::get); }
+        public Stream<ManifestEntry> stream(Predicate<ManifestEntry> filter) {
+            return Stream.generate(() -> next(filter))
+                    .takeWhile(Optional::isPresent)
+                    .map(Optional::get);
+        }
 
-/** The next file that passes the filter, which may grow stricter from call to call. */
+        /** The next file that passes the filter, which may grow stricter from call to call. */
         public Optional<ManifestEntry> next(Predicate<ManifestEntry> filter) {
             for (ManifestEntry entry = pending.poll(); entry != null; entry = pending.poll()) {
                 if (!filter.test(entry)) {

@@ -166,7 +166,7 @@ final class CommitterTest {
     private List<FileRef> list(TupleDomain<String> predicate) {
         TableVersion version = table().current();
         FileFilter filter = new FileFilter(version.definition(), predicate);
-        return new Manifests(store, 0).files(version).stream(filter).map(ManifestEntry::ref)
-                .toList();
+        return new Manifests(store, 0)
+                .files(version).stream(filter).map(ManifestEntry::ref).toList();
     }
 }
