@@ -101,6 +101,8 @@ final class Training implements Callable<Integer> {
 
     private int run(String url) {
         try (Sql sql = Sql.connect(url, "bench")) {
+            // Each node then stores the rows that it makes, instead of sending them to a growing number of writers.
+            sql.execute("SET SESSION scale_writers = false");
             String table = "examples_" + seed;
             long rows = 1_000_000L * (megabytes > 0 ? megabytes : workload.megabytesPerWorker) * workers / ROW_BYTES;
             timed(
