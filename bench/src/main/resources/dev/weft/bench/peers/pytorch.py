@@ -151,8 +151,15 @@ def zero3():
     """Written by hand, because PyTorch's own FSDP needs CUDA."""
     features, labels = examples(RANK, args.ranks)
     others = [(RANK + distance) % args.ranks for distance in range(1, args.ranks)]
-    shards = [F.pad(initial(layer), (0, -layer_size(layer) % args.ranks)).view(args.ranks, -1)[RANK].clone()
-              for layer in range(args.layers)]
+    shards = [torch.zeros(-(-layer_size(layer) // args.ranks)) for layer in range(args.layers)]
+    for layer, shard in enumerate(shards):
+        mine = slice(RANK * len(shard), min((RANK + 1) * len(shard), layer_size(layer)))
+        shard[:max(0, mine.stop - mine.start)] = initial(layer)[mine]
+    # Neighbouring layers take turns in two buffers of each kind. Fresh ones would fragment the heap to gigabytes.
+    wholes, gradients, received = (torch.empty(count, args.ranks * max(map(len, shards))) for count in (2, 2, 1))
+
+    def buffer(kind, layer):
+        return kind[layer % len(kind), :args.ranks * len(shards[layer])].view(args.ranks, -1)
 
     def exchange(outgoing, incoming, tag):
         """Point to point, which fills the buffer in place, as gloo's collectives do not."""
@@ -161,7 +168,7 @@ def zero3():
                 + [dist.isend(outgoing[rank], rank, tag=tag) for rank in others])
 
     def gather(layer):
-        whole = torch.empty(args.ranks, len(shards[layer]))
+        whole = buffer(wholes, layer)
         return whole.view(-1), exchange([shards[layer]] * args.ranks, whole, 2 * layer)
 
     def gathered(layers):
@@ -185,12 +192,12 @@ def zero3():
         scattering = None
         for layer, flat in gathered(range(LAST, -1, -1)):
             inputs = activations.pop()
-            gradient = torch.empty(args.ranks, len(shards[layer]))
+            gradient = buffer(gradients, layer)
             gradient.view(-1)[layer_size(layer):] = 0
             sum_gradient(errors, inputs, gradient.view(-1), layer, keep=0)
             if scattering:
                 update(*scattering)
-            parts = torch.empty_like(gradient)
+            parts = buffer(received, layer)
             scattering = layer, parts, exchange(gradient, parts, 2 * layer + 1)
             if layer > 0:
                 errors = backward(errors, inputs, flat, layer)
