@@ -99,6 +99,10 @@ SELECT max(iteration) FROM lifecycle.history FOR VERSION AS OF 4;
 SELECT DISTINCT cardinality(array_distinct(machines)) FROM system.placement WHERE model = 'lifecycle';
 > _col0
 > 2
+SELECT count(DISTINCT node), max(iteration), count_if(activity = 'products') > 0, min(micros) >= 0
+FROM system.trace WHERE job_id = (SELECT max(job_id) FROM system.jobs WHERE model = 'lifecycle');
+> _col0 | _col1 | _col2 | _col3
+> 3 | 10 | true | true
 
 -- TO VERSION is safe to send again.
 -- quiet

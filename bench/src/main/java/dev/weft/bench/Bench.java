@@ -9,12 +9,13 @@ import picocli.CommandLine;
         name = "weft bench",
         mixinStandardHelpOptions = true,
         scope = CommandLine.ScopeType.INHERIT,
-        subcommands = {Training.class, Planning.class, Peak.class, KernelBenchmark.class})
+        subcommands = {Training.class, Planning.class, Peak.class, Queries.class, KernelBenchmark.class})
 public final class Bench {
     private Bench() {}
 
     public static void main(String[] arguments) {
         System.exit(new CommandLine(new Bench())
+                .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExecutionExceptionHandler((failure, _, _) -> {
                     if (!(failure instanceof Sql.Failure)) {
                         throw failure;

@@ -2,9 +2,7 @@ package dev.weft.bench;
 
 import dev.weft.harness.Command;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -22,7 +20,7 @@ final class Peak implements Runnable {
     }
 
     static double gigaflops(List<Integer> cores) {
-        String script = script();
+        String script = Resources.text("peak.py");
         List<CompletableFuture<Command>> probes = cores.stream()
                 .map(core -> CompletableFuture.supplyAsync(
                         () -> Command.run("taskset", "-c", core.toString(), "python3", "-c", script),
@@ -53,9 +51,10 @@ final class Peak implements Runnable {
         }
     }
 
-    private static String script() {
-        try (InputStream in = Peak.class.getResourceAsStream("peak.py")) {
-            return new String(in.readAllBytes(), StandardCharsets.UTF_8);
+    /** For an OpenBLAS that is older than the processor, and would fall back on its slowest kernel. */
+    static String kernel() {
+        try {
+            return Files.readString(Path.of("/proc/cpuinfo")).contains("avx512f") ? "SkylakeX" : "Haswell";
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -1,8 +1,10 @@
 package dev.weft.bench;
 
 import dev.weft.harness.LocalCluster;
+import dev.weft.harness.LocalNode;
 import dev.weft.harness.Sql;
 import java.net.URI;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
@@ -72,7 +74,19 @@ final class Training implements Callable<Integer> {
     @Option(names = "--prepare", description = "Only make the table, which later runs with the same seed will use.")
     boolean prepareOnly;
 
+    @Option(
+            names = "--peers",
+            arity = "0..1",
+            split = ",",
+            fallbackValue = "DDP,ZERO3,PIPELINE,MLLIB",
+            description = "Afterwards, run these on the same cores: ${COMPLETION-CANDIDATES}. Alone, it means all.")
+    List<Peer> peers = List.of();
+
+    @Option(names = "--trace", description = "Write the last iterations to this file, for ui.perfetto.dev.")
+    Path trace;
+
     private Workload workload;
+    private double samplesPerSecond;
 
     @Override
     public Integer call() {
@@ -83,6 +97,9 @@ final class Training implements Callable<Integer> {
         batch = batch > 0 ? batch : workload.batch;
         hidden = hidden != null ? hidden : Workload.hidden(width > 0 ? width : workload.width);
         if (server != null) {
+            if (!peers.isEmpty()) {
+                throw new CommandLine.ParameterException(command.commandLine(), "--peers needs a local cluster");
+            }
             return run("jdbc:trino://" + server.getAuthority() + "/weft/main");
         }
         List<Integer> cores = Peak.allowedCores();
@@ -90,12 +107,43 @@ final class Training implements Callable<Integer> {
             throw new CommandLine.ParameterException(
                     command.commandLine(), name + " needs " + workers * coresPerNode + " cores, or --server");
         }
-        peakGigaflops = Peak.gigaflops(cores.subList(0, workers * coresPerNode));
+        cores = cores.subList(0, workers * coresPerNode);
+        peakGigaflops = Peak.gigaflops(cores);
+        int exitCode = runLocally();
+        for (Peer peer : peers) {
+            compare(peer, cores);
+        }
+        return exitCode;
+    }
+
+    private void compare(Peer peer, List<Integer> cores) {
+        try {
+            String report = peer.run(cores, hidden, batch);
+            double rate = Double.parseDouble(report.split(" ")[0]);
+            System.out.printf(
+                    Locale.ROOT,
+                    "%s, steady: %s; %.1f%% of peak; our whole statement is %.2f times that%n",
+                    peer.title,
+                    report,
+                    100 * 6e-9 * Workload.parameters(hidden) * rate / peakGigaflops,
+                    samplesPerSecond / rate);
+        } catch (Peer.Failure e) {
+            System.out.println(peer.title + " did not run: " + e.getMessage());
+        }
+    }
+
+    private int runLocally() {
         try (LocalCluster cluster = LocalCluster.of(workers)
                 .coresPerNode(coresPerNode)
                 .memory(3 * coresPerNode + "G")
                 .start()) {
-            return run(cluster.jdbcUrl(0));
+            int exitCode = run(cluster.jdbcUrl(0));
+            long peak = cluster.nodes().stream()
+                    .mapToLong(LocalNode::peakResidentBytes)
+                    .max()
+                    .orElseThrow();
+            System.out.println("largest node: " + peak / 1_000_000 + " MB resident at most");
+            return exitCode;
         }
     }
 
@@ -120,6 +168,9 @@ final class Training implements Callable<Integer> {
                     "TRAIN",
                     () -> sql.column("EXPLAIN ANALYZE TRAIN MODEL " + model + " FOR " + goal + options)
                             .forEach(System.out::println));
+            if (trace != null) {
+                Trace.write(sql, model, trace);
+            }
             return report(sql, elapsed);
         }
     }
@@ -169,7 +220,8 @@ final class Training implements Callable<Integer> {
                 firstLoss,
                 lastLoss);
         rate("steady", batch / steadySeconds, parameters);
-        rate("whole statement", done * batch / elapsed, parameters);
+        samplesPerSecond = done * batch / elapsed;
+        rate("whole statement", samplesPerSecond, parameters);
         if (!(lastLoss < firstLoss)) {
             System.out.println("The loss did not fall, so this run does not count.");
             return 1;
@@ -177,13 +229,12 @@ final class Training implements Callable<Integer> {
         return 0;
     }
 
-    private void rate(String label, double samplesPerSecond, long parameters) {
-        double gigaflops = 6e-9 * parameters * samplesPerSecond;
+    private void rate(String label, double rate, long parameters) {
+        double gigaflops = 6e-9 * parameters * rate;
         String share = peakGigaflops > 0
                 ? String.format(Locale.ROOT, ", %.1f%% of peak", 100 * gigaflops / peakGigaflops)
                 : "";
-        System.out.printf(
-                Locale.ROOT, "%s: %.1f samples/s, %.0f GFLOP/s%s%n", label, samplesPerSecond, gigaflops, share);
+        System.out.printf(Locale.ROOT, "%s: %.1f samples/s, %.0f GFLOP/s%s%n", label, rate, gigaflops, share);
     }
 
     private static double timed(String label, Runnable action) {

@@ -116,9 +116,18 @@ public final class LocalNode {
     }
 
     public long residentBytes() {
+        return memoryBytes("VmRSS:");
+    }
+
+    /** The most that has been resident since the process started. */
+    public long peakResidentBytes() {
+        return memoryBytes("VmHWM:");
+    }
+
+    private long memoryBytes(String field) {
         return status(pid())
                 .lines()
-                .filter(line -> line.startsWith("VmRSS:"))
+                .filter(line -> line.startsWith(field))
                 .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) * 1024)
                 .sum();
     }

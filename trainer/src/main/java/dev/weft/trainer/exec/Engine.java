@@ -2,6 +2,7 @@ package dev.weft.trainer.exec;
 
 import java.io.Closeable;
 import java.util.Collection;
+import java.util.List;
 
 /** All that a job asks of the {@link Executor}, so that a simulation can run jobs without arithmetic or sockets. */
 public interface Engine extends Closeable {
@@ -10,6 +11,10 @@ public interface Engine extends Closeable {
         void allow(long upToIteration, Collection<Long> versionsToKeep);
 
         Profile profile();
+
+        default List<TraceEvent> trace() {
+            return List.of();
+        }
 
         void close();
     }

@@ -64,6 +64,7 @@ public final class Run implements Engine.Running, AutoCloseable {
     }
 
     /** The latest operations, oldest first. */
+    @Override
     public List<TraceEvent> trace() {
         return meter.trace();
     }

@@ -7,6 +7,7 @@ import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Registration;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
+import dev.weft.cluster.membership.Member;
 import dev.weft.store.PinnedSnapshot;
 import dev.weft.store.Store;
 import dev.weft.trainer.exec.Engine;
@@ -19,6 +20,7 @@ import dev.weft.trainer.job.driver.NodeProfile;
 import dev.weft.trainer.job.ledger.Job;
 import dev.weft.trainer.job.ledger.Jobs;
 import dev.weft.trainer.job.ledger.Order;
+import dev.weft.trainer.job.protocol.Timeline;
 import dev.weft.trainer.job.steering.Status;
 import dev.weft.trainer.model.Model;
 import dev.weft.trainer.model.Models;
@@ -26,6 +28,7 @@ import dev.weft.trainer.version.Damage;
 import dev.weft.trainer.version.Version;
 import dev.weft.trainer.version.Versions;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Semaphore;
@@ -150,6 +153,11 @@ public final class Training implements AutoCloseable {
     /** Of a job that runs or has just ended, in its layout's order. Empty if the leader has changed since. */
     public List<NodeProfile> profiles(long job) {
         return drivers.orElseThrow().profiles(job);
+    }
+
+    /** What each node that answers did last. */
+    public Map<Member, Timeline> timelines() {
+        return Timelines.gather(cluster);
     }
 
     public Layouts layouts() {

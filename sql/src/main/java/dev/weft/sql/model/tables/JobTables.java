@@ -35,7 +35,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongFunction;
 
-/** {@code system.jobs}, and {@code system.placement}: where each tile of each kept version is. */
+/** {@code system.jobs}, {@code system.trace}, and {@code system.placement}: where each tile of each kept version is. */
 public final class JobTables implements TableProvider {
     private static final List<ColumnMetadata> PLACEMENT = List.of(
             new ColumnMetadata("model", VARCHAR),
@@ -73,7 +73,7 @@ public final class JobTables implements TableProvider {
 
     @Override
     public List<String> tables(StatementScope scope, String schema) {
-        return List.of("jobs", "placement");
+        return List.of("jobs", "placement", "trace");
     }
 
     @Override
@@ -82,6 +82,8 @@ public final class JobTables implements TableProvider {
             case "jobs" -> Optional.of(new ProvidedTable.Computed(JobRow.COLUMNS, _ -> jobs(scope)));
             case "placement" ->
                 Optional.of(new ProvidedTable.Computed(PLACEMENT, predicate -> placement(scope.snapshot(), predicate)));
+            case "trace" ->
+                Optional.of(new ProvidedTable.Computed(TraceTable.COLUMNS, _ -> TraceTable.rows(training.timelines())));
             default -> Optional.empty();
         };
     }

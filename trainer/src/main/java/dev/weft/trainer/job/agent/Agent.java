@@ -19,6 +19,7 @@ import dev.weft.trainer.job.protocol.Assignment;
 import dev.weft.trainer.job.protocol.Failure;
 import dev.weft.trainer.job.protocol.Failure.Kind;
 import dev.weft.trainer.job.protocol.Permit;
+import dev.weft.trainer.job.protocol.Timeline;
 import dev.weft.trainer.version.BlockShape;
 import dev.weft.trainer.version.Contents;
 import io.airlift.log.Logger;
@@ -86,6 +87,10 @@ final class Agent implements Host, AutoCloseable {
         permit.grant().spools().forEach(batches::add);
         permitted = permit.grant().upTo();
         run.allow(permit.grant().upTo(), permit.grant().keep());
+    }
+
+    synchronized Timeline timeline() {
+        return new Timeline(assignment.run().job(), run.trace());
     }
 
     Assignment assignment() {

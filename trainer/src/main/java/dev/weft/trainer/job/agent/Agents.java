@@ -14,9 +14,11 @@ import dev.weft.trainer.job.protocol.Calls;
 import dev.weft.trainer.job.protocol.Capacity;
 import dev.weft.trainer.job.protocol.Permit;
 import dev.weft.trainer.job.protocol.RunId;
+import dev.weft.trainer.job.protocol.Timeline;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -42,6 +44,8 @@ public final class Agents implements AutoCloseable {
             .<Long, Long>build()
             .asMap();
 
+    private volatile Timeline lastTimeline = Timeline.NONE;
+
     public Agents(ClusterNode cluster, Store store, Feeds feeds, Engine executor, int threads, long memoryBytes) {
         this.cluster = cluster;
         this.store = store;
@@ -55,6 +59,7 @@ public final class Agents implements AutoCloseable {
             return start(assignment, assignment.model().program());
         });
         cluster.rpc().handle(Calls.PERMIT, this::permit);
+        cluster.rpc().handle(Calls.TRACE, count -> timeline().latest(count));
         cluster.rpc().handle(Calls.MEASURE, _ -> speedometer.sustainedFlops(threads));
         cluster.rpc().handle(Calls.CLOSE, run -> {
             close(run);
@@ -71,6 +76,13 @@ public final class Agents implements AutoCloseable {
         } catch (IOException e) {
             throw new ClusterException("Cannot listen on port %d: %s".formatted(port, e.getMessage()), e);
         }
+    }
+
+    private Timeline timeline() {
+        return byJob.values().stream()
+                .map(Agent::timeline)
+                .max(Comparator.comparingLong(Timeline::job))
+                .orElse(lastTimeline);
     }
 
     private Capacity capacity() {
@@ -129,6 +141,7 @@ public final class Agents implements AutoCloseable {
         closedEpochByJob.merge(run.job(), run.epoch(), Math::max);
         Agent agent = byJob.get(run.job());
         if (agent != null && agent.assignment().run().epoch() <= run.epoch()) {
+            lastTimeline = agent.timeline();
             byJob.remove(run.job());
             bytesByJob.remove(run.job());
             agent.close();

@@ -16,6 +16,9 @@ public final class Calls {
     /** Driver to all agents at once. Answers what one core does in a second, or 0 if that cannot be told yet. */
     public static final Endpoint<Void, Double> MEASURE = new Endpoint<>("job.measure", Void.class, Double.class);
 
+    /** Any gateway to agent, with the most events that it wants. */
+    public static final Endpoint<Integer, Timeline> TRACE = new Endpoint<>("job.trace", Integer.class, Timeline.class);
+
     /** Agent to driver. Answers false if the run is over. */
     public static final Endpoint<Report, Boolean> REPORT = new Endpoint<>("job.report", Report.class, Boolean.class);
 

@@ -1,0 +1,135 @@
+package dev.weft.bench;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.weft.harness.LocalCluster;
+import dev.weft.harness.LocalNode;
+import dev.weft.harness.Sql;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Weft as a plain database. The same cluster's memory connector is the yardstick, since it reads no files. */
+@Command(name = "sql", description = "Times start-up, loading and TPC-H on a local cluster, and reports idle memory.")
+final class Queries implements Callable<Integer> {
+    private static final int TPCH_QUERIES = 22;
+    private static final Duration SETTLING = Duration.ofSeconds(30);
+    private static final List<String> SCHEMAS = List.of("weft.main", "memory.default");
+    private static final Map<String, String> COLUMN_PREFIXES = Map.of(
+            "lineitem",
+            "l_",
+            "orders",
+            "o_",
+            "customer",
+            "c_",
+            "part",
+            "p_",
+            "partsupp",
+            "ps_",
+            "supplier",
+            "s_",
+            "nation",
+            "n_",
+            "region",
+            "r_");
+
+    @Option(names = "--nodes", description = "Default: ${DEFAULT-VALUE}.")
+    int nodes = 5;
+
+    @Option(names = "--scale", description = "Of TPC-H (default: ${DEFAULT-VALUE}).")
+    String scale = "1";
+
+    @Option(names = "--rounds", description = "Of all queries, after one to warm up (default: ${DEFAULT-VALUE}).")
+    int rounds = 3;
+
+    @Override
+    public Integer call() throws InterruptedException {
+        long start = System.nanoTime();
+        try (LocalCluster cluster = LocalCluster.of(nodes)
+                        .memory("8G")
+                        .javaOptions("-Dweft.memory-catalog-size=1GB")
+                        .start();
+                Sql sql = cluster.connect()) {
+            sql.run("SELECT count(*) FROM tpch.tiny.orders");
+            print("%d nodes answer after %.1f s", nodes, secondsSince(start));
+            Thread.sleep(SETTLING);
+            print(
+                    "idle: %s MB resident",
+                    cluster.nodes().stream()
+                            .map(LocalNode::residentBytes)
+                            .map(bytes -> String.valueOf(bytes / 1_000_000))
+                            .collect(joining(", ")));
+            load(sql);
+            compare(sql);
+        }
+        return 0;
+    }
+
+    /** The stored tables are copied from the memory connector's, so that generating the rows is not timed. */
+    private void load(Sql sql) {
+        COLUMN_PREFIXES.forEach((table, prefix) -> {
+            String source = "tpch.\"sf%s\".%s".formatted(scale, table);
+            String columns = sql.column("DESCRIBE " + source).stream()
+                    .map(column -> column + " AS " + prefix + column)
+                    .collect(joining(", "));
+            sql.execute("CREATE TABLE memory.default.%s AS SELECT %s FROM %s".formatted(table, columns, source));
+        });
+        long start = System.nanoTime();
+        long rows = 0;
+        for (String table : COLUMN_PREFIXES.keySet()) {
+            rows += sql.execute("CREATE TABLE %s AS SELECT * FROM memory.default.%1$s".formatted(table));
+        }
+        double seconds = secondsSince(start);
+        double textMegabytes = 1100 * Double.parseDouble(scale);
+        print(
+                "load: %,d rows in %.1f s; a node takes %.1f MB/s, counted as TPC-H's text (1.1 GB at scale 1)",
+                rows, seconds, textMegabytes / seconds / nodes);
+    }
+
+    private void compare(Sql sql) {
+        double[] totals = new double[SCHEMAS.size()];
+        double[][][] seconds = new double[TPCH_QUERIES][SCHEMAS.size()][rounds];
+        for (int round = -1; round < rounds; round++) {
+            for (int query = 0; query < TPCH_QUERIES; query++) {
+                for (int schema = 0; schema < SCHEMAS.size(); schema++) {
+                    seconds[query][schema][Math.max(0, round)] = time(sql, SCHEMAS.get(schema), query + 1);
+                }
+            }
+        }
+        for (int query = 0; query < TPCH_QUERIES; query++) {
+            double stored = median(seconds[query][0]);
+            double memory = median(seconds[query][1]);
+            print("query %2d: %.2f s stored, %.2f s in memory", query + 1, stored, memory);
+            totals[0] += stored;
+            totals[1] += memory;
+        }
+        print("TPC-H: %.1f s stored, %.1f s in memory: %.2f times", totals[0], totals[1], totals[0] / totals[1]);
+    }
+
+    private static double time(Sql sql, String schema, int query) {
+        sql.execute("USE " + schema);
+        long start = System.nanoTime();
+        Arrays.stream(Resources.text("/io/trino/tpch/queries/q" + query + ".sql")
+                        .split(";\\s*\n"))
+                .filter(statement -> !statement.isBlank())
+                .forEach(sql::run);
+        return secondsSince(start);
+    }
+
+    private static double median(double[] values) {
+        return Arrays.stream(values).sorted().toArray()[values.length / 2];
+    }
+
+    private static double secondsSince(long start) {
+        return (System.nanoTime() - start) / 1e9;
+    }
+
+    private static void print(String format, Object... values) {
+        System.out.println(String.format(Locale.ROOT, format, values));
+    }
+}
