@@ -92,7 +92,32 @@ final class Observations {
                             history.getLast().neededSeconds()));
             machines.set(seating.plan().layout().machines().get(place), shown(history));
         }
-        return new Finding(machines, slowest);
+        return new Finding(windows.size() < WINDOWS_REMEMBERED ? withoutLuck(machines) : machines, slowest);
+    }
+
+    /**
+     * A node is often fast only while its neighbour on the same core is idle. Too little work for it costs its share,
+     * and too much costs everyone's, so it counts as no better than typical until it has been so for long.
+     */
+    private List<Machine> withoutLuck(List<Machine> machines) {
+        List<Machine> seated =
+                seating.plan().layout().machines().stream().map(machines::get).toList();
+        double flops = median(seated, Machine::flops);
+        double linkSeconds = median(seated, machine -> machine.linkSeconds(1));
+        return machines.stream()
+                .map(machine -> {
+                    double own = Math.min(machine.flops(), flops);
+                    return new Machine(
+                            own,
+                            machine.cores(),
+                            machine.memoryBytes(),
+                            own * Math.max(machine.linkSeconds(1), linkSeconds));
+                })
+                .toList();
+    }
+
+    private static double median(List<Machine> machines, ToDoubleFunction<Machine> value) {
+        return machines.stream().mapToDouble(value).sorted().toArray()[machines.size() / 2];
     }
 
     /** A node's windows since it last changed for good. One slow window is a neighbour's burst; two are a new speed. */
@@ -108,8 +133,8 @@ final class Observations {
     private static Machine shown(List<NodeProfile> history) {
         Machine assumed = history.getLast().machine();
         NodeLoad expected = history.getLast().expected();
-        double compute = mean(history, NodeProfile::computeSeconds);
-        double other = mean(history, NodeProfile::otherSeconds);
+        double compute = bad(history, NodeProfile::computeSeconds);
+        double other = bad(history, NodeProfile::otherSeconds);
         if (expected.computeSeconds() == 0 || compute == 0) {
             return assumed;
         }
@@ -121,6 +146,11 @@ final class Observations {
                 ? assumed.linkFactor() * links / (expected.networkSeconds() * slowdown)
                 : assumed.linkFactor();
         return new Machine(assumed.flops() / slowdown, assumed.cores(), assumed.memoryBytes(), linkFactor);
+    }
+
+    /** An iteration lasts as long as its slowest node, so what counts is a node's bad days, not its mean. */
+    private static double bad(List<NodeProfile> history, ToDoubleFunction<NodeProfile> value) {
+        return history.stream().mapToDouble(value).sorted().toArray()[history.size() * 3 / 4];
     }
 
     private static double mean(List<NodeProfile> history, ToDoubleFunction<NodeProfile> value) {

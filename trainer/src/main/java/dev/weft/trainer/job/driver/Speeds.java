@@ -1,5 +1,6 @@
 package dev.weft.trainer.job.driver;
 
+import com.google.common.collect.Maps;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.rpc.RpcException;
@@ -32,7 +33,7 @@ final class Speeds {
     /** By node id. A node that is missing is to be taken for a typical one. */
     Map<String, Double> of(double iterationFlops) {
         if (byNode.isEmpty() && iterationFlops > ITERATION_FLOPS_WORTH_MEASURING) {
-            byNode = measure();
+            byNode = cautious(measure());
         }
         return byNode;
     }
@@ -46,6 +47,16 @@ final class Speeds {
                     shown.get(seating.plan().layout().machines().get(place)).flops());
         }
         byNode = learned;
+    }
+
+    /** One reading is partly luck. Good luck does not last, and about half of what looks like bad luck does. */
+    private static Map<String, Double> cautious(Map<String, Double> readings) {
+        double[] sorted = readings.values().stream()
+                .mapToDouble(Double::doubleValue)
+                .sorted()
+                .toArray();
+        double median = sorted.length == 0 ? 0 : sorted[sorted.length / 2];
+        return Map.copyOf(Maps.transformValues(readings, flops -> median * Math.sqrt(Math.min(1, flops / median))));
     }
 
     private Map<String, Double> measure() {
