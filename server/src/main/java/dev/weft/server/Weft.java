@@ -1,5 +1,6 @@
 package dev.weft.server;
 
+import dev.weft.server.admin.CredentialsCommand;
 import dev.weft.server.admin.DrainCommand;
 import dev.weft.server.admin.RecoverCommand;
 import dev.weft.server.admin.SecretCommand;
@@ -32,7 +33,8 @@ import picocli.CommandLine.ScopeType;
             StatusCommand.class,
             DrainCommand.class,
             RecoverCommand.class,
-            SecretCommand.class
+            SecretCommand.class,
+            CredentialsCommand.class
         })
 public final class Weft {
     private Weft() {}

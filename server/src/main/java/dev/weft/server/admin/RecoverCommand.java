@@ -27,12 +27,15 @@ public final class RecoverCommand implements Runnable {
     @Option(names = "--secret-file", paramLabel = "FILE", description = "A local cluster's is D/secret.")
     private Path secretFile;
 
+    @Option(names = "--encrypt", description = "If the nodes were started with it.")
+    private boolean encrypt;
+
     @Override
     public void run() {
         List<Address> addresses = gateways.stream()
                 .map(text -> Address.parse(text, Gateway.DEFAULT_PORT))
                 .toList();
-        Recovery.force(addresses, secretFile == null ? Secret.NONE : Secret.read(secretFile))
+        Recovery.force(addresses, secretFile == null ? Secret.NONE : Secret.read(secretFile), encrypt)
                 .forEach(System.out::println);
     }
 }

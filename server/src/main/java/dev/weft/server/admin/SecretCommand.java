@@ -16,6 +16,7 @@ public final class SecretCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         Secret.create(file);
         System.out.println("Copy " + file + " to every machine, and give it to weft node as --secret-file.");
+        System.out.println("weft credentials tells you how to sign in.");
         return 0;
     }
 }

@@ -28,8 +28,7 @@ final class Upload implements AutoCloseable {
     private static final byte[] EMPTY = {};
 
     private final Gateway gateway;
-    private final HttpClient http =
-            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final HttpClient http;
     private final ScheduledExecutorService keepAlive =
             Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
     private final Queue<CompletableFuture<String>> inFlight = new ArrayDeque<>();
@@ -37,6 +36,7 @@ final class Upload implements AutoCloseable {
 
     Upload(Gateway gateway) {
         this.gateway = gateway;
+        http = gateway.httpClient();
         id = await(send("POST", "", EMPTY));
         long period = Uploads.IDLE_MAX.toSeconds() / 6;
         keepAlive.scheduleAtFixedRate(() -> send("GET", "/" + id, EMPTY), period, period, SECONDS);

@@ -65,6 +65,9 @@ public final class LocalCommand {
         @Option(names = "--threads", paramLabel = "T", description = "Training threads of each node.")
         private Integer threads;
 
+        @Option(names = "--encrypt", description = "Encrypts all that the nodes send each other.")
+        private boolean encrypt;
+
         @Option(names = "--no-wait", description = "Return as soon as the processes exist.")
         private boolean noWait;
 
@@ -103,7 +106,8 @@ public final class LocalCommand {
                     dedicated || base.dedicated(),
                     memory != null ? memory.bytes() : base.memoryBytes(),
                     requireNonNullElse(coresPerNode, base.coresPerNode()),
-                    requireNonNullElse(threads, base.threads()));
+                    requireNonNullElse(threads, base.threads()),
+                    encrypt || base.encrypt());
             saved.ifPresent(settings::checkMayReplace);
             return settings;
         }

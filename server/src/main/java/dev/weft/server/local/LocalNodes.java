@@ -158,7 +158,7 @@ public final class LocalNodes {
             ResultSet rows = statement.executeQuery(
                     "SELECT url_extract_port(http_uri) FROM system.runtime.nodes WHERE state = 'active'");
             while (rows.next()) {
-                active.add(rows.getInt(1) - settings.port());
+                active.add((rows.getInt(1) - settings.port()) % LocalSettings.NODES_MAX);
             }
             return active.containsAll(nodes)
                     && statement.executeQuery("SHOW SCHEMAS").next();
@@ -191,6 +191,9 @@ public final class LocalNodes {
                 "--threads=" + (settings.threads() > 0 ? settings.threads() : threads)));
         if (settings.dedicated() && index < settings.gateways()) {
             command.add("--dedicated");
+        }
+        if (settings.encrypt()) {
+            command.add("--encrypt");
         }
         return command;
     }

@@ -25,11 +25,12 @@ public record LocalSettings(
         boolean dedicated,
         long memoryBytes,
         int coresPerNode,
-        int threads) {
+        int threads,
+        boolean encrypt) {
     static final int FORMAT = 1;
 
     /** A node's further ports lie this far apart. */
-    private static final int NODES_MAX = 200;
+    static final int NODES_MAX = 200;
 
     public LocalSettings {
         require(format == FORMAT, "this local cluster was made by another version of Weft");
@@ -43,7 +44,7 @@ public record LocalSettings(
     }
 
     public static LocalSettings of(int nodes, int port) {
-        return new LocalSettings(FORMAT, nodes, nodes < 3 ? 1 : 3, port, false, 0, 0, 0);
+        return new LocalSettings(FORMAT, nodes, nodes < 3 ? 1 : 3, port, false, 0, 0, 0, false);
     }
 
     static Optional<LocalSettings> read(Path dir) throws IOException {

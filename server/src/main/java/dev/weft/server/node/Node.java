@@ -4,8 +4,11 @@ import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.Settings;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.server.cli.Size;
+import dev.weft.sql.access.Access;
+import dev.weft.sql.access.AccessExtension;
 import dev.weft.sql.engine.Engine;
 import dev.weft.sql.engine.EngineSettings;
+import dev.weft.sql.engine.guard.Exposure;
 import dev.weft.sql.extension.Extension;
 import dev.weft.sql.feed.FeedExtension;
 import dev.weft.sql.generate.Generators;
@@ -32,30 +35,33 @@ final class Node implements AutoCloseable {
     private final Deque<AutoCloseable> services = new ArrayDeque<>();
     private final ClusterNode cluster;
 
-    private Node(Settings settings, Resources resources) {
+    private Node(Settings settings, Resources resources, Protection protection) {
         cluster = own(ClusterNode.start(settings));
         Store store = own(StoreNode.start(cluster, settings.directory()));
 
+        Exposure exposure = protection.at(cluster.bindAddress());
+        var access = new Access(cluster.catalog(), exposure.passwords());
         List<Extension> extensions = new ArrayList<>();
-        extensions.add(new Operations(cluster.membership(), store));
+        extensions.add(new AccessExtension(cluster.catalog(), access));
+        extensions.add(new Operations(cluster.membership(), store, access));
         extensions.add(new Generators());
-        extensions.add(own(new Loading(store)));
+        extensions.add(own(new Loading(store, access)));
         var feed = new FeedExtension(cluster, store, settings.directory());
         extensions.add(feed);
         extensions.add(
                 new ScoreExtension(own(new Scorers(cluster, store, resources.threads(), resources.scoringBytes()))));
         var training = own(new Training(cluster, store, feed.feeds(), resources.threads(), resources.trainingBytes()));
-        extensions.add(new ModelExtension(cluster, store, feed.feeds(), training));
+        extensions.add(new ModelExtension(cluster, store, feed.feeds(), training, access));
         extensions.add(new MatrixExtension());
-        own(Engine.start(cluster, store, EngineSettings.of(settings.directory()), extensions));
+        own(Engine.start(cluster, store, access, EngineSettings.of(settings.directory(), exposure), extensions));
     }
 
     /** Returns when the node serves. If it cannot, the process is expected to end. */
-    static Node start(Settings settings, Resources resources) {
+    static Node start(Settings settings, Resources resources, Protection protection) {
         LOG.info(
                 "Starting with %d threads, %s of heap and %s for training",
                 resources.threads(), new Size(resources.heapBytes()), new Size(resources.trainingBytes()));
-        var node = new Node(settings, resources);
+        var node = new Node(settings, resources, protection);
         LOG.info(
                 "Serving at %s after %d ms",
                 node.address(), ManagementFactory.getRuntimeMXBean().getUptime());

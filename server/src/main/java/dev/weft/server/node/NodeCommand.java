@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -53,6 +54,9 @@ public final class NodeCommand implements Callable<Integer> {
     @Option(names = "--secret-file", paramLabel = "FILE", description = "From weft secret. Needed beyond loopback.")
     private Path secretFile;
 
+    @Mixin
+    private Protection protection;
+
     @Option(names = "--dedicated", description = "For a gateway: store and compute nothing.")
     private boolean dedicated;
 
@@ -79,7 +83,7 @@ public final class NodeCommand implements Callable<Integer> {
                         + " up and reachable? Still trying, see " + log),
                 CompletableFuture.delayedExecutor(PATIENCE_SECONDS, SECONDS));
         try {
-            Node node = Node.start(settings, resources);
+            Node node = Node.start(settings, resources, protection);
             Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
             terminal.println("weft: serving at " + node.address() + "; the log is " + log);
         } catch (RuntimeException e) {
@@ -104,6 +108,7 @@ public final class NodeCommand implements Callable<Integer> {
                 .machine(machine)
                 .rack(rack)
                 .computes(!dedicated)
+                .encrypt(protection.encrypt())
                 .cores(resources.threads())
                 .memoryBytes(resources.memoryBytes())
                 .secret(secretFile == null ? Secret.NONE : Secret.read(secretFile))

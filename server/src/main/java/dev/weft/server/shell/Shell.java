@@ -3,6 +3,7 @@ package dev.weft.server.shell;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import org.jline.reader.EOFError;
@@ -12,12 +13,14 @@ import org.jline.reader.LineReaderBuilder;
 import org.jline.reader.ParsedLine;
 import org.jline.reader.UserInterruptException;
 import org.jline.reader.impl.DefaultParser;
+import org.jline.reader.impl.history.DefaultHistory;
 import org.jline.terminal.Size;
 import org.jline.terminal.Terminal;
 import org.jline.terminal.TerminalBuilder;
 
 /** The interactive loop: editing over several lines, history, completion, and Ctrl-C to cancel. */
 public final class Shell {
+    private static final Pattern SETS_A_PASSWORD = Pattern.compile("(?i)\\b(CREATE|ALTER)\\s+USER\\b");
     private static final Pattern OWN_COMMAND =
             Pattern.compile("\\s*(quit|exit|help|format\\s+(aligned|csv|json))\\s*;?\\s*", Pattern.CASE_INSENSITIVE);
     private static final String HELP = """
@@ -75,6 +78,14 @@ public final class Shell {
                 .terminal(terminal)
                 .parser(new UntilSemicolon())
                 .completer(completions)
+                .history(new DefaultHistory() {
+                    @Override
+                    public void add(Instant time, String line) {
+                        if (!SETS_A_PASSWORD.matcher(line).find()) {
+                            super.add(time, line);
+                        }
+                    }
+                })
                 .variable(LineReader.HISTORY_FILE, Path.of(history))
                 .variable(LineReader.SECONDARY_PROMPT_PATTERN, "%P -> ")
                 .option(LineReader.Option.DISABLE_EVENT_EXPANSION, true)

@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Cuts scans into splits on the gateway, and reads the splits wherever they are sent. */
@@ -41,11 +42,20 @@ final class Scans implements ConnectorSplitManager, ConnectorPageSourceProvider 
 
     private final WeftConnector connector;
     private final Membership membership;
+    private final Function<Member, HostAddress> hosts;
     private final Store store;
     private final Manifests manifests;
     private final Executor executor;
 
-    Scans(WeftConnector connector, Membership membership, Store store, Manifests manifests, Executor executor) {
+    /** @param hosts how Trino knows each member */
+    Scans(
+            WeftConnector connector,
+            Membership membership,
+            Function<Member, HostAddress> hosts,
+            Store store,
+            Manifests manifests,
+            Executor executor) {
+        this.hosts = hosts;
         this.connector = connector;
         this.membership = membership;
         this.store = store;
@@ -67,7 +77,7 @@ final class Scans implements ConnectorSplitManager, ConnectorPageSourceProvider 
                         scan,
                         stored.version(),
                         manifests,
-                        file -> store.holders(file).stream().map(Scans::host).toList(),
+                        file -> store.holders(file).stream().map(hosts).toList(),
                         executor);
             case Source.Provided(var _, ProvidedTable.Distributed provided) ->
                 splits(
@@ -140,12 +150,8 @@ final class Scans implements ConnectorSplitManager, ConnectorPageSourceProvider 
                     Stream<Member> nodes = part.gateway()
                             ? Stream.of(membership.self())
                             : part.nodes().stream().flatMap(id -> membership.member(id).stream());
-                    return new PartSplit(part, nodes.map(Scans::host).toList());
+                    return new PartSplit(part, nodes.map(hosts).toList());
                 })
                 .toList());
-    }
-
-    private static HostAddress host(Member member) {
-        return HostAddress.fromParts(member.address().host(), member.address().port());
     }
 }

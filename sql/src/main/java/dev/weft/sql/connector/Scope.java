@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -40,6 +41,7 @@ public final class Scope implements ConnectorTransactionHandle, StatementScope, 
     private final List<Runnable> releases = new ArrayList<>();
     private Optional<Query> internal = Optional.empty();
     private Snapshot snapshot;
+    private String user;
     private boolean closed;
 
     @JsonCreator
@@ -72,6 +74,22 @@ public final class Scope implements ConnectorTransactionHandle, StatementScope, 
             snapshot = base.advance(base.revision(), frozen, List.of());
         }
         return snapshot;
+    }
+
+    @Override
+    public synchronized String user() {
+        return Objects.requireNonNull(user, "user");
+    }
+
+    /** The first call counts: later ones can come from inside a view, in the name of its owner. */
+    public synchronized void identify(String sender) {
+        user = Objects.requireNonNullElse(user, sender);
+    }
+
+    @Override
+    public synchronized boolean isFrozen(String key) {
+        return internal.filter(query -> query.frozen().records().containsKey(key))
+                .isPresent();
     }
 
     /** The tables and views that the statement has looked up so far. */

@@ -50,6 +50,7 @@ public final class Scopes {
         if (scope == null) {
             throw new TrinoException(GENERIC_USER_ERROR, "The statement has ended");
         }
+        scope.identify(session.getUser());
         internalQuery(session.getTraceToken(), session.getUser()).ifPresent(scope::serve);
         return scope;
     }

@@ -1,11 +1,15 @@
 package dev.weft.sql.connector;
 
 import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.membership.Member;
+import dev.weft.sql.access.Access;
+import dev.weft.sql.access.TableGuard;
 import dev.weft.sql.extension.TableFunction;
 import dev.weft.sql.extension.TableProvider;
 import dev.weft.sql.table.Committer;
 import dev.weft.sql.table.Manifests;
 import dev.weft.store.Store;
+import io.trino.spi.HostAddress;
 import io.trino.spi.connector.Connector;
 import io.trino.spi.connector.ConnectorAccessControl;
 import io.trino.spi.connector.ConnectorCapabilities;
@@ -36,6 +40,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** The catalog {@code weft}: stored tables and views, and whatever the extensions add. */
@@ -54,6 +59,7 @@ public final class WeftConnector implements Connector {
     private final Listings listings;
     private final Scans scans;
     private final Sinks sinks;
+    private final Access access;
 
     public WeftConnector(
             ClusterNode node,
@@ -62,7 +68,10 @@ public final class WeftConnector implements Connector {
             TypeManager types,
             List<TableProvider> providers,
             List<TableFunction> functions,
-            Set<Procedure> procedures) {
+            Set<Procedure> procedures,
+            Access access,
+            Function<Member, HostAddress> hosts) {
+        this.access = access;
         long heapBytes = Runtime.getRuntime().maxMemory();
         this.scopes = scopes;
         this.providers = List.copyOf(providers);
@@ -72,7 +81,7 @@ public final class WeftConnector implements Connector {
         this.manifests = new Manifests(store, heapBytes / 16);
         this.committer = new Committer(node.catalog(), store, manifests);
         this.listings = new Listings(store, manifests);
-        this.scans = new Scans(this, node.membership(), store, manifests, executor);
+        this.scans = new Scans(this, node.membership(), hosts, store, manifests, executor);
         this.sinks =
                 new Sinks(store, executor, Math.max(heapBytes / 6 / node.self().cores(), 48 << 20));
     }
@@ -96,6 +105,12 @@ public final class WeftConnector implements Connector {
     public ConnectorMetadata getMetadata(ConnectorSession session, ConnectorTransactionHandle transaction) {
         return new WeftMetadata(
                 scope(transaction, session), names(transaction, session), definitions, manifests, committer);
+    }
+
+    @Override
+    public ConnectorAccessControl getAccessControl() {
+        // The default refuses to answer, which Trino takes to mean that there are no rules.
+        return access.enforced() ? new TableGuard(access) : Connector.super.getAccessControl();
     }
 
     @Override

@@ -4,6 +4,8 @@ import static io.trino.spi.StandardErrorCode.ALREADY_EXISTS;
 import static io.trino.spi.StandardErrorCode.NOT_SUPPORTED;
 
 import dev.weft.cluster.catalog.Transaction;
+import dev.weft.sql.access.ledger.Rights;
+import dev.weft.sql.extension.Command;
 import dev.weft.sql.parquet.DataFileReader;
 import dev.weft.sql.table.Column;
 import dev.weft.sql.table.Committer;
@@ -43,11 +45,13 @@ import io.trino.spi.statistics.ComputedStatistics;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /** The statements that change schemas, tables and views. Each ends in one commit. */
@@ -90,8 +94,18 @@ final class WeftMetadata extends ReadMetadata {
             Map<String, Object> properties,
             boolean replace) {
         names.checkWritable(name.getSchemaName());
-        committer.apply(
-                change -> TableRules.createView(change, name, new Relation.View(VIEW_JSON.toJson(view)), replace));
+        // A command runs with the rights of whoever reads the view, who may be an administrator.
+        if (view.getOriginalSql().toLowerCase(Locale.ROOT).contains(Command.ROUTINE)) {
+            throw new TrinoException(NOT_SUPPORTED, "A view cannot call " + Command.ROUTINE);
+        }
+        committer.apply(change -> {
+            TableRules.createView(change, name, new Relation.View(VIEW_JSON.toJson(view)), replace);
+            claim(session, name).accept(change);
+        });
+    }
+
+    private Consumer<Transaction.Builder> claim(ConnectorSession session, SchemaTableName name) {
+        return change -> Rights.claim(change, Tables.key(name), session.getUser(), scope.snapshot());
     }
 
     @Override
@@ -109,7 +123,11 @@ final class WeftMetadata extends ReadMetadata {
     public void createTable(ConnectorSession session, ConnectorTableMetadata table, SaveMode mode) {
         names.checkWritable(table.getTable().getSchemaName());
         try {
-            committer.createEmpty(table.getTable(), TableDefinitions.emptyTable(table), mode == SaveMode.REPLACE);
+            committer.createEmpty(
+                    table.getTable(),
+                    TableDefinitions.emptyTable(table),
+                    mode == SaveMode.REPLACE,
+                    claim(session, table.getTable()));
         } catch (TrinoException e) {
             if (mode != SaveMode.IGNORE || !e.getErrorCode().equals(ALREADY_EXISTS.toErrorCode())) {
                 throw e;
@@ -239,7 +257,13 @@ final class WeftMetadata extends ReadMetadata {
             Collection<Slice> fragments,
             Collection<ComputedStatistics> statistics) {
         WriteHandle write = (WriteHandle) handle;
-        committer.create(write.name(), write.table(), write.replace(), write.lease(), Fragments.decode(fragments));
+        committer.create(
+                write.name(),
+                write.table(),
+                write.replace(),
+                write.lease(),
+                Fragments.decode(fragments),
+                claim(session, write.name()));
         return Optional.empty();
     }
 

@@ -34,7 +34,7 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** Runs the extensions' {@link Command}s, each once, on the gateway that received it. */
 final class Commands {
-    static final String ROUTINE = "run_command";
+    static final String ROUTINE = Command.ROUTINE;
 
     private final List<Extension> extensions;
     private final Store store;
@@ -145,6 +145,7 @@ final class Commands {
 
     private void run(ConnectorSession session, Call call, CompletableFuture<List<List<Object>>> result) {
         try (Scope scope = new Scope(store)) {
+            scope.identify(session.getUser());
             result.complete(
                     parse(call.sql()).run(new Command.Context(session, call.catalog(), call.schema(), scope, queries)));
         } catch (TrinoException e) {

@@ -3,8 +3,10 @@ package dev.weft.sql.engine;
 import com.google.inject.Injector;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
+import dev.weft.sql.access.Access;
 import dev.weft.sql.connector.Scopes;
 import dev.weft.sql.connector.WeftConnector;
+import dev.weft.sql.engine.guard.SystemGuard;
 import dev.weft.sql.extension.Extension;
 import dev.weft.sql.extension.Queries;
 import dev.weft.sql.extension.TableFunction;
@@ -52,17 +54,19 @@ public final class Engine implements AutoCloseable {
      *
      * @throws ClusterException if the port is taken or the directory cannot be used
      */
-    public static Engine start(ClusterNode node, Store store, EngineSettings settings, List<Extension> extensions) {
+    public static Engine start(
+            ClusterNode node, Store store, Access access, EngineSettings settings, List<Extension> extensions) {
         Locale.setDefault(Locale.US);
         prepare(node, settings);
         Scopes scopes = new Scopes(store);
         Commands commands = new Commands(extensions, store);
-        Engine engine = new Engine(new Bootstrap(TrinoModules.of(node, commands, scopes, extensions))
-                .doNotInitializeLogging()
-                .setRequiredConfigurationProperties(
-                        TrinoConfig.of(node, settings, Runtime.getRuntime().maxMemory()))
-                .quiet()
-                .initialize());
+        Engine engine =
+                new Engine(new Bootstrap(TrinoModules.of(node, settings.exposure(), commands, scopes, extensions))
+                        .doNotInitializeLogging()
+                        .setRequiredConfigurationProperties(TrinoConfig.of(
+                                node, settings, Runtime.getRuntime().maxMemory()))
+                        .quiet()
+                        .initialize());
 
         List<TableProvider> providers = extensions.stream()
                 .flatMap(extension -> extension.tableProviders().stream())
@@ -74,7 +78,15 @@ public final class Engine implements AutoCloseable {
         PluginInstaller plugins = engine.part(PluginInstaller.class);
         extensions.forEach(extension -> extension.plugins().forEach(plugins::installPlugin));
         plugins.installPlugin(new Catalogs(context -> new WeftConnector(
-                node, store, scopes, context.getTypeManager(), providers, functions, Set.of(commands.procedure()))));
+                node,
+                store,
+                scopes,
+                context.getTypeManager(),
+                providers,
+                functions,
+                Set.of(commands.procedure()),
+                access,
+                settings.exposure()::internalAddress)));
 
         if (node.self().gateway()) {
             engine.startGateway();
@@ -82,7 +94,7 @@ public final class Engine implements AutoCloseable {
             extensions.forEach(extension -> extension.gatewayStarted(engine.queries()));
         }
         // Trino turns every statement away until this is set. Any earlier, it would say that tables do not exist.
-        engine.part(AccessControlManager.class).setSystemAccessControls(List.of(new FixedCatalogs()));
+        engine.part(AccessControlManager.class).setSystemAccessControls(List.of(new SystemGuard(access)));
         // It wakes a hundred times a second, for a figure that nothing here reads.
         engine.part(PauseMeter.class).stop();
         engine.part(StartupStatus.class).startupComplete();

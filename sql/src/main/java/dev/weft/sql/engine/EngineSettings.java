@@ -1,5 +1,6 @@
 package dev.weft.sql.engine;
 
+import dev.weft.sql.engine.guard.Exposure;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -8,7 +9,7 @@ import java.util.stream.Collectors;
  * @param directory the node's directory, of which the engine uses {@code sql/}, for scratch files only
  * @param overrides Trino's configuration properties, which replace those that the engine would choose
  */
-public record EngineSettings(Path directory, Map<String, String> overrides) {
+public record EngineSettings(Path directory, Exposure exposure, Map<String, String> overrides) {
     private static final String OVERRIDE_PREFIX = "weft.trino.";
 
     public EngineSettings {
@@ -16,9 +17,10 @@ public record EngineSettings(Path directory, Map<String, String> overrides) {
     }
 
     /** Takes overrides from the JVM's properties, as in {@code -Dweft.trino.query.max-memory=10GB}. */
-    public static EngineSettings of(Path directory) {
+    public static EngineSettings of(Path directory, Exposure exposure) {
         return new EngineSettings(
                 directory,
+                exposure,
                 System.getProperties().stringPropertyNames().stream()
                         .filter(name -> name.startsWith(OVERRIDE_PREFIX))
                         .collect(Collectors.toMap(

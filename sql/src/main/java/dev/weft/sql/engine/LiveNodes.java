@@ -6,12 +6,12 @@ import dev.weft.cluster.base.Registration;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.Membership;
 import dev.weft.cluster.membership.Pulse;
+import dev.weft.sql.engine.guard.Exposure;
 import io.trino.node.AllNodes;
 import io.trino.node.InternalNode;
 import io.trino.node.InternalNodeManager;
 import io.trino.spi.HostAddress;
 import io.trino.spi.NodeVersion;
-import java.net.URI;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -26,13 +26,15 @@ final class LiveNodes implements InternalNodeManager {
     private static final String REPORT = "sql";
 
     private final ClusterNode node;
+    private final Exposure exposure;
     private final Listeners<AllNodes> listeners = new Listeners<>();
     private final Map<Consumer<AllNodes>, Registration> registrations = new ConcurrentHashMap<>();
     private volatile Map<String, String> bootIds = Map.of();
     private volatile AllNodes view;
 
-    LiveNodes(ClusterNode node) {
+    LiveNodes(ClusterNode node, Exposure exposure) {
         this.node = node;
+        this.exposure = exposure;
         refreshNodes(true);
     }
 
@@ -97,11 +99,8 @@ final class LiveNodes implements InternalNodeManager {
         Optional.ofNullable(registrations.remove(listener)).ifPresent(Registration::close);
     }
 
-    private static InternalNode toTrino(Member member) {
+    private InternalNode toTrino(Member member) {
         return new InternalNode(
-                member.id(),
-                URI.create("http://" + member.address()),
-                new NodeVersion(Engine.TRINO_VERSION),
-                member.gateway());
+                member.id(), exposure.internalUri(member), new NodeVersion(Engine.TRINO_VERSION), member.gateway());
     }
 }

@@ -19,6 +19,7 @@ final class TrinoConfig {
         Member self = node.self();
         TrinoConfig config = new TrinoConfig();
         config.identity(node, settings.scratch());
+        config.properties.putAll(settings.exposure().prepare(node, settings.scratch()));
         config.threads(self.cores());
         config.memory(heapBytes, settings.scratch());
         config.failures();
@@ -36,7 +37,7 @@ final class TrinoConfig {
         set("node.id", node.self().id());
         set("node.bind-ip", node.bindAddress().getHostAddress());
         set("node.internal-address", node.self().address().host());
-        set("http-server.http.port", node.self().address().port());
+
         set("http-server.log.enabled", false);
         set("http.include-exception-in-response", false);
         set("internal-communication.shared-secret", node.secret().derive("trino " + node.clusterId()));

@@ -10,6 +10,8 @@ import com.google.inject.multibindings.OptionalBinder;
 import com.google.inject.util.Modules;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.sql.connector.Scopes;
+import dev.weft.sql.engine.guard.Doorman;
+import dev.weft.sql.engine.guard.Exposure;
 import dev.weft.sql.engine.plan.Optimizers;
 import dev.weft.sql.engine.plan.RepeatableProperty;
 import dev.weft.sql.engine.plan.StreamingPlanner;
@@ -54,15 +56,19 @@ import org.weakref.jmx.guice.MBeanModule;
 final class TrinoModules {
     private TrinoModules() {}
 
-    static List<Module> of(ClusterNode node, Commands commands, Scopes scopes, List<Extension> extensions) {
+    static List<Module> of(
+            ClusterNode node, Exposure exposure, Commands commands, Scopes scopes, List<Extension> extensions) {
         Module replacements = binder -> {
             binder.bind(SqlParser.class).toInstance(new Dialect(extensions, commands));
             binder.bind(LocalExecutionPlanner.class).to(StreamingPlanner.class).in(Singleton.class);
             Multibinder.newSetBinder(binder, SystemSessionPropertiesProvider.class)
                     .addBinding()
                     .to(RepeatableProperty.class);
+            if (exposure.passwords()) {
+                binder.install(Doorman.at(node));
+            }
             if (node.self().gateway()) {
-                bindGateway(binder, node, scopes);
+                bindGateway(binder, node, exposure, scopes);
                 binder.install(WebResource.serving(extensions));
                 jaxrsBinder(binder).bindInstance(new LateColumns(commands));
             } else {
@@ -89,9 +95,9 @@ final class TrinoModules {
                 new Replacing(new ServerMainModule(Engine.TRINO_VERSION), replacements));
     }
 
-    private static void bindGateway(Binder binder, ClusterNode node, Scopes scopes) {
+    private static void bindGateway(Binder binder, ClusterNode node, Exposure exposure, Scopes scopes) {
         binder.bind(Scopes.class).toInstance(scopes);
-        binder.bind(LiveNodes.class).toInstance(new LiveNodes(node));
+        binder.bind(LiveNodes.class).toInstance(new LiveNodes(node, exposure));
         binder.bind(InternalNodeManager.class).to(LiveNodes.class);
         binder.bind(RunningTasks.class).in(Singleton.class);
         binder.bind(NodeTaskMap.class).to(RunningTasks.class);

@@ -12,6 +12,7 @@ import dev.weft.sql.extension.Extension;
 import dev.weft.sql.extension.WebService;
 import io.trino.server.HttpRequestSessionContextFactory;
 import io.trino.server.security.ResourceSecurity;
+import io.trino.spi.security.AccessDeniedException;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.ws.rs.DELETE;
 import jakarta.ws.rs.GET;
@@ -89,7 +90,10 @@ public final class WebResource {
                     new WebService.Request(request.getMethod(), path.subList(2, path.size()), parameters, user, body));
             return Response.ok(response.body(), response.contentType()).build();
         } catch (IOException | RuntimeException e) {
-            return Response.serverError()
+            return Response.status(
+                            e instanceof AccessDeniedException
+                                    ? Response.Status.FORBIDDEN
+                                    : Response.Status.INTERNAL_SERVER_ERROR)
                     .entity(String.valueOf(e.getMessage()))
                     .type(TEXT_PLAIN)
                     .build();

@@ -10,6 +10,8 @@ import java.util.List;
  * block for hours. The thread is interrupted if the client cancels or goes away.
  */
 public interface Command {
+    /** The procedure and table function that a command is translated into. */
+    String ROUTINE = "run_command";
     /** The shape of the result. With no columns, clients see a statement like CREATE TABLE rather than a query. */
     List<ColumnMetadata> columns();
 

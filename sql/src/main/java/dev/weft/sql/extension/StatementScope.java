@@ -12,4 +12,10 @@ public interface StatementScope {
 
     /** The statement's one linearizable snapshot. The files that it names are kept until the statement ends. */
     Snapshot snapshot();
+
+    /** Who sent the statement. */
+    String user();
+
+    /** Whether the record with this key is one of {@link Query#frozen}. */
+    boolean isFrozen(String key);
 }

@@ -3,6 +3,7 @@ package dev.weft.sql.feed;
 import static io.trino.spi.type.VarcharType.VARCHAR;
 
 import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.sql.access.TableGuard;
 import dev.weft.trainer.model.Model;
 import dev.weft.trainer.model.ModelException;
 import dev.weft.trainer.model.Models;
@@ -23,15 +24,15 @@ public final class ModelArgument {
 
     private ModelArgument() {}
 
-    /** Whoever may read a model's weights may use the model. */
+    /** @param use {@link TableGuard#SCORES} or {@link TableGuard#BATCHES} */
     public static Model resolve(
-            Map<String, Argument> arguments, Snapshot snapshot, ConnectorAccessControl accessControl) {
+            Map<String, Argument> arguments, Snapshot snapshot, ConnectorAccessControl accessControl, String use) {
         if (!(((ScalarArgument) arguments.get(SPECIFICATION.getName())).getValue() instanceof Slice name)) {
             throw ModelException.invalid("The model's name cannot be NULL");
         }
         Model model = Models.get(snapshot, name.toStringUtf8());
         accessControl.checkCanSelectFromColumns(
-                null, new SchemaTableName(model.name(), "weights"), Optional.empty(), Set.of("block"));
+                null, new SchemaTableName(model.name(), use), Optional.empty(), Set.of());
         return model;
     }
 }

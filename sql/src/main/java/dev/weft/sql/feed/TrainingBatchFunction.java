@@ -7,6 +7,7 @@ import static io.trino.spi.type.BigintType.BIGINT;
 
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.sql.access.TableGuard;
 import dev.weft.sql.extension.StatementScope;
 import dev.weft.sql.extension.TableFunction;
 import dev.weft.store.Store;
@@ -75,7 +76,7 @@ public final class TrainingBatchFunction extends AbstractConnectorTableFunction 
             ConnectorAccessControl accessControl) {
         return UserErrors.reported(() -> {
             Snapshot snapshot = StatementScope.of(transaction).snapshot();
-            Model model = ModelArgument.resolve(arguments, snapshot, accessControl);
+            Model model = ModelArgument.resolve(arguments, snapshot, accessControl, TableGuard.BATCHES);
             Encoding.Id id = model.encoding(store)
                     .id()
                     .orElseThrow(() -> ModelException.invalid(

@@ -2,6 +2,7 @@ package dev.weft.sql.load;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.weft.sql.access.Access;
 import dev.weft.sql.extension.Extension;
 import dev.weft.sql.extension.TableFunction;
 import dev.weft.sql.extension.WebService;
@@ -19,9 +20,9 @@ public final class Loading implements Extension, AutoCloseable {
     private final ScheduledExecutorService sweeper =
             Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
 
-    public Loading(Store store) {
+    public Loading(Store store, Access access) {
         this.store = store;
-        uploads = new Uploads(store);
+        uploads = new Uploads(store, access);
         sweeper.scheduleWithFixedDelay(uploads::dropAbandoned, SWEEP_SECONDS, SWEEP_SECONDS, SECONDS);
     }
 

@@ -6,12 +6,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.io.ByteStreams;
+import dev.weft.sql.access.Access;
+import dev.weft.sql.access.Viewer;
 import dev.weft.sql.extension.WebService;
 import dev.weft.store.FileWriter;
 import dev.weft.store.OpenLease;
 import dev.weft.store.Placement;
 import dev.weft.store.Store;
 import io.trino.spi.TrinoException;
+import jakarta.ws.rs.core.Response;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -45,13 +48,15 @@ public final class Uploads implements WebService {
             String user, OpenLease lease, Map<Long, String> names, Map<Long, Map<Long, StagedFile.Piece>> pieces) {}
 
     private final Store store;
+    private final Access access;
     private final Cache<String, Upload> uploads = CacheBuilder.newBuilder()
             .expireAfterAccess(IDLE_MAX)
             .<String, Upload>removalListener(
                     removed -> removed.getValue().lease().close())
             .build();
 
-    Uploads(Store store) {
+    Uploads(Store store, Access access) {
+        this.access = access;
         this.store = store;
     }
 
@@ -104,6 +109,7 @@ public final class Uploads implements WebService {
     }
 
     private String begin(String user) {
+        Viewer.require(access.viewer(user).mayLoad(), "upload files without the right to create or fill a table");
         if (uploads.size() >= UPLOADS_MAX) {
             throw new IllegalStateException("This gateway has too many loads under way; try again later");
         }

@@ -12,6 +12,9 @@ import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
+import dev.weft.sql.access.Access;
+import dev.weft.sql.access.Viewer;
+import dev.weft.sql.access.ledger.Rights;
 import dev.weft.sql.extension.Command.Context;
 import dev.weft.sql.model.syntax.Printer;
 import dev.weft.sql.model.syntax.Statement;
@@ -64,8 +67,10 @@ final class DefiningStatements {
     private final Catalog catalog;
     private final Store store;
     private final Feeds feeds;
+    private final Access access;
 
-    DefiningStatements(Catalog catalog, Store store, Feeds feeds) {
+    DefiningStatements(Catalog catalog, Store store, Feeds feeds, Access access) {
+        this.access = access;
         this.catalog = catalog;
         this.store = store;
         this.feeds = feeds;
@@ -97,12 +102,18 @@ final class DefiningStatements {
                     catalog,
                     snapshot -> isWanted(create, snapshot)
                             ? open.lease()
-                                    .guardAndEnd(Definitions.create(snapshot, model))
+                                    .guardAndEnd(owned(Definitions.create(snapshot, model), model, before))
                                     .requireAbsent(schemaKey(model.name()))
                                     .build()
                             : Transaction.on(snapshot).build());
         }
         return List.of();
+    }
+
+    private static Transaction.Builder owned(Transaction.Builder change, Model model, Snapshot seen) {
+        Rights.claimAfresh(
+                change, Models.key(model.name()), model.definition().source().user(), seen);
+        return change;
     }
 
     private static boolean isWanted(Statement.CreateModel create, Snapshot snapshot) {
@@ -162,7 +173,9 @@ final class DefiningStatements {
                 snapshot ->
                         drop.ifExists() && Models.find(snapshot, drop.model()).isEmpty()
                                 ? Transaction.on(snapshot).build()
-                                : Definitions.drop(snapshot, Models.get(snapshot, drop.model()))
+                                : Rights.end(
+                                                Definitions.drop(snapshot, Models.get(snapshot, drop.model())),
+                                                Models.key(drop.model()))
                                         .build());
         return List.of();
     }
@@ -174,12 +187,14 @@ final class DefiningStatements {
 
     List<List<Object>> showModels(Context context) {
         Snapshot snapshot = context.scope().snapshot();
+        Viewer viewer = access.viewer(context.scope());
         return Models.all(snapshot).stream()
-                .map(model -> describe(snapshot, model))
+                .filter(viewer::sees)
+                .map(model -> describe(snapshot, model, viewer.seesSourceOf(model)))
                 .toList();
     }
 
-    private static List<Object> describe(Snapshot snapshot, Model model) {
+    private static List<Object> describe(Snapshot snapshot, Model model, boolean withSource) {
         Optional<Version> latest = Versions.latest(snapshot, model);
         String idle = latest.isPresent() ? "trained" : "untrained";
         return Arrays.asList(
@@ -187,11 +202,11 @@ final class DefiningStatements {
                 Jobs.activeOn(snapshot, model).isPresent() ? "training" : idle,
                 latest.map(Version::number).orElse(null),
                 latest.flatMap(Version::loss).map(Float::doubleValue).orElse(null),
-                model.options().label().orElse(null),
+                model.options().label().filter(_ -> withSource).orElse(null),
                 (long) model.inputs().featureWidth(),
                 (long) model.inputs().labelWidth(),
-                model.inputs().rows(),
-                model.inputs().skippedRows(),
+                withSource ? model.inputs().rows() : null,
+                withSource ? model.inputs().skippedRows() : null,
                 model.createdAt());
     }
 }

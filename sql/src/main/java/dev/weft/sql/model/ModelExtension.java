@@ -1,6 +1,7 @@
 package dev.weft.sql.model;
 
 import dev.weft.cluster.ClusterNode;
+import dev.weft.sql.access.Access;
 import dev.weft.sql.extension.Command;
 import dev.weft.sql.extension.Extension;
 import dev.weft.sql.extension.TableProvider;
@@ -13,6 +14,7 @@ import dev.weft.store.Store;
 import dev.weft.trainer.feed.Feeds;
 import dev.weft.trainer.job.Training;
 import io.trino.spi.connector.ColumnMetadata;
+import jakarta.ws.rs.core.Context;
 import java.util.List;
 import java.util.Optional;
 
@@ -37,20 +39,34 @@ public final class ModelExtension implements Extension {
     private final TrainingStatements training;
     private final Explanations explanations;
     private final List<TableProvider> tables;
+    private final ModelGuard guard;
 
-    public ModelExtension(ClusterNode cluster, Store store, Feeds feeds, Training training) {
-        this.defining = new DefiningStatements(cluster.catalog(), store, feeds);
+    public ModelExtension(ClusterNode cluster, Store store, Feeds feeds, Training training, Access access) {
+        this.guard = new ModelGuard(access);
+        this.defining = new DefiningStatements(cluster.catalog(), store, feeds, access);
         this.training = new TrainingStatements(training);
         this.explanations = new Explanations(training, this.training);
-        this.tables = List.of(new ModelTables(store), new JobTables(cluster.catalog(), store, training));
+        this.tables = List.of(new ModelTables(store), new JobTables(cluster.catalog(), store, training, access));
     }
 
     @Override
     public Optional<Command> command(String sql) {
-        return Parser.parse(sql).map(this::commandFor);
+        return Parser.parse(sql).map(this::guarded);
     }
 
-    private Command commandFor(Statement statement) {
+    private Command guarded(Statement statement) {
+        ModelCommand command = commandFor(statement);
+        return new ModelCommand(command.columns(), context -> {
+            guard.check(statement, context.scope());
+            try {
+                return command.body().run(context);
+            } catch (RuntimeException e) {
+                throw guard.censor(e, statement, context.scope());
+            }
+        });
+    }
+
+    private ModelCommand commandFor(Statement statement) {
         return switch (statement) {
             case Statement.CreateModel create ->
                 new ModelCommand(List.of(), context -> defining.create(create, context));

@@ -6,10 +6,12 @@ import static io.trino.spi.type.VarcharType.VARCHAR;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.Membership;
+import dev.weft.sql.access.Access;
 import dev.weft.sql.extension.Command;
 import dev.weft.store.group.CopyGroup;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ColumnMetadata;
+import jakarta.ws.rs.core.Context;
 import java.util.List;
 
 /**
@@ -18,7 +20,7 @@ import java.util.List;
  *
  * @param node an id, an address, or the name of a machine that has one node
  */
-record DrainNode(Membership membership, String node, Member.State state) implements Command {
+record DrainNode(Membership membership, Access access, String node, Member.State state) implements Command {
     @Override
     public List<ColumnMetadata> columns() {
         return List.of(new ColumnMetadata("node_id", VARCHAR));
@@ -26,6 +28,7 @@ record DrainNode(Membership membership, String node, Member.State state) impleme
 
     @Override
     public List<List<Object>> run(Context context) {
+        access.viewer(context.scope()).requireAdministrator("drain nodes");
         List<Member> matches = Member.allIn(context.scope().snapshot()).stream()
                 .filter(member -> List.of(member.id(), member.address().toString(), member.machine())
                         .contains(node))

@@ -2,6 +2,7 @@ package dev.weft.sql.operate;
 
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.Membership;
+import dev.weft.sql.access.Access;
 import dev.weft.sql.extension.Command;
 import dev.weft.sql.extension.Extension;
 import dev.weft.sql.extension.TableProvider;
@@ -12,7 +13,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The operator's table and statements. */
-public record Operations(Membership membership, Store store) implements Extension {
+public record Operations(Membership membership, Store store, Access access) implements Extension {
     private static final Pattern DRAIN =
             Pattern.compile("\\s*(UN)?DRAIN\\s+NODE\\s+'([^']*)'\\s*", Pattern.CASE_INSENSITIVE);
 
@@ -28,6 +29,6 @@ public record Operations(Membership membership, Store store) implements Extensio
             return Optional.empty();
         }
         Member.State state = drain.group(1) == null ? Member.State.DRAINING : Member.State.ACTIVE;
-        return Optional.of(new DrainNode(membership, drain.group(2), state));
+        return Optional.of(new DrainNode(membership, access, drain.group(2), state));
     }
 }

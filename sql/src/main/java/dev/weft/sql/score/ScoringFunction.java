@@ -4,6 +4,7 @@ import static io.trino.spi.function.table.ReturnTypeSpecification.GenericTable.G
 import static io.trino.spi.type.BigintType.BIGINT;
 
 import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.sql.access.TableGuard;
 import dev.weft.sql.extension.StatementScope;
 import dev.weft.sql.extension.TableFunction;
 import dev.weft.sql.feed.ModelArgument;
@@ -56,7 +57,7 @@ abstract class ScoringFunction extends AbstractConnectorTableFunction implements
             ConnectorAccessControl accessControl) {
         return UserErrors.reported(() -> {
             Snapshot snapshot = StatementScope.of(transaction).snapshot();
-            Model model = ModelArgument.resolve(arguments, snapshot, accessControl);
+            Model model = ModelArgument.resolve(arguments, snapshot, accessControl, TableGuard.SCORES);
             OptionalLong version = ((ScalarArgument) arguments.get(VERSION)).getValue() instanceof Long number
                     ? OptionalLong.of(number)
                     : OptionalLong.empty();

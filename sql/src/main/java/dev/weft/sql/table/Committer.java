@@ -70,15 +70,29 @@ public final class Committer {
         }
     }
 
-    /** Creates a table, with the files written for it. */
-    public void create(SchemaTableName name, Table empty, boolean replace, Lease lease, FileChanges changes) {
+    /**
+     * Creates a table, with the files written for it.
+     *
+     * @param claim records its owner in the same transaction
+     */
+    public void create(
+            SchemaTableName name,
+            Table empty,
+            boolean replace,
+            Lease lease,
+            FileChanges changes,
+            Consumer<Transaction.Builder> claim) {
         Table table =
                 filled(empty, newRoots(writer(empty, lease), empty.current().definition(), changes));
-        apply(change -> TableRules.createTable(lease.guardAndEnd(change), name, table, replace));
+        Consumer<Transaction.Builder> create =
+                change -> TableRules.createTable(lease.guardAndEnd(change), name, table, replace);
+        apply(create.andThen(claim));
     }
 
-    public void createEmpty(SchemaTableName name, Table empty, boolean replace) {
-        apply(change -> TableRules.createTable(change, name, filled(empty, List.of()), replace));
+    public void createEmpty(SchemaTableName name, Table empty, boolean replace, Consumer<Transaction.Builder> claim) {
+        Consumer<Transaction.Builder> create =
+                change -> TableRules.createTable(change, name, filled(empty, List.of()), replace);
+        apply(create.andThen(claim));
     }
 
     /**

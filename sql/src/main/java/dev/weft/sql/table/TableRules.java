@@ -8,6 +8,7 @@ import static io.trino.spi.StandardErrorCode.TRANSACTION_CONFLICT;
 import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
+import dev.weft.sql.access.ledger.Rights;
 import dev.weft.sql.table.Relation.Table;
 import dev.weft.sql.table.Relation.View;
 import io.trino.spi.TrinoException;
@@ -38,6 +39,7 @@ public final class TableRules {
         change.requireAbsent(Tables.schemaKey(schema))
                 .requireAbsent(MODELS + schema)
                 .put(Tables.schemaKey(schema), new SchemaRecord(1, owner));
+        Rights.begin(change, Tables.schemaKey(schema), owner, change.snapshot());
     }
 
     public static void dropSchema(Transaction.Builder change, String schema, boolean cascade) {
@@ -52,6 +54,7 @@ public final class TableRules {
     public static void renameSchema(Transaction.Builder change, String from, String to, String owner) {
         removeSchema(change, from);
         createSchema(change, to, owner);
+        Rights.move(change, Tables.schemaKey(from), Tables.schemaKey(to));
         for (SchemaTableName name : Tables.relations(change.snapshot(), from).keySet()) {
             move(change, name, new SchemaTableName(to, name.getTableName()));
         }
@@ -120,6 +123,7 @@ public final class TableRules {
             change.snapshot().scan(Tables.historyPrefix(table)).forEach(version -> change.delete(version.key()));
         }
         change.delete(Tables.key(name));
+        Rights.end(change, Tables.key(name));
     }
 
     private static void succeed(Transaction.Builder change, SchemaTableName name, Table old, Table next) {
@@ -151,6 +155,7 @@ public final class TableRules {
         change.delete(entry.key())
                 .requireAbsent(Tables.key(to))
                 .put(Tables.key(to), entry.as(Relation.class), entry.roots());
+        Rights.move(change, entry.key(), Tables.key(to));
     }
 
     private static Entry existing(Transaction.Builder change, SchemaTableName name) {
@@ -168,6 +173,7 @@ public final class TableRules {
         change.requireUnchanged(Tables.schemaKey(schema))
                 .requireUnchangedUnder(Tables.prefix(schema))
                 .delete(Tables.schemaKey(schema));
+        Rights.end(change, Tables.schemaKey(schema));
     }
 
     private static void requireSchema(Transaction.Builder change, SchemaTableName name) {

@@ -29,7 +29,11 @@ public final class Tables {
         return prefix(name.getSchemaName()) + escape(name.getTableName());
     }
 
-    static String prefix(String schema) {
+    public static boolean isRelationKey(String key) {
+        return key.startsWith(RELATIONS);
+    }
+
+    public static String prefix(String schema) {
         return RELATIONS + escape(schema) + "/";
     }
 

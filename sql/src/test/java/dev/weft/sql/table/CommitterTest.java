@@ -122,7 +122,8 @@ final class CommitterTest {
         committer.createEmpty(
                 NAME,
                 new Table("id", 1, 3, new TableVersion(1, Instant.EPOCH, "CREATE", definition, List.of())),
-                replace);
+                replace,
+                _ -> {});
     }
 
     private Table table() {

@@ -1,6 +1,7 @@
 package dev.weft.trainer.exec;
 
 import dev.weft.cluster.rpc.Handshake;
+import dev.weft.cluster.rpc.Session;
 import io.airlift.log.Logger;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -69,10 +70,10 @@ public final class Executor implements Engine {
 
     private void admit(SocketChannel channel) {
         try {
-            String peerId = handshake.accept(channel).peerId();
-            Link.Greeting greeting = Link.readGreeting(channel);
+            Session session = handshake.accept(channel);
+            Link.Greeting greeting = Link.readGreeting(session);
             if (awaitRun(greeting.runId())
-                    .filter(run -> run.accept(channel, greeting.node(), peerId))
+                    .filter(run -> run.accept(session, greeting.node()))
                     .isPresent()) {
                 return;
             }

@@ -2,11 +2,11 @@ package dev.weft.trainer.exec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.weft.cluster.rpc.Session;
 import java.io.EOFException;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
-import java.nio.channels.SocketChannel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
@@ -26,12 +26,12 @@ final class Link {
 
     record Greeting(String runId, int node) {}
 
-    private final SocketChannel channel;
+    private final Session channel;
     private final int nodeCount;
     private final ByteBuffer header;
     private volatile long bytesRead;
 
-    Link(SocketChannel channel, int nodeCount) {
+    Link(Session channel, int nodeCount) {
         this.channel = channel;
         this.nodeCount = nodeCount;
         this.header = ByteBuffer.allocateDirect(HEADER_BYTES + nodeCount * Integer.BYTES);
@@ -43,7 +43,7 @@ final class Link {
         return (int) crc.getValue();
     }
 
-    static void greet(SocketChannel channel, Greeting greeting) throws IOException {
+    static void greet(Session channel, Greeting greeting) throws IOException {
         byte[] id = greeting.runId().getBytes(UTF_8);
         ByteBuffer bytes = ByteBuffer.allocate(3 * Integer.BYTES + id.length);
         bytes.putInt(VERSION).putInt(greeting.node()).putInt(id.length).put(id).flip();
@@ -52,7 +52,7 @@ final class Link {
         }
     }
 
-    static Greeting readGreeting(SocketChannel channel) throws IOException {
+    static Greeting readGreeting(Session channel) throws IOException {
         Link link = new Link(channel, 0);
         ByteBuffer fixed = link.fill(ByteBuffer.allocate(3 * Integer.BYTES));
         int version = fixed.getInt();

@@ -1,6 +1,7 @@
 package dev.weft.trainer.exec;
 
 import dev.weft.cluster.rpc.Handshake;
+import dev.weft.cluster.rpc.Session;
 import dev.weft.planner.schedule.Relay;
 import dev.weft.planner.schedule.Schedule;
 import dev.weft.planner.schedule.Task;
@@ -73,10 +74,10 @@ final class Links {
     }
 
     /** Reads a peer's connection until the run ends, and then closes it. */
-    boolean accept(SocketChannel channel, int peer, String peerId) {
+    boolean accept(Session channel, int peer) {
         if (peer < 0
                 || peer >= spec.peers().size()
-                || !spec.peers().get(peer).nodeId().equals(peerId)) {
+                || !spec.peers().get(peer).nodeId().equals(channel.peerId())) {
             return false;
         }
         return crew.start("from-" + peer, peer, () -> {
@@ -113,9 +114,9 @@ final class Links {
         try (SocketChannel channel = SocketChannel.open()) {
             channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
             channel.socket().connect(new InetSocketAddress(address.host(), address.port()), CONNECT_MILLIS_MAX);
-            handshake.initiate(channel, address.nodeId());
-            Link.greet(channel, new Link.Greeting(spec.id(), spec.self()));
-            Link link = new Link(channel, spec.peers().size());
+            Session session = handshake.initiate(channel, address.nodeId());
+            Link.greet(session, new Link.Greeting(spec.id(), spec.self()));
+            Link link = new Link(session, spec.peers().size());
             Meter.Share share = meter.share(Activity.SENDING);
             while (true) {
                 Envelope envelope = outbox.poll(1, TimeUnit.SECONDS);

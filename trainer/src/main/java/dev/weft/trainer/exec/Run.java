@@ -2,13 +2,13 @@ package dev.weft.trainer.exec;
 
 import dev.weft.algebra.Slot;
 import dev.weft.cluster.rpc.Handshake;
+import dev.weft.cluster.rpc.Session;
 import dev.weft.planner.Planner;
 import dev.weft.planner.frame.Frame;
 import dev.weft.planner.frame.Frames;
 import dev.weft.planner.layout.Tile;
 import dev.weft.planner.schedule.Schedule;
 import dev.weft.planner.schedule.Scheduler;
-import java.nio.channels.SocketChannel;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
@@ -79,8 +79,8 @@ public final class Run implements Engine.Running, AutoCloseable {
         return crew.isStopped();
     }
 
-    boolean accept(SocketChannel channel, int peer, String peerId) {
-        return links.accept(channel, peer, peerId);
+    boolean accept(Session channel, int peer) {
+        return links.accept(channel, peer);
     }
 
     private Worker worker() {

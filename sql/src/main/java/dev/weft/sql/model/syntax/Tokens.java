@@ -11,11 +11,11 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** A cursor over SQL's tokens. It reads no further than it is asked to, since most statements are none of ours. */
-final class Tokens {
+public final class Tokens {
     private static final Pattern WORD = Pattern.compile("[\\p{L}_][\\p{L}\\p{N}_]*");
     private static final Pattern NUMBER = Pattern.compile("([0-9][0-9_]*\\.?[0-9]*|\\.[0-9]+)([eE][+-]?[0-9]+)?");
 
-    enum Kind {
+    public enum Kind {
         WORD,
         QUOTED_NAME,
         STRING,
@@ -25,7 +25,7 @@ final class Tokens {
     }
 
     /** @param text without its quotes */
-    record Token(Kind kind, String text, int start, int end) {
+    public record Token(Kind kind, String text, int start, int end) {
         boolean is(String keywordOrSymbol) {
             return (kind == Kind.WORD || kind == Kind.SYMBOL) && text.equalsIgnoreCase(keywordOrSymbol);
         }
@@ -34,11 +34,11 @@ final class Tokens {
     private final String sql;
     private int position;
 
-    Tokens(String sql) {
+    public Tokens(String sql) {
         this.sql = sql;
     }
 
-    Token peek() {
+    public Token peek() {
         return scan(position);
     }
 
@@ -49,7 +49,7 @@ final class Tokens {
     }
 
     /** Passes the given words and symbols if they all come next, and otherwise stays put. */
-    boolean accept(String... sequence) {
+    public boolean accept(String... sequence) {
         int start = position;
         for (String expected : sequence) {
             if (!next().is(expected)) {
@@ -60,21 +60,21 @@ final class Tokens {
         return true;
     }
 
-    void expect(String keywordOrSymbol) {
+    public void expect(String keywordOrSymbol) {
         if (!accept(keywordOrSymbol)) {
             throw expected(
                     Character.isLetter(keywordOrSymbol.charAt(0)) ? keywordOrSymbol : "'" + keywordOrSymbol + "'");
         }
     }
 
-    Token expect(Kind kind, String what) {
+    public Token expect(Kind kind, String what) {
         if (peek().kind != kind) {
             throw expected(what);
         }
         return next();
     }
 
-    String name(String what) {
+    public String name(String what) {
         if ((peek().kind != Kind.WORD && peek().kind != Kind.QUOTED_NAME)
                 || peek().text.isEmpty()) {
             throw expected(what);
@@ -115,7 +115,7 @@ final class Tokens {
         return error(found, "Expected %s, but found %s".formatted(what, seen));
     }
 
-    TrinoException error(Token at, String message) {
+    public TrinoException error(Token at, String message) {
         return new TrinoException(SYNTAX_ERROR, Optional.of(locate(at.start)), message, null);
     }
 

@@ -13,10 +13,13 @@ import dev.weft.trainer.version.Versions;
 import io.trino.spi.connector.ColumnMetadata;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
 
 /** A row of {@code system.jobs}. What is not known, or does not apply, is NULL. */
 final class JobRow {
@@ -41,6 +44,9 @@ final class JobRow {
             new ColumnMetadata("query_id", VARCHAR),
             new ColumnMetadata("started_at", TIMESTAMP_TZ_MILLIS),
             new ColumnMetadata("ended_at", TIMESTAMP_TZ_MILLIS));
+
+    /** Their text can quote the source's rows and query. */
+    private static final Set<String> REASONS = Set.of("stalled_because", "error");
 
     private final Job job;
     private final Map<String, Object> values = new HashMap<>();
@@ -95,6 +101,18 @@ final class JobRow {
         values.put(
                 "samples_per_second", row.iterations() * job.terms().batchSize() * 1e3 / row.millisUntil(ending.at()));
         return row.toList();
+    }
+
+    static List<Object> censored(List<Object> row, BooleanSupplier seesSource) {
+        List<Object> shown = new ArrayList<>(row);
+        for (int column = 0; column < row.size(); column++) {
+            if (REASONS.contains(COLUMNS.get(column).getName())
+                    && row.get(column) != null
+                    && !seesSource.getAsBoolean()) {
+                shown.set(column, "Only those who may read the model's source are told why");
+            }
+        }
+        return shown;
     }
 
     private double progress(Instant now) {

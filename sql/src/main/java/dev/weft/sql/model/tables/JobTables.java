@@ -7,6 +7,8 @@ import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.membership.Member;
+import dev.weft.sql.access.Access;
+import dev.weft.sql.access.Viewer;
 import dev.weft.sql.extension.ProvidedTable;
 import dev.weft.sql.extension.StatementScope;
 import dev.weft.sql.extension.TableProvider;
@@ -54,8 +56,10 @@ public final class JobTables implements TableProvider {
     private final Catalog catalog;
     private final Store store;
     private final Training training;
+    private final Access access;
 
-    public JobTables(Catalog catalog, Store store, Training training) {
+    public JobTables(Catalog catalog, Store store, Training training, Access access) {
+        this.access = access;
         this.catalog = catalog;
         this.store = store;
         this.training = training;
@@ -81,9 +85,14 @@ public final class JobTables implements TableProvider {
         return switch (name.getTableName()) {
             case "jobs" -> Optional.of(new ProvidedTable.Computed(JobRow.COLUMNS, _ -> jobs(scope)));
             case "placement" ->
-                Optional.of(new ProvidedTable.Computed(PLACEMENT, predicate -> placement(scope.snapshot(), predicate)));
+                Optional.of(
+                        new ProvidedTable.Computed(PLACEMENT, predicate -> placement(access.viewer(scope), predicate)));
             case "trace" ->
-                Optional.of(new ProvidedTable.Computed(TraceTable.COLUMNS, _ -> TraceTable.rows(training.timelines())));
+                Optional.of(new ProvidedTable.Computed(
+                        TraceTable.COLUMNS,
+                        _ -> access.viewer(scope.user()).isAdministrator()
+                                ? TraceTable.rows(training.timelines())
+                                : List.of()));
             default -> Optional.empty();
         };
     }
@@ -97,21 +106,26 @@ public final class JobTables implements TableProvider {
             if (!(e.getCause() instanceof CatalogUnavailable unavailable)) {
                 throw e;
             }
-            return rows(catalog.latest(), _ -> Status.stalled(unavailable.getMessage()));
+            return rows(access.viewer(scope.user(), catalog.latest()), _ -> Status.stalled(unavailable.getMessage()));
         }
         boolean active = Jobs.all(snapshot).stream().anyMatch(Job::isActive);
-        return rows(snapshot, active ? training.statuses() : _ -> Status.busy("idle"));
+        return rows(access.viewer(scope), active ? training.statuses() : _ -> Status.busy("idle"));
     }
 
-    private static List<List<Object>> rows(Snapshot snapshot, LongFunction<Status> statuses) {
+    private static List<List<Object>> rows(Viewer viewer, LongFunction<Status> statuses) {
+        Snapshot snapshot = viewer.snapshot();
         return Jobs.all(snapshot).stream()
-                .map(job -> job.isActive() ? JobRow.active(job, snapshot, statuses.apply(job.id())) : JobRow.ended(job))
+                .filter(viewer::sees)
+                .map(job -> JobRow.censored(
+                        job.isActive() ? JobRow.active(job, snapshot, statuses.apply(job.id())) : JobRow.ended(job),
+                        () -> viewer.seesSourceOf(job)))
                 .toList();
     }
 
-    private List<List<Object>> placement(Snapshot snapshot, TupleDomain<String> predicate) {
+    private List<List<Object>> placement(Viewer viewer, TupleDomain<String> predicate) {
+        Snapshot snapshot = viewer.snapshot();
         List<List<Object>> rows = new ArrayList<>();
-        for (Model model : Models.all(snapshot)) {
+        for (Model model : Models.all(snapshot).stream().filter(viewer::sees).toList()) {
             for (Version version : Versions.all(snapshot, model)) {
                 if (Predicates.admits(predicate, "model", model.name())
                         && Predicates.admits(predicate, "version", version.number(), version.number())) {

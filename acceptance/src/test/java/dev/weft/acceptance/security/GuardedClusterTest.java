@@ -1,0 +1,480 @@
+package dev.weft.acceptance.security;
+
+import static dev.weft.acceptance.security.GuardedCluster.passwordOf;
+import static dev.weft.acceptance.security.GuardedCluster.signedInAs;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.base.Throwables;
+import dev.weft.cluster.rpc.Address;
+import dev.weft.cluster.rpc.Secret;
+import dev.weft.harness.Command;
+import dev.weft.harness.Distribution;
+import dev.weft.harness.Sql;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Three gateways and a worker beyond loopback, with no option but the secret. Users sign in on different gateways. */
+final class GuardedClusterTest {
+    private static final String CANARY = "canary";
+
+    private static GuardedCluster cluster;
+    private static Sql admin;
+
+    @BeforeAll
+    static void start() throws IOException {
+        cluster = new GuardedCluster();
+        cluster.launch(4, 3);
+        admin = cluster.admin(0);
+        cluster.awaitAllNodes(admin);
+    }
+
+    @AfterAll
+    static void stop() {
+        if (cluster != null) {
+            cluster.close();
+        }
+    }
+
+    @Test
+    void aNodeBeyondLoopbackNeedsTheSecret() {
+        Command node = Distribution.weft(
+                "node",
+                "--dir=" + cluster.dir.resolve("naked"),
+                "--gateways=" + cluster.host + ":" + cluster.port(4),
+                "--trust-clients");
+        assertThat(node.exitCode()).isNotZero();
+        assertThat(node.err()).contains("needs the cluster's secret");
+    }
+
+    @Test
+    void thePortsBetweenNodesRefuseStrangers() throws Exception {
+        Address gateway = new Address(cluster.host, cluster.port(0));
+        Address worker = new Address(cluster.host, cluster.port(3));
+        for (int port : List.of(
+                gateway.rpcPort(), gateway.raftPort(), gateway.blockPort(), worker.rpcPort(), worker.blockPort())) {
+            Strangers.assertNeedsTheSecret(cluster.host, port, Secret.read(cluster.secret), false);
+        }
+        user("knocker", 0);
+        for (String path : List.of(
+                "/v1/task",
+                "/v1/memory",
+                "/v1/thread",
+                "/v1/status",
+                "/v1/query",
+                "/v1/node",
+                "/ui/",
+                "/weft/../v1/status")) {
+            for (int port : List.of(gateway.sparePort(), worker.port())) {
+                assertThat(cluster.http("http", port, "GET", path, "X-Trino-User", "admin")
+                                .statusCode())
+                        .as(path)
+                        .isEqualTo(403);
+                assertThat(cluster.http("http", port, "GET", path, "X-Trino-Internal-Bearer", "a.b.c")
+                                .statusCode())
+                        .as(path)
+                        .isEqualTo(401);
+            }
+            assertThat(cluster.http("https", gateway.port(), "GET", path, signedInAs("knocker"))
+                            .statusCode())
+                    .as(path)
+                    .isEqualTo(403);
+        }
+        assertThat(cluster.http("http", worker.port(), "PUT", "/v1/info/state", "X-Trino-User", "admin")
+                        .statusCode())
+                .isEqualTo(403);
+    }
+
+    @Test
+    void clientsNeedTlsAndTheirOwnPassword() throws Exception {
+        user("carol", 1);
+        int port = cluster.port(0);
+        assertThat(cluster.http("https", port, "POST", "/v1/statement", signedInAs("carol"))
+                        .statusCode())
+                .isEqualTo(200);
+        assertThat(cluster.http("https", port, "POST", "/v1/statement", "X-Trino-User", "admin")
+                        .statusCode())
+                .isEqualTo(401);
+        assertThat(cluster.http("https", port, "POST", "/weft/uploads/v1", "X-Trino-User", "admin")
+                        .statusCode())
+                .isEqualTo(401);
+        assertThat(cluster.http("http", port + 800, "POST", "/v1/statement", signedInAs("carol"))
+                        .statusCode())
+                .isEqualTo(403);
+        assertThatThrownBy(() -> cluster.http("http", port, "POST", "/v1/statement", "X-Trino-User", "admin"))
+                .isInstanceOf(IOException.class);
+
+        for (String user : List.of("carol", "admin", "nobody", "public", "administrators")) {
+            fails(cluster.connect(0, user, "wrong-password", ""), "SELECT 1", "Authentication failed");
+        }
+        fails(cluster.connect(0, "carol", passwordOf("carol"), "&sessionUser=admin"), "SELECT 1", "cannot impersonate");
+        fails(signIn("carol", 0), "SET SESSION AUTHORIZATION admin", "cannot impersonate");
+    }
+
+    @Test
+    void aChangedPasswordOrADroppedUserStopsWorkingOnEveryGatewayAtOnce() {
+        Sql before = user("dave", 2);
+        before.run("SELECT 1");
+        signIn("dave", 1).execute("ALTER USER dave PASSWORD 'a-newer-password'");
+        fails(before, "SELECT 1", "Authentication failed");
+        Sql after = cluster.connect(2, "dave", "a-newer-password", "");
+        assertThat(after.value("SELECT current_user")).isEqualTo("dave");
+
+        admin.execute("GRANT CREATE ON CATALOG weft TO dave");
+        after.execute("CREATE SCHEMA daves");
+        admin.execute("DROP USER dave");
+        fails(after, "SELECT 1", "Authentication failed");
+        fails(admin, "CREATE USER dave PASSWORD 'a-namesake'", "still owns something");
+        admin.execute("DROP SCHEMA daves");
+        denied(user("dave", 2), "CREATE SCHEMA daves");
+    }
+
+    @Test
+    void passwordsAreNowhereInTheClear() {
+        user("erin", 0);
+        assertThat(admin.column("SELECT query FROM system.runtime.queries WHERE query LIKE 'CREATE USER erin%'"))
+                .singleElement()
+                .asString()
+                .contains("HASH 'pbkdf2-sha256:")
+                .doesNotContain("sesame");
+        assertThat(Command.run("grep", "-rl", "account/erin", cluster.dir.toString())
+                        .out())
+                .isNotEmpty();
+        assertThat(Command.run("grep", "-rl", "sesame", cluster.dir.toString()).out())
+                .isEmpty();
+    }
+
+    @Test
+    void onlyAdministratorsAdminister() {
+        Sql frank = user("frank", 1);
+        denied(
+                frank,
+                "CREATE USER mole PASSWORD 'long-enough'",
+                "ALTER USER admin PASSWORD 'long-enough'",
+                "DROP USER frank",
+                "CREATE ROLE club",
+                "GRANT administrators TO frank",
+                "GRANT CREATE ON CATALOG weft TO frank",
+                "GRANT ALL ON SCHEMA main TO frank",
+                "DRAIN NODE 'm3'",
+                "CALL weft.system.run_command('GRANT administrators TO frank', 'weft', 'main')",
+                "EXECUTE IMMEDIATE 'GRANT administrators TO frank'",
+                "CREATE SCHEMA franks",
+                "CREATE TABLE franks (x bigint)",
+                "CREATE TABLE memory.default.franks (x bigint)",
+                "CREATE MODEL franks WITH (label = 'y') AS SELECT 1 x, true y",
+                "SELECT * FROM system.runtime.tasks");
+        assertThat(frank.column("SHOW USERS")).containsExactly("frank");
+        assertThat(frank.longValue("SELECT count(*) FROM tpch.tiny.nation")).isEqualTo(25);
+        fails(admin, "DROP USER admin", "built in");
+        fails(admin, "REVOKE administrators FROM admin", "built-in");
+        fails(admin, "CREATE USER short PASSWORD 'abc'", "8 to 256 characters");
+
+        admin.execute("GRANT administrators TO frank");
+        frank.execute("CREATE ROLE club");
+        frank.run("UNDRAIN NODE 'm3'");
+        admin.execute("REVOKE administrators FROM frank");
+        denied(frank, "DROP ROLE club");
+    }
+
+    @Test
+    void notEvenAnAdministratorReachesANodesFiles() {
+        denied(admin, "CREATE CATALOG files USING tpch", "DROP CATALOG tpch");
+        fails(admin, "CREATE TABLE planted (x varchar) WITH (location = '/etc')", "does not exist");
+        fails(admin, "SELECT * FROM TABLE(read_parquet_upload('" + cluster.secret + "'))", "no such upload");
+    }
+
+    @Test
+    void eachPrivilegeOnATableAllowsItselfAlone() {
+        Sql owner = ownerOf("shop");
+        Sql gina = user("gina", 2);
+        Map<String, String> uses = Map.of(
+                "SELECT", "SELECT * FROM shop.pay",
+                "INSERT", "INSERT INTO shop.pay VALUES (0, 'x', 1, true)",
+                "UPDATE", "UPDATE shop.pay SET amount = 2",
+                "DELETE", "TRUNCATE TABLE shop.pay");
+        denied(
+                gina,
+                "SELECT count(*) FROM shop.pay",
+                "SELECT guess FROM shop.pay",
+                "DESCRIBE shop.pay",
+                "SHOW CREATE TABLE shop.pay",
+                "SHOW STATS FOR shop.pay",
+                "EXPLAIN SELECT * FROM shop.pay",
+                "SELECT * FROM shop.\"pay$files\"",
+                "SELECT * FROM shop.pay FOR VERSION AS OF 1");
+        assertThat(gina.column("SHOW SCHEMAS")).doesNotContain("shop");
+        assertThat(gina.column("SELECT column_name FROM information_schema.columns WHERE table_schema = 'shop'"))
+                .isEmpty();
+        assertThat(
+                        gina.column(
+                                "SELECT column_name FROM system.jdbc.columns WHERE table_cat = 'weft' AND table_schem = 'shop'"))
+                .isEmpty();
+        assertThat(gina.column("SHOW GRANTS"))
+                .noneMatch(object -> object.toString().contains("shop"));
+
+        for (String privilege : uses.keySet()) {
+            owner.execute("GRANT " + privilege + " ON shop.pay TO gina");
+            uses.forEach((needed, statement) -> {
+                if (needed.equals(privilege)) {
+                    gina.run(statement);
+                } else {
+                    denied(gina, statement);
+                }
+            });
+            owner.execute("REVOKE " + privilege + " ON shop.pay FROM gina");
+        }
+
+        owner.execute("GRANT ALL PRIVILEGES ON SCHEMA shop TO gina");
+        gina.run("SELECT * FROM shop.\"pay$versions\"");
+        denied(
+                gina,
+                "DROP TABLE shop.pay",
+                "ALTER TABLE shop.pay RENAME TO mine",
+                "ALTER TABLE shop.pay DROP COLUMN amount",
+                "CREATE OR REPLACE TABLE shop.pay AS SELECT 1 x",
+                "CREATE OR REPLACE TABLE shop.pay (x bigint)",
+                "GRANT SELECT ON shop.pay TO public",
+                "DROP SCHEMA shop CASCADE");
+        gina.execute("CREATE TABLE shop.ginas AS SELECT 1 x");
+        gina.execute("DROP TABLE shop.ginas");
+    }
+
+    @Test
+    void grantsReachTheMembersOfARoleAndFollowTheTableNotItsName() {
+        Sql owner = ownerOf("depot");
+        Sql hank = user("hank", 2);
+        admin.execute("CREATE ROLE staff");
+        admin.execute("CREATE ROLE clerks");
+        admin.execute("GRANT staff TO clerks");
+        admin.execute("GRANT clerks TO hank");
+        owner.execute("GRANT SELECT ON depot.pay TO ROLE staff");
+        owner.execute("ALTER TABLE depot.pay RENAME TO old");
+        owner.execute("CREATE TABLE depot.pay AS SELECT 1 x");
+        assertThat(hank.longValue("SELECT count(*) FROM depot.old")).isEqualTo(200);
+        assertThat(hank.column("SHOW TABLES FROM depot")).containsExactly("old");
+        denied(hank, "SELECT * FROM depot.pay");
+
+        owner.execute("DROP TABLE depot.old");
+        owner.execute("CREATE TABLE depot.old AS SELECT 1 x");
+        denied(hank, "SELECT * FROM depot.old");
+
+        owner.execute("GRANT SELECT ON depot.old TO staff");
+        admin.execute("DROP ROLE staff");
+        admin.execute("CREATE ROLE staff");
+        admin.execute("GRANT staff TO hank");
+        denied(hank, "SELECT * FROM depot.old");
+    }
+
+    @Test
+    void aViewSharesOnlyWhatItsOwnerCouldGrant() {
+        Sql owner = ownerOf("books");
+        Sql ivan = user("ivan", 2);
+        Sql judy = user("judy", 0);
+        owner.execute("CREATE VIEW books.total AS SELECT count(*) n FROM books.pay");
+        owner.execute("GRANT SELECT ON books.total TO judy");
+        assertThat(judy.longValue("SELECT n FROM books.total")).isEqualTo(200);
+
+        owner.execute("GRANT SELECT, CREATE ON SCHEMA books TO ivan");
+        ivan.execute("CREATE VIEW books.leak AS SELECT * FROM books.pay");
+        ivan.execute("GRANT SELECT ON books.leak TO judy");
+        denied(judy, "SELECT * FROM books.leak");
+        fails(
+                ivan,
+                "CREATE VIEW books.trap AS SELECT * FROM TABLE(RUN_command('SHOW USERS', 'weft', 'main'))",
+                "cannot call run_command");
+    }
+
+    @Test
+    void usersSeeAndKillOnlyTheirOwnQueries() {
+        Sql kate = user("kate", 0);
+        Sql liam = user("liam", 0);
+        kate.run("SELECT 'katesecret'");
+        String find = "SELECT query_id FROM system.runtime.queries WHERE query = 'SELECT ''katesecret'''";
+        Object id = kate.value(find);
+        assertThat(admin.column(find)).containsExactly(id);
+        assertThat(liam.column("SELECT DISTINCT \"user\" FROM system.runtime.queries"))
+                .containsExactly("liam");
+        denied(liam, "CALL system.runtime.kill_query('" + id + "', 'no')");
+    }
+
+    @Test
+    void loadingTakesARightToWrite() throws Exception {
+        Sql owner = ownerOf("dock");
+        user("mona", 0);
+        String file =
+                Files.writeString(cluster.dir.resolve("rows.csv"), "x\n1\n2\n").toString();
+        assertThat(cluster.http("https", cluster.port(0), "POST", "/weft/uploads/v1", signedInAs("mona"))
+                        .statusCode())
+                .isEqualTo(403);
+
+        owner.execute("GRANT CREATE ON SCHEMA dock TO mona");
+        assertThat(cluster.weft("mona", passwordOf("mona"), "load", "main.rows", file)
+                        .err())
+                .contains("Access Denied");
+        cluster.weft("mona", passwordOf("mona"), "load", "dock.loaded", file).orThrow();
+        assertThat(cluster.weft("mona", passwordOf("mona"), "sql", "-e", "SELECT sum(x) * 111 FROM dock.loaded")
+                        .out())
+                .contains("333");
+        assertThat(cluster.weft("mona", "wrong", "sql", "-e", "SELECT 1").err()).contains("Authentication failed");
+        assertThat(Distribution.weft(
+                                List.of(
+                                        "sql",
+                                        "--server=https://" + cluster.host + ":" + cluster.port(0),
+                                        "-e",
+                                        "SELECT 1"),
+                                Map.of("WEFT_PASSWORD", "any"))
+                        .err())
+                .contains("is not trusted");
+    }
+
+    @Test
+    void eachPrivilegeOnAModelAllowsItselfAloneAndTellsNothingOfTheSource() {
+        Sql owner = ownerOf("bank");
+        Sql nora = user("nora", 2);
+        owner.execute(model("risk", "SELECT id, note, amount, late FROM bank.pay"));
+        owner.run("TRAIN MODEL risk FOR 2 ITERATIONS");
+        Map<String, String> uses = Map.of(
+                "SELECT", "SELECT layer FROM risk.weights",
+                "SCORE", "SELECT prediction FROM TABLE(predict('risk', TABLE(SELECT 'x' note, 1e0 amount)))",
+                "TRAIN", "TRAIN MODEL risk FOR 1 ITERATIONS");
+        String[] aboutTheSource = {
+            "SELECT * FROM risk.inputs",
+            "SELECT * FROM TABLE(training_batch('risk', 1))",
+            "SHOW CREATE MODEL risk",
+            "EXPLAIN (TYPE LOGICAL) TRAIN MODEL risk FOR 1 ITERATIONS"
+        };
+        denied(nora, aboutTheSource);
+        denied(
+                nora,
+                "STOP TRAINING risk",
+                "EXPLAIN ANALYZE TRAIN MODEL risk FOR 1 ITERATIONS",
+                "SELECT * FROM risk.history");
+        assertThat(nora.rows("SHOW MODELS")).isEmpty();
+        assertThat(nora.rows("SELECT * FROM weft.system.jobs")).isEmpty();
+        assertThat(nora.rows("SELECT * FROM weft.system.placement")).isEmpty();
+
+        for (String privilege : uses.keySet()) {
+            owner.execute("GRANT " + privilege + " ON MODEL risk TO nora");
+            uses.forEach((needed, statement) -> {
+                if (needed.equals(privilege)) {
+                    assertThat(nora.rows(statement)).isNotEmpty();
+                } else {
+                    denied(nora, statement);
+                }
+            });
+            owner.execute("REVOKE " + privilege + " ON MODEL risk FROM nora");
+        }
+
+        owner.execute("GRANT ALL ON MODEL risk TO nora");
+        admin.execute("GRANT CREATE ON CATALOG weft TO nora");
+        denied(nora, aboutTheSource);
+        denied(
+                nora,
+                "DROP MODEL risk",
+                "ALTER MODEL risk SET (learning_rate = 1)",
+                "GRANT SCORE ON MODEL risk TO public",
+                model("risk", "SELECT 1 id, 1 x, true late").replace("CREATE", "CREATE OR REPLACE"),
+                model("copy", "SELECT id, note, late FROM bank.pay"));
+        for (String statement : List.of(
+                "SHOW MODELS",
+                "SELECT * FROM risk.versions",
+                "SELECT * FROM weft.system.jobs",
+                "SELECT * FROM weft.system.placement",
+                "EXPLAIN TRAIN MODEL risk FOR 1 ITERATIONS")) {
+            assertThat(nora.rows(statement))
+                    .isNotEmpty()
+                    .asString()
+                    .as(statement)
+                    .doesNotContain("bank.pay", CANARY, "late", "amount");
+        }
+
+        owner.execute("GRANT SELECT ON bank.pay TO nora");
+        Stream.of(aboutTheSource).forEach(nora::run);
+        assertThat(nora.rows("SELECT * FROM risk.inputs").toString()).contains(CANARY);
+        assertThat(nora.rows("SELECT * FROM risk.versions").toString()).contains("bank.pay");
+
+        // A table of her own under the old name is not the one that the model read.
+        owner.execute("DROP TABLE bank.pay");
+        owner.execute("GRANT CREATE ON SCHEMA bank TO nora");
+        nora.execute("CREATE TABLE bank.pay AS SELECT 1 id, 'x' note, 1e0 amount, true late");
+        denied(nora, aboutTheSource);
+    }
+
+    @Test
+    void trainingReadsWithTheOwnersRightsAndKeepsItsErrorsFromOthers() {
+        Sql keeper = ownerOf("vault");
+        Sql olga = user("olga", 0);
+        Sql pete = user("pete", 2);
+        admin.execute("GRANT CREATE ON CATALOG weft TO olga, pete");
+        keeper.execute("GRANT SELECT ON vault.pay TO olga");
+        olga.execute(model("fraud", "SELECT id, IF(id < 0, CAST(note AS double), amount) amount, late FROM vault.pay"));
+        olga.execute("GRANT TRAIN ON MODEL fraud TO pete");
+        String train = "TRAIN MODEL fraud FOR 1 ITERATIONS";
+        pete.run(train);
+
+        keeper.execute("INSERT INTO vault.pay VALUES (-1, '" + CANARY + "', 1, true)");
+        fails(olga, train, CANARY);
+        assertThat(olga.rows("SELECT error FROM weft.system.jobs").toString()).contains(CANARY);
+        assertThatThrownBy(() -> pete.run(train))
+                .hasMessageContaining("only those who may read its source")
+                .satisfies(failure ->
+                        assertThat(Throwables.getStackTraceAsString(failure)).doesNotContain(CANARY));
+        assertThat(pete.rows("SELECT * FROM weft.system.jobs"))
+                .hasSize(3)
+                .asString()
+                .doesNotContain(CANARY);
+        keeper.execute("DELETE FROM vault.pay WHERE id < 0");
+
+        keeper.execute("REVOKE SELECT ON vault.pay FROM olga");
+        denied(olga, train, "SELECT * FROM fraud.inputs");
+        denied(admin, train);
+
+        // The old model's jobs are not a namesake's.
+        olga.execute("DROP MODEL fraud");
+        pete.execute(model("fraud", "SELECT nationkey id, regionkey, regionkey > 2 late FROM tpch.tiny.nation"));
+        assertThat(pete.rows("SELECT * FROM weft.system.jobs"))
+                .hasSize(2)
+                .asString()
+                .doesNotContain(CANARY);
+    }
+
+    private static String model(String name, String query) {
+        return "CREATE MODEL %s WITH (label = 'late', id = 'id', hidden = ARRAY[8], batch_size = 16) AS %s"
+                .formatted(name, query);
+    }
+
+    /** A user with a schema of their own, which holds the table {@code pay}. */
+    private static Sql ownerOf(String schema) {
+        Sql owner = user(schema + "_owner", 1);
+        admin.execute("GRANT CREATE ON CATALOG weft TO " + schema + "_owner");
+        owner.execute("CREATE SCHEMA " + schema);
+        owner.execute(
+                "CREATE TABLE %s.pay AS SELECT id, CAST('%s' AS varchar) note, id * 1e0 amount, id > 100 late FROM UNNEST(sequence(1, 200)) t(id)"
+                        .formatted(schema, CANARY));
+        return owner;
+    }
+
+    private static Sql user(String name, int gateway) {
+        admin.execute("CREATE USER %s PASSWORD '%s'".formatted(name, passwordOf(name)));
+        return signIn(name, gateway);
+    }
+
+    private static Sql signIn(String name, int gateway) {
+        return cluster.connect(gateway, name, passwordOf(name), "");
+    }
+
+    private static void denied(Sql sql, String... statements) {
+        Stream.of(statements).forEach(statement -> fails(sql, statement, "Access Denied"));
+    }
+
+    private static void fails(Sql sql, String statement, String message) {
+        assertThatThrownBy(() -> sql.run(statement), statement).as(statement).hasMessageContaining(message);
+    }
+}
