@@ -29,6 +29,9 @@
     <trino.version>483</trino.version>
     <ratis.version>3.3.0</ratis.version>
     <test.jvm.flags></test.jvm.flags>
+    <test.forks>1</test.forks>
+    <test.tmp>${java.io.tmpdir}</test.tmp>
+    <test.timeout.thread>same_thread</test.timeout.thread>
   </properties>
 
   <dependencyManagement>
@@ -155,7 +158,17 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.3</version>
         <configuration>
-          <argLine>--add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow ${test.jvm.flags}</argLine>
+          <argLine>--add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Djava.io.tmpdir=${test.tmp} ${test.jvm.flags}</argLine>
+          <forkCount>${test.forks}</forkCount>
+          <!-- Guards against hangs, long enough for two busy cores. They are no speed targets. -->
+          <forkedProcessTimeoutInSeconds>7200</forkedProcessTimeoutInSeconds>
+          <properties>
+            <configurationParameters>
+              junit.jupiter.execution.timeout.default = 10m
+              junit.jupiter.execution.timeout.thread.mode.default = ${test.timeout.thread}
+              junit.jupiter.execution.timeout.threaddump.enabled = true
+            </configurationParameters>
+          </properties>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
         </configuration>
       </plugin>

@@ -10,7 +10,8 @@
   <description>Tests against running clusters of real processes</description>
 
   <properties>
-    <acceptance.forks>1</acceptance.forks>
+    <!-- A thread that waits in the JDBC driver may not notice an interrupt. -->
+    <test.timeout.thread>separate_thread</test.timeout.thread>
   </properties>
 
   <dependencies>
@@ -49,15 +50,4 @@
       </exclusions>
     </dependency>
   </dependencies>
-
-  <build>
-    <plugins>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <forkCount>${acceptance.forks}</forkCount>
-        </configuration>
-      </plugin>
-    </plugins>
-  </build>
 </project>
