@@ -6,6 +6,7 @@ import dev.weft.harness.Await;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -44,7 +45,7 @@ final class FeedFaultsTest {
             sql.execute("""
                     CREATE MODEL %s WITH (label = 'odd', hidden = ARRAY[8], batch_size = 100) AS
                     SELECT avg(value) AS mean, stddev(value) AS spread, sensor %% 2 AS odd FROM readings GROUP BY sensor
-                    HAVING reduce(sequence(1, 60), to_utf8(CAST(sensor AS VARCHAR)), (hash, n) -> sha512(hash), hash -> length(hash)) > 0
+                    HAVING reduce(sequence(1, 1500), to_utf8(CAST(sensor AS VARCHAR)), (hash, n) -> sha512(hash), hash -> length(hash)) > 0
                     """.formatted(model));
         }
         assertThat(sql.rows("SELECT * FROM shaken.inputs ORDER BY position"))
@@ -52,7 +53,7 @@ final class FeedFaultsTest {
         sql.execute("TRAIN MODEL calm TO VERSION 80");
 
         sql.execute("TRAIN MODEL shaken TO VERSION 80 WITH (wait = false)");
-        int victim = Await.value("a worker is sampling", FeedFaultsTest::samplingWorker);
+        int victim = Await.value("a worker is sampling", () -> samplingWorker().orElseThrow());
         cluster.node(victim).kill();
         // The gateway soon forgets finished queries, so this is checked at once.
         Await.until(
@@ -95,8 +96,8 @@ final class FeedFaultsTest {
         assertThat(sql.rows(predict)).isEqualTo(predictions);
     }
 
-    /** The index of a worker that has an unfinished task of a scan, or null. */
-    private static Integer samplingWorker() {
+    /** The index of a worker that has an unfinished task of a scan, if there is one. */
+    private static OptionalInt samplingWorker() {
         List<Object> addresses = sql.column("""
                 SELECT n.http_uri FROM system.runtime.queries q JOIN system.runtime.tasks t USING (query_id)
                     JOIN system.runtime.nodes n USING (node_id)
@@ -106,8 +107,6 @@ final class FeedFaultsTest {
                 .filter(node -> addresses.stream()
                         .anyMatch(address -> address.toString()
                                 .endsWith(":" + cluster.node(node).port())))
-                .boxed()
-                .findFirst()
-                .orElse(null);
+                .findFirst();
     }
 }
