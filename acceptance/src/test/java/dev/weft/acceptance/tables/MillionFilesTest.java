@@ -8,6 +8,7 @@ import dev.weft.cluster.Settings;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Secret;
 import dev.weft.harness.LocalCluster;
+import dev.weft.harness.PortRange;
 import dev.weft.harness.Sql;
 import dev.weft.sql.table.ColumnSummary;
 import dev.weft.sql.table.Committer;
@@ -41,10 +42,10 @@ final class MillionFilesTest {
 
     @Test
     void commitsAnswersALookupAndSurvivesARestart(@TempDir Path directory) {
-        try (LocalCluster cluster = LocalCluster.of(1).start()) {
+        try (LocalCluster cluster = LocalCluster.of(1).start(); PortRange ports = PortRange.claim(1)) {
             try (Sql sql = cluster.connect()) {
                 sql.execute("CREATE TABLE readings (id BIGINT, reading VARCHAR)");
-                addSyntheticFiles(cluster, directory);
+                addSyntheticFiles(cluster, directory, ports.first());
                 sql.execute("INSERT INTO readings VALUES (500000123, 'real')");
 
                 assertThat(sql.value(LOOKUP)).isEqualTo("real");
@@ -64,9 +65,9 @@ final class MillionFilesTest {
     }
 
     /** Joins the cluster as a node, commits as a gateway would, and leaves. */
-    private static void addSyntheticFiles(LocalCluster cluster, Path directory) {
+    private static void addSyntheticFiles(LocalCluster cluster, Path directory, int port) {
         Settings settings = Settings.builder(
-                        directory, List.of(new Address("127.0.0.1", cluster.port())), cluster.port() + 100)
+                        directory, List.of(new Address("127.0.0.1", cluster.port())), port)
                 .secret(Secret.read(cluster.dir().resolve("secret")))
                 .computes(false)
                 .build();
