@@ -7,8 +7,7 @@ import java.nio.ByteBuffer;
 /**
  * Writes one new file, in bounded memory, from one thread at a time. Failures are {@link StoreException}s.
  *
- * <p>Closing a writer that has not finished throws its bytes away. Hand {@link #keepOpen()} to libraries that close
- * the stream they are given.
+ * <p>Closing a writer that has not finished throws its bytes away.
  */
 public abstract class FileWriter extends OutputStream {
     /** Writes the remaining bytes. Large direct buffers go to the disk without being copied first. */
@@ -42,20 +41,5 @@ public abstract class FileWriter extends OutputStream {
     @Override
     public final void write(int oneByte) {
         write(new byte[] {(byte) oneByte});
-    }
-
-    /** A view of this writer whose {@code close} does nothing. */
-    public final OutputStream keepOpen() {
-        return new OutputStream() {
-            @Override
-            public void write(int oneByte) {
-                FileWriter.this.write(oneByte);
-            }
-
-            @Override
-            public void write(byte[] bytes, int offset, int length) {
-                FileWriter.this.write(bytes, offset, length);
-            }
-        };
     }
 }

@@ -42,7 +42,8 @@ final class MillionFilesTest {
 
     @Test
     void commitsAnswersALookupAndSurvivesARestart(@TempDir Path directory) {
-        try (LocalCluster cluster = LocalCluster.of(1).start(); PortRange ports = PortRange.claim(1)) {
+        try (LocalCluster cluster = LocalCluster.of(1).start();
+                PortRange ports = PortRange.claim(1)) {
             try (Sql sql = cluster.connect()) {
                 sql.execute("CREATE TABLE readings (id BIGINT, reading VARCHAR)");
                 addSyntheticFiles(cluster, directory, ports.first());
@@ -66,8 +67,7 @@ final class MillionFilesTest {
 
     /** Joins the cluster as a node, commits as a gateway would, and leaves. */
     private static void addSyntheticFiles(LocalCluster cluster, Path directory, int port) {
-        Settings settings = Settings.builder(
-                        directory, List.of(new Address("127.0.0.1", cluster.port())), port)
+        Settings settings = Settings.builder(directory, List.of(new Address("127.0.0.1", cluster.port())), port)
                 .secret(Secret.read(cluster.dir().resolve("secret")))
                 .computes(false)
                 .build();

@@ -8,8 +8,8 @@ import static io.trino.spi.type.BigintType.BIGINT;
 import static io.trino.spi.type.VarcharType.VARCHAR;
 
 import dev.weft.cluster.base.Json;
+import dev.weft.sql.extension.Processors;
 import dev.weft.sql.extension.Rows;
-import dev.weft.sql.extension.StreamingProcessors;
 import dev.weft.sql.extension.TableFunction;
 import dev.weft.trainer.feed.scan.Lane;
 import dev.weft.trainer.feed.scan.Scan;
@@ -103,13 +103,8 @@ public final class ScanFunction extends AbstractConnectorTableFunction implement
     public TableFunctionProcessorProvider processors(ConnectorTableFunctionHandle handle) {
         InputColumns input = ((Handle) handle).input();
         Scan scan = Json.read(((Handle) handle).scan(), Scan.class);
-        return new StreamingProcessors() {
-            @Override
-            public TableFunctionDataProcessor getDataProcessor(
-                    ConnectorSession session, ConnectorTableFunctionHandle handle) {
-                return new Processor(input, UserErrors.reported(() -> scanner.open(scan, input.columns())));
-            }
-        };
+        return Processors.streaming(() ->
+                new Processor(input, UserErrors.reported(() -> scanner.open(scan, input.columns()))));
     }
 
     private final class Processor implements TableFunctionDataProcessor {

@@ -8,6 +8,7 @@ import static io.trino.spi.type.BigintType.BIGINT;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.sql.access.TableGuard;
+import dev.weft.sql.extension.Processors;
 import dev.weft.sql.extension.StatementScope;
 import dev.weft.sql.extension.TableFunction;
 import dev.weft.store.Store;
@@ -21,8 +22,6 @@ import io.trino.spi.Page;
 import io.trino.spi.block.BlockBuilder;
 import io.trino.spi.connector.ConnectorAccessControl;
 import io.trino.spi.connector.ConnectorSession;
-import io.trino.spi.connector.ConnectorSplit;
-import io.trino.spi.connector.ConnectorTableCredentials;
 import io.trino.spi.connector.ConnectorTransactionHandle;
 import io.trino.spi.function.table.AbstractConnectorTableFunction;
 import io.trino.spi.function.table.Argument;
@@ -103,16 +102,7 @@ public final class TrainingBatchFunction extends AbstractConnectorTableFunction 
 
     @Override
     public TableFunctionProcessorProvider processors(ConnectorTableFunctionHandle handle) {
-        return new TableFunctionProcessorProvider() {
-            @Override
-            public TableFunctionSplitProcessor getSplitProcessor(
-                    ConnectorSession session,
-                    ConnectorTableFunctionHandle handle,
-                    Optional<ConnectorTableCredentials> credentials,
-                    ConnectorSplit split) {
-                return new Processor((Handle) handle);
-            }
-        };
+        return Processors.ofParts(_ -> new Processor((Handle) handle));
     }
 
     private Page list(Handle handle) {

@@ -3,12 +3,11 @@ package dev.weft.sql.generate;
 import static java.util.Locale.ROOT;
 
 import dev.weft.sql.extension.Part;
+import dev.weft.sql.extension.Processors;
 import dev.weft.sql.extension.StatementScope;
 import dev.weft.sql.extension.TableFunction;
 import io.trino.spi.connector.ConnectorAccessControl;
 import io.trino.spi.connector.ConnectorSession;
-import io.trino.spi.connector.ConnectorSplit;
-import io.trino.spi.connector.ConnectorTableCredentials;
 import io.trino.spi.connector.ConnectorTransactionHandle;
 import io.trino.spi.function.table.AbstractConnectorTableFunction;
 import io.trino.spi.function.table.Argument;
@@ -26,7 +25,6 @@ import io.trino.spi.function.table.TableFunctionSplitProcessor;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 
@@ -85,17 +83,7 @@ final class GeneratorFunction<D extends Dataset> extends AbstractConnectorTableF
 
     @Override
     public TableFunctionProcessorProvider processors(ConnectorTableFunctionHandle handle) {
-        return new TableFunctionProcessorProvider() {
-            @Override
-            public TableFunctionSplitProcessor getSplitProcessor(
-                    ConnectorSession session,
-                    ConnectorTableFunctionHandle handle,
-                    Optional<ConnectorTableCredentials> credentials,
-                    ConnectorSplit split) {
-                return new Range(
-                        type.cast(handle), Long.parseLong(Part.of(split).payload()));
-            }
-        };
+        return Processors.ofParts(part -> new Range(type.cast(handle), Long.parseLong(part.payload())));
     }
 
     private static long rowsPerPart(Dataset dataset) {

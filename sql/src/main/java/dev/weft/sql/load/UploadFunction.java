@@ -7,6 +7,7 @@ import static io.trino.spi.type.VarcharType.VARCHAR;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.membership.Member;
 import dev.weft.sql.extension.Part;
+import dev.weft.sql.extension.Processors;
 import dev.weft.sql.extension.TableFunction;
 import dev.weft.sql.load.csv.CsvException;
 import dev.weft.store.FileRef;
@@ -14,9 +15,6 @@ import dev.weft.store.Store;
 import io.airlift.slice.Slice;
 import io.trino.spi.Page;
 import io.trino.spi.TrinoException;
-import io.trino.spi.connector.ConnectorSession;
-import io.trino.spi.connector.ConnectorSplit;
-import io.trino.spi.connector.ConnectorTableCredentials;
 import io.trino.spi.function.table.AbstractConnectorTableFunction;
 import io.trino.spi.function.table.Argument;
 import io.trino.spi.function.table.ArgumentSpecification;
@@ -27,10 +25,8 @@ import io.trino.spi.function.table.ScalarArgumentSpecification;
 import io.trino.spi.function.table.TableFunctionProcessorProvider;
 import io.trino.spi.function.table.TableFunctionProcessorState.Finished;
 import io.trino.spi.function.table.TableFunctionProcessorState.Processed;
-import io.trino.spi.function.table.TableFunctionSplitProcessor;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Supplier;
 
 /** A table function over the pieces of an upload. */
@@ -49,24 +45,17 @@ abstract class UploadFunction extends AbstractConnectorTableFunction implements 
 
     @Override
     public final TableFunctionProcessorProvider processors(ConnectorTableFunctionHandle handle) {
-        return new TableFunctionProcessorProvider() {
-            @Override
-            public TableFunctionSplitProcessor getSplitProcessor(
-                    ConnectorSession session,
-                    ConnectorTableFunctionHandle handle,
-                    Optional<ConnectorTableCredentials> credentials,
-                    ConnectorSplit split) {
-                Supplier<Page> pages = read(handle, Part.of(split).payload());
-                return () -> {
-                    try {
-                        Page page = pages.get();
-                        return page == null ? Finished.FINISHED : Processed.produced(page);
-                    } catch (CsvException e) {
-                        throw new TrinoException(GENERIC_USER_ERROR, e.getMessage());
-                    }
-                };
-            }
-        };
+        return Processors.ofParts(part -> {
+            Supplier<Page> pages = read(handle, part.payload());
+            return () -> {
+                try {
+                    Page page = pages.get();
+                    return page == null ? Finished.FINISHED : Processed.produced(page);
+                } catch (CsvException e) {
+                    throw new TrinoException(GENERIC_USER_ERROR, e.getMessage());
+                }
+            };
+        });
     }
 
     final Part partNear(FileRef piece, Object payload) {

@@ -3,8 +3,8 @@ package dev.weft.sql.score;
 import static io.trino.spi.type.VarbinaryType.VARBINARY;
 
 import dev.weft.cluster.base.Json;
+import dev.weft.sql.extension.Processors;
 import dev.weft.sql.extension.Rows;
-import dev.weft.sql.extension.StreamingProcessors;
 import dev.weft.sql.extension.TwoStepHandle;
 import dev.weft.sql.feed.InputColumns;
 import dev.weft.trainer.feed.encoding.Feature;
@@ -17,12 +17,10 @@ import dev.weft.trainer.score.Scorers;
 import dev.weft.trainer.score.Scorers.Subject;
 import dev.weft.trainer.score.metrics.Metrics;
 import io.trino.spi.Page;
-import io.trino.spi.connector.ConnectorSession;
 import io.trino.spi.function.table.ConnectorTableFunctionHandle;
 import io.trino.spi.function.table.TableArgument;
 import io.trino.spi.function.table.TableArgumentSpecification;
 import io.trino.spi.function.table.TableFunctionAnalysis;
-import io.trino.spi.function.table.TableFunctionDataProcessor;
 import io.trino.spi.function.table.TableFunctionProcessorProvider;
 import io.trino.spi.type.Type;
 import java.util.ArrayList;
@@ -92,13 +90,7 @@ public final class EvaluateFunction extends ScoringFunction {
     @Override
     public TableFunctionProcessorProvider processors(ConnectorTableFunctionHandle handle) {
         Subject subject = Json.read(((Handle) handle).subject(), Subject.class);
-        return new StreamingProcessors() {
-            @Override
-            public TableFunctionDataProcessor getDataProcessor(
-                    ConnectorSession session, ConnectorTableFunctionHandle handle) {
-                return new Processor(subject, (Handle) handle);
-            }
-        };
+        return Processors.streaming(() -> new Processor(subject, (Handle) handle));
     }
 
     private final class Processor extends PageProcessor {

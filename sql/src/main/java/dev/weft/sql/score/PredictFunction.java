@@ -4,7 +4,7 @@ import static io.trino.spi.type.BigintType.BIGINT;
 import static io.trino.spi.type.DoubleType.DOUBLE;
 
 import dev.weft.cluster.base.Json;
-import dev.weft.sql.extension.StreamingProcessors;
+import dev.weft.sql.extension.Processors;
 import dev.weft.sql.feed.InputColumns;
 import dev.weft.sql.feed.ScalarForm;
 import dev.weft.trainer.feed.encoding.Feature;
@@ -18,13 +18,11 @@ import io.trino.spi.Page;
 import io.trino.spi.block.ArrayBlockBuilder;
 import io.trino.spi.block.BlockBuilder;
 import io.trino.spi.block.RunLengthEncodedBlock;
-import io.trino.spi.connector.ConnectorSession;
 import io.trino.spi.function.table.ConnectorTableFunctionHandle;
 import io.trino.spi.function.table.Descriptor;
 import io.trino.spi.function.table.TableArgument;
 import io.trino.spi.function.table.TableArgumentSpecification;
 import io.trino.spi.function.table.TableFunctionAnalysis;
-import io.trino.spi.function.table.TableFunctionDataProcessor;
 import io.trino.spi.function.table.TableFunctionProcessorProvider;
 import io.trino.spi.type.ArrayType;
 import io.trino.spi.type.Type;
@@ -79,13 +77,7 @@ public final class PredictFunction extends ScoringFunction {
     @Override
     public TableFunctionProcessorProvider processors(ConnectorTableFunctionHandle handle) {
         Subject subject = Json.read(((Handle) handle).subject(), Subject.class);
-        return new StreamingProcessors() {
-            @Override
-            public TableFunctionDataProcessor getDataProcessor(
-                    ConnectorSession session, ConnectorTableFunctionHandle handle) {
-                return new Processor(subject, (Handle) handle);
-            }
-        };
+        return Processors.streaming(() -> new Processor(subject, (Handle) handle));
     }
 
     private final class Processor extends PageProcessor {

@@ -1,0 +1,2 @@
+/** A plan as text and as JSON, for {@code EXPLAIN TRAIN}. */
+package dev.weft.planner.explain;
