@@ -134,7 +134,7 @@ public final class Faults implements Callable<Integer> {
     }
 
     private void breakOwnCluster(Path folder, Recorder recorder) throws InterruptedException {
-        List<Kind> wanted = kinds == null ? List.of(Kind.values()) : kinds;
+        List<Kind> wanted = kinds == null ? Kind.usual() : kinds;
         List<Kind> possible = wanted.stream()
                 .filter(kind -> Sandbox.isInside() || !kind.needsSandbox())
                 .toList();
@@ -145,7 +145,7 @@ public final class Faults implements Callable<Integer> {
             throw new IllegalArgumentException(
                     "A run needs four nodes or more, and a kind of fault that is possible here");
         }
-        try (var rig = new Rig(nodes, folder)) {
+        try (var rig = new Rig(nodes, folder, possible.contains(Kind.CLOCK_JUMP))) {
             Workload workload =
                     workload(IntStream.range(0, Rig.GATEWAYS).mapToObj(rig::url).toList(), recorder);
             workload.runWithoutFaults(nodes);

@@ -34,7 +34,7 @@ final class CopyRules {
                                 .formatted(call.describe(), row.get(0), row.get(1))));
             }
         }
-        Map<Commit, Long> times = history.commitTimes();
+        Map<Commit, Long> times = history.trustedCommitTimes();
         for (Call call : history.answers(Ask.DISKS)) {
             for (List<String> row : call.rows()) {
                 Long committed = times.get(new Commit(call.subject(), number(row, 0)));

@@ -67,6 +67,18 @@ public record History(Setup setup, List<Call> calls, List<Fault> faults, List<Tr
         return times;
     }
 
+    /** The same, unless clocks were tampered with: then when each version was first seen. */
+    Map<Commit, Long> trustedCommitTimes() {
+        if (faults.stream().noneMatch(fault -> fault.effect() == Effect.WRONG_TIME)) {
+            return commitTimes();
+        }
+        Map<Commit, Long> times = new HashMap<>();
+        for (Call call : answers(Ask.VERSIONS)) {
+            call.rows().forEach(row -> times.merge(new Commit(call.subject(), number(row, 0)), call.end(), Math::min));
+        }
+        return times;
+    }
+
     /** Whether the fault leaves no group that has most of the gateways and most of all nodes. */
     boolean leavesNoMajority(Fault fault) {
         if (!fault.effect().silences()) {

@@ -69,7 +69,7 @@ final class OrderRules {
     }
 
     static void noMinorityCommit(History history, Consumer<String> violation) {
-        Map<Commit, Long> times = history.commitTimes();
+        Map<Commit, Long> times = history.trustedCommitTimes();
         List<Call> sightings = history.sightings();
         for (Fault fault :
                 history.faults().stream().filter(history::leavesNoMajority).toList()) {

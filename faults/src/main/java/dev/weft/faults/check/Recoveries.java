@@ -34,7 +34,7 @@ final class Recoveries {
 
     private Recoveries(History history) {
         this.history = history;
-        commits = new TreeSet<>(history.commitTimes().values());
+        commits = new TreeSet<>(history.trustedCommitTimes().values());
         history.answers(Ask.BLOCKS, Ask.PREDICT, Ask.VERSIONS)
                 .forEach(call -> reads.computeIfAbsent(call.gateway(), _ -> new TreeSet<>())
                         .add(call.end()));

@@ -8,6 +8,7 @@ enum Harm {
     POWER_LOSS(Effect.DOWN, true),
     PAUSE(Effect.PAUSED, false),
     SLOW(Effect.DEGRADED, false),
+    SET_CLOCK(Effect.WRONG_TIME, false),
     WIPE(Effect.ERASED, false),
     OLD_DISK(Effect.ERASED, false),
     FLIP_FILES(Effect.CORRUPTED, false),

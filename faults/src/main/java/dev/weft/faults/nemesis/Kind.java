@@ -1,6 +1,8 @@
 package dev.weft.faults.nemesis;
 
+import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 
 /** The faults that can be drawn: what each does, to whom, for how many seconds, and how often relative to the others. */
 public enum Kind {
@@ -27,7 +29,8 @@ public enum Kind {
     ONE_WAY(Harm.CUT_ONE_WAY, Victims.ANY, 2, 12, 6),
     ONE_LINK(Harm.CUT_ONE_LINK, Victims.ANY, 4, 14, 5),
     FLAPPING(Harm.FLAP, Victims.ANY, 6, 14, 5),
-    PACKET_LOSS(Harm.LOSE_PACKETS, Victims.ANY, 4, 10, 3);
+    PACKET_LOSS(Harm.LOSE_PACKETS, Victims.ANY, 4, 10, 3),
+    CLOCK_JUMP(Harm.SET_CLOCK, Victims.ANY, 8, 20, 8);
 
     final Harm harm;
     final Victims victims;
@@ -42,6 +45,11 @@ public enum Kind {
         this.maxSeconds = maxSeconds;
         this.weight = weight;
     }
+
+    /** Clock jumps are left out, because they put a library into every node that slows it. */
+    public static List<Kind> usual() {
+ return Stream.of(values()).filter(kind -> kind != CLOCK_JUMP).toList();
+}
 
     public boolean needsSandbox() {
         return harm.needsSandbox;

@@ -13,6 +13,8 @@ import java.util.function.Consumer;
 
 /** One fault, from the harm to its undoing. The recorded span is the time in which it was fully in force. */
 final class Strike {
+    private static final List<Long> JUMP_SECONDS = List.of(-86_400L, -3600L, -40L, 40L, 3600L, 86_400L);
+
     private final Kind kind;
     private final List<Node> victims;
     private final List<Node> others;
@@ -76,6 +78,12 @@ final class Strike {
                 Node.pause(victims);
                 hold(() -> {});
                 Node.resume(victims);
+            }
+            case SET_CLOCK -> {
+                long seconds = JUMP_SECONDS.get(random.nextInt(JUMP_SECONDS.size()));
+                victims.forEach(node -> node.clock().setOffset(seconds));
+                hold(() -> {});
+                victims.forEach(node -> node.clock().setOffset(0));
             }
             case SLOW ->
                 hold(() -> {

@@ -13,10 +13,12 @@ public enum Effect {
     /** The nodes run, but some of their files are corrupt or unreadable. */
     CORRUPTED,
     /** The nodes run, but badly or only now and then. */
-    DEGRADED;
+    DEGRADED,
+    /** The nodes' clocks are wrong, and so are the times that they put on commits. */
+    WRONG_TIME;
 
     public boolean silences() {
-        return this != CORRUPTED && this != DEGRADED;
+        return this == DOWN || this == ERASED || this == PAUSED || this == CUT_OFF;
     }
 
     public boolean destroysCopies() {

@@ -8,19 +8,27 @@ import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** One {@code weft node} process and its disk. */
 public final class Node {
     private final int index;
     private final Disk disk;
     private final Path logs;
+    private final WallClock clock;
+    private final Map<String, String> environment;
     private final List<String> command = new ArrayList<>();
     private volatile Process process;
 
-    Node(int index, Path dir, List<String> options) {
+    Node(int index, Path dir, List<String> options, boolean settableClock) {
         this.index = index;
         logs = dir.resolve("logs").resolve(name());
         disk = new Disk(dir.resolve(name()), logs);
+        clock = new WallClock(dir.resolve(name() + ".clock"));
+        if (settableClock) {
+ clock.checkWorks();
+}
+        environment = settableClock ? clock.environment() : Map.of();
         if (Sandbox.isInside()) {
             // Not "ip netns exec": its mount namespace would keep every disk mounted through a power loss.
             command.addAll(List.of("nsenter", "--net=/run/netns/" + name()));
@@ -46,6 +54,10 @@ public final class Node {
         return disk;
     }
 
+    public WallClock clock() {
+ return clock;
+}
+
     public boolean isRunning() {
         return process != null && process.isAlive();
     }
@@ -56,6 +68,7 @@ public final class Node {
         }
         try {
             var builder = new ProcessBuilder(command);
+            builder.environment().putAll(environment);
             // Or each of the JVMs would size its thread pools for the whole machine.
             builder.environment()
                     .merge("WEFT_JAVA_OPTS", "-XX:ActiveProcessorCount=3", (theirs, ours) -> ours + " " + theirs);

@@ -17,7 +17,7 @@ public final class Rig implements AutoCloseable {
     private final PortRange ports;
     private boolean closed;
 
-    public Rig(int size, Path dir) {
+    public Rig(int size, Path dir, boolean settableClocks) {
         Runtime.getRuntime().addShutdownHook(new Thread(this::close));
         if (Sandbox.isInside()) {
             Network.create(size);
@@ -38,7 +38,7 @@ public final class Rig implements AutoCloseable {
                             "--port=" + url(index).getPort(),
                             "--secret-file=" + secret,
                             "--memory=2G",
-                            "--threads=1")));
+                            "--threads=1"), settableClocks));
         }
         nodes.forEach(Node::start);
     }
