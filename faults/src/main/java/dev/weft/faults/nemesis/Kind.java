@@ -48,8 +48,8 @@ public enum Kind {
 
     /** Clock jumps are left out, because they put a library into every node that slows it. */
     public static List<Kind> usual() {
- return Stream.of(values()).filter(kind -> kind != CLOCK_JUMP).toList();
-}
+        return Stream.of(values()).filter(kind -> kind != CLOCK_JUMP).toList();
+    }
 
     public boolean needsSandbox() {
         return harm.needsSandbox;

@@ -8,7 +8,7 @@ import java.util.stream.Collectors;
 
 /** A bridge inside the sandbox, with a namespace for each node. Clients reach every node whatever is cut. */
 public final class Network {
-    private static final String SUBNET = "10.77.0.";
+    private static final String SUBNET = "192.168.213.";
     private static final AtomicInteger RULES = new AtomicInteger();
 
     private Network() {}

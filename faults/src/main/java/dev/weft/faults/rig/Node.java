@@ -26,8 +26,8 @@ public final class Node {
         disk = new Disk(dir.resolve(name()), logs);
         clock = new WallClock(dir.resolve(name() + ".clock"));
         if (settableClock) {
- clock.checkWorks();
-}
+            clock.checkWorks();
+        }
         environment = settableClock ? clock.environment() : Map.of();
         if (Sandbox.isInside()) {
             // Not "ip netns exec": its mount namespace would keep every disk mounted through a power loss.
@@ -55,8 +55,8 @@ public final class Node {
     }
 
     public WallClock clock() {
- return clock;
-}
+        return clock;
+    }
 
     public boolean isRunning() {
         return process != null && process.isAlive();

@@ -38,7 +38,8 @@ public final class Rig implements AutoCloseable {
                             "--port=" + url(index).getPort(),
                             "--secret-file=" + secret,
                             "--memory=2G",
-                            "--threads=1"), settableClocks));
+                            "--threads=1"),
+                    settableClocks));
         }
         nodes.forEach(Node::start);
     }

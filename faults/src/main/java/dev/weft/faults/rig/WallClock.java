@@ -33,7 +33,8 @@ public final class WallClock {
     /** Without the library the linker only warns, and no clock would ever jump. */
     void checkWorks() {
         setOffset(-System.currentTimeMillis() / 2000);
-        long seen = Long.parseLong(Command.run(List.of("date", "+%s"), environment()).out().strip());
+        long seen = Long.parseLong(
+                Command.run(List.of("date", "+%s"), environment()).out().strip());
         setOffset(0);
         if (seen > System.currentTimeMillis() / 1500) {
             throw new IllegalArgumentException("Clock jumps need the package libfaketime");
