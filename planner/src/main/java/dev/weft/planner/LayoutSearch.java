@@ -26,7 +26,7 @@ import java.util.stream.IntStream;
 /** Tries a few arrangements of the nodes, prices each by its real schedule, and evens out the best. */
 final class LayoutSearch {
     private static final int PIECE_WIDTH = 1024;
-    private static final List<Integer> MICRO_BATCHES = List.of(64, 128, 256, 512);
+    private static final List<Integer> MICRO_BATCHES = List.of(64, 96, 128, 256, 512);
     private static final int MICRO_BATCH_DEFAULT = 128;
     private static final int BALANCING_ROUNDS_MAX = 8;
 

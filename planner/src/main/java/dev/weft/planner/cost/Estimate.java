@@ -8,16 +8,19 @@ import java.util.List;
  * @param roundTripSeconds how long one micro-batch takes to pass through idle nodes, forward and back
  */
 public record Estimate(List<NodeLoad> nodes, double roundTripSeconds, long blockOperations) {
-    /**
-     * The first node has a third of its work, the forward pass, to do before it needs the first micro-batch back.
-     * Gradients that were put off fill the gap at the other end. So only a longer round trip leaves a bubble.
-     */
-    private static final double HIDDEN_ROUND_TRIP = 1.0 / 3;
+    /** On real nodes a micro-batch also waits for the tasks that it finds under way. */
+    private static final double QUEUEING = 1.3;
 
+    /**
+     * The node that sets the pace is idle from when it passes the last micro-batch back until the first of the next
+     * iteration reaches it: one round trip. It fills that with the gradients that it has put off, as far as they go.
+     */
     public double seconds() {
-        double busiest = busiestSeconds();
-        double bubble = Math.max(0, roundTripSeconds - HIDDEN_ROUND_TRIP * busiest);
-        return busiest + bubble * (1 - 1.0 / nodes.size());
+        double idle = QUEUEING * roundTripSeconds * (1 - 1.0 / nodes.size());
+        return nodes.stream()
+                .mapToDouble(node -> node.busySeconds() + Math.max(0, idle - node.deferredSeconds()))
+                .max()
+                .orElseThrow();
     }
 
     public double busiestSeconds() {

@@ -13,6 +13,7 @@ import dev.weft.tensor.Wire;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -35,9 +36,11 @@ public final class Estimator {
         double arithmetic;
         double packing;
         double network;
+        double deferred;
         double sent;
         double received;
         double memory;
+        final Set<View> operands = new HashSet<>();
         final BitSet senders = new BitSet();
     }
 
@@ -72,6 +75,7 @@ public final class Estimator {
                     tally.arithmetic / cores,
                     tally.packing / cores,
                     tally.network / cores,
+                    tally.deferred / cores,
                     (long) tally.sent,
                     (long) tally.received,
                     (long) tally.memory,
@@ -102,6 +106,7 @@ public final class Estimator {
                 } else {
                     tally.arithmetic += seconds;
                 }
+                tally.deferred += task.pace() == Pace.GROUP && layout.replicas() == 1 ? seconds : 0;
                 // A sum that passes from replica to replica leaves each only when all its rows are in.
                 boolean whole = task.pace() == Pace.GROUP && layout.replicas() > 1;
                 if (whole || task.pace() != Pace.GROUP) {
@@ -173,9 +178,11 @@ public final class Estimator {
     /** Memory that a task's result occupies for much of the iteration. Most micro-batches' results are gone at once. */
     private double heldBytes(Task task) {
         if (task.work() instanceof Work.MultiplyUnpacked && task.pace() == Pace.GROUP) {
-            // Each piece of the gradient shares its operands with the pieces beside it.
-            View piece = task.write().orElseThrow();
-            return piece.rect().bytes() + read(task) * Float.BYTES / 2;
+            Set<View> counted = tallies.get(task.node()).operands;
+            return task.views().stream()
+                    .filter(counted::add)
+                    .mapToLong(view -> view.rect().bytes())
+                    .sum();
         }
         if (task.write().isEmpty()) {
             return 0;

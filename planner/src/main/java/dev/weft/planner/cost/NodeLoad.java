@@ -3,12 +3,14 @@ package dev.weft.planner.cost;
 /**
  * What one node is expected to do in an iteration. Times are for the node as a whole, with all its cores at work.
  *
+ * @param deferredSeconds the part of its time that goes to sums over the batch, which nobody waits for
  * @param fanIn how many nodes it receives from
  */
 public record NodeLoad(
         double arithmeticSeconds,
         double packingSeconds,
         double networkSeconds,
+        double deferredSeconds,
         long bytesSent,
         long bytesReceived,
         long memoryBytes,

@@ -13,7 +13,7 @@ public record Costs(double flopsPerByte, double flopsPerMessage, double latencyS
     public static final Costs LOOPBACK = new Costs(50, 6e6, 0.5e-3);
 
     /** For separate machines, until a run has measured better: small virtual ones on a tunnelled network. */
-    public static final Costs NETWORK = new Costs(1900, 50e6, 2e-3);
+    public static final Costs NETWORK = new Costs(1900, 50e6, 2.5e-3);
 
     public Costs times(double factor) {
         return new Costs(flopsPerByte * factor, flopsPerMessage * factor, latencySeconds);

@@ -26,8 +26,8 @@ public record Layout(
         boolean frugal,
         Wire.Effort wire) {
 
-    /** Sums over the batch read and write a whole tile each time, so they wait for this many rows. */
-    private static final int GROUP_ROWS_MIN = 512;
+    /** Sums over the batch read and write a whole tile each time, so they wait for about this many rows. */
+    private static final int GROUP_ROWS = 512;
 
     public record Home(Slot slot, List<Tile> tiles) {}
 
@@ -50,7 +50,7 @@ public record Layout(
     }
 
     public int groupRows() {
-        return Math.ceilDiv(GROUP_ROWS_MIN, microBatch) * microBatch;
+        return Math.max(1, GROUP_ROWS / microBatch) * microBatch;
     }
 
     public Layout withMicroBatch(int rows) {

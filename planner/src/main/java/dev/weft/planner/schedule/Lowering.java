@@ -26,6 +26,9 @@ final class Lowering {
     /** Element-wise work on a whole tile is cut to about this size, so that threads can share it. */
     private static final int ELEMENTS_PER_TASK = 1 << 20;
 
+    /** A micro-batch that arrives must wait for the piece of a gradient that is under way, at every node on its way. */
+    private static final int PIECE_HEIGHT_MAX = 256;
+
     /** What leaves the frame: an operator's values, handed to a task on each of the given tiles. */
     record Outlet(Work work, int operator, int iteration, List<Tile> tiles) {}
 
@@ -129,7 +132,7 @@ final class Lowering {
             case Operator.Product product -> {
                 cols = Rects.pieces(result.cols(), layout.pieceWidth());
                 // A sum passes from replica to replica, and they can all be busy only if it has more pieces than that.
-                int height = Math.clamp(result.rows().length() / (2 * layout.replicas() - 1), 1, layout.pieceWidth());
+                int height = Math.clamp(result.rows().length() / (2 * layout.replicas() - 1), 1, PIECE_HEIGHT_MAX);
                 rows = product.shape().batched() ? rows : Rects.pieces(result.rows(), height);
             }
         }

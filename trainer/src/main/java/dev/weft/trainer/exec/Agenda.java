@@ -48,6 +48,7 @@ final class Agenda {
     private final Queue feeding = new Queue(new PriorityQueue<>(), lock.newCondition());
     private final Condition progressed = lock.newCondition();
     private final Slots slots = new Slots();
+    private final Intake intake = new Intake();
     private final Map<Long, Pass> passes = new HashMap<>();
     private final Map<Long, List<Message>> earlyMessages = new HashMap<>();
     private final Map<Long, Iteration> iterations = new HashMap<>();
@@ -140,10 +141,15 @@ final class Agenda {
         Queue queue = lane == Lane.FEED ? feeding : computing;
         lock.lockInterruptibly();
         try {
-            while (queue.jobs().isEmpty() || !mayRun(queue.jobs().peek().iteration())) {
-                queue.changed().await();
+            while (true) {
+                long now = System.nanoTime();
+                long untilDue = lane == Lane.FEED ? Long.MAX_VALUE : intake.release(now, this::enqueue);
+                if (!queue.jobs().isEmpty() && mayRun(queue.jobs().peek().iteration())) {
+                    intake.started(queue.jobs().peek(), now);
+                    return queue.jobs().remove();
+                }
+                queue.changed().awaitNanos(untilDue);
             }
-            return queue.jobs().remove();
         } finally {
             lock.unlock();
         }
@@ -222,6 +228,14 @@ final class Agenda {
     }
 
     private void offer(Job job) {
+        if (intake.holds(job)) {
+            computing.changed().signal();
+        } else {
+            enqueue(job);
+        }
+    }
+
+    private void enqueue(Job job) {
         Queue queue = job.work() instanceof Work.Fetch ? feeding : computing;
         queue.jobs().add(job);
         queue.changed().signal();
@@ -241,7 +255,7 @@ final class Agenda {
                 beingSaved.add(oldest);
             }
             listener.accept(new Finished(oldest, finished.loss, kept ? finished.tiles : null));
-            oldest++;
+            intake.finished(oldest++, System.nanoTime());
         }
         passes.values().removeIf(pass -> pass.firstIteration + pass.flow.frame().completes() < oldest);
         computing.changed().signalAll();

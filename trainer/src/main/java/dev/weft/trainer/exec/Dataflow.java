@@ -12,8 +12,10 @@ import dev.weft.tensor.Rect;
 import dev.weft.tensor.Span;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * One node's schedule for a frame, expanded to an operation for each slice of each task, with what each must wait for.
@@ -27,6 +29,7 @@ final class Dataflow {
     record Access(int chunk, Rect rect) {}
 
     /**
+     * @param entersBatch whether it is a first product, of the batch itself
      * @param accesses the reads, and then the write if there is one
      * @param rank among the operations of an iteration that are ready, the lowest runs first
      */
@@ -35,6 +38,7 @@ final class Dataflow {
             Task task,
             Span rows,
             boolean firstSlice,
+            boolean entersBatch,
             List<Access> accesses,
             long rank,
             List<Operation> followers) {
@@ -67,6 +71,7 @@ final class Dataflow {
     private final List<Chunk> chunks = new ArrayList<>();
     private final Map<ChunkKey, Integer> chunkIds = new HashMap<>();
     private final Map<MessageKey, Operation> receivers = new HashMap<>();
+    private final Set<Integer> batchValues = new HashSet<>();
     private final int[] waits;
     private final int[] uses;
 
@@ -75,6 +80,11 @@ final class Dataflow {
         this.layout = layout;
         this.buffers = new Buffers(schedule.tasks());
         for (Task task : schedule.tasks()) {
+            if (task.work() instanceof Work.Fetch
+                    || (task.work() instanceof Work.Pack || task.work() instanceof Work.Compute)
+                            && readsOnlyBatch(task)) {
+                batchValues.add(task.write().orElseThrow().value());
+            }
             List<Span> slices = task.slices(layout);
             slices.forEach(rows -> add(task, rows, rows == slices.getFirst()));
         }
@@ -131,6 +141,7 @@ final class Dataflow {
                 task,
                 rows,
                 firstSlice,
+                entersBatch(task),
                 accesses,
                 rank(task, rows, operations.size()),
                 new ArrayList<>());
@@ -149,6 +160,16 @@ final class Dataflow {
         if (task.work() instanceof Work.Receive receive) {
             receivers.put(new MessageKey(receive.transfer(), rows.from()), operation);
         }
+    }
+
+    private boolean readsOnlyBatch(Task task) {
+        return !task.reads().isEmpty() && task.reads().stream().allMatch(view -> batchValues.contains(view.value()));
+    }
+
+    private boolean entersBatch(Task task) {
+        return task.pace() == Pace.MICRO_BATCH
+                && (task.work() instanceof Work.Multiply || task.work() instanceof Work.MultiplyUnpacked)
+                && batchValues.contains(task.reads().getFirst().value());
     }
 
     private static void follow(List<Touch> earlier, Touch later) {
