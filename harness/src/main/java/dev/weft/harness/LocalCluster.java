@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 
@@ -50,6 +51,10 @@ public final class LocalCluster implements AutoCloseable {
             shared = start(4);
         }
         return shared;
+    }
+
+    public static synchronized Optional<LocalCluster> sharedIfStarted() {
+        return Optional.ofNullable(shared);
     }
 
     public Path dir() {
