@@ -40,12 +40,13 @@ final class FeedFaultsTest {
     void aNodeKilledDuringSamplingChangesNoBit() {
         sql.execute(
                 "CREATE TABLE readings AS SELECT n % 5000 AS sensor, exp(20 * sin(n)) AS value FROM TABLE(sequence(1, 200000)) AS numbers(n)");
-        // The filter keeps every row, and makes the scan last long enough to be hit.
+        // The filter keeps every row, and makes the scan last long enough to be hit: Trino pushes it below the
+        // aggregation, so it runs for each of the 200,000 rows.
         for (String model : List.of("calm", "shaken")) {
             sql.execute("""
                     CREATE MODEL %s WITH (label = 'odd', hidden = ARRAY[8], batch_size = 100) AS
                     SELECT avg(value) AS mean, stddev(value) AS spread, sensor %% 2 AS odd FROM readings GROUP BY sensor
-                    HAVING reduce(sequence(1, 1500), to_utf8(CAST(sensor AS VARCHAR)), (hash, n) -> sha512(hash), hash -> length(hash)) > 0
+                    HAVING reduce(sequence(1, 60), to_utf8(CAST(sensor AS VARCHAR)), (hash, n) -> sha512(hash), hash -> length(hash)) > 0
                     """.formatted(model));
         }
         assertThat(sql.rows("SELECT * FROM shaken.inputs ORDER BY position"))
