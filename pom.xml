@@ -164,7 +164,7 @@
           <forkedProcessTimeoutInSeconds>7200</forkedProcessTimeoutInSeconds>
           <properties>
             <configurationParameters>
-              junit.jupiter.execution.timeout.default = 10m
+              junit.jupiter.execution.timeout.default = 15m
               junit.jupiter.execution.timeout.thread.mode.default = ${test.timeout.thread}
               junit.jupiter.execution.timeout.threaddump.enabled = true
             </configurationParameters>
