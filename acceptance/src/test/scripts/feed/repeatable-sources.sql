@@ -24,6 +24,8 @@ CREATE MODEL rep_bad WITH (label = 'sensor') AS SELECT sensor, array_agg(value) 
 > ERROR: A model's query cannot use array_agg(): its result depends on the order in which rows arrive; give it an ORDER BY
 CREATE MODEL rep_bad WITH (label = 'sensor') AS SELECT sensor, approx_percentile(value, 0.5) AS value FROM readings GROUP BY 1;
 > ERROR: A model's query cannot use approx_percentile(): its result depends on the order in which rows arrive
+CREATE MODEL rep_bad WITH (label = 'sensor') AS SELECT sensor, approx_distinct(value) AS value FROM readings GROUP BY 1;
+> ERROR: A model's query cannot use approx_distinct(): its result depends on the order in which rows arrive; count(DISTINCT value) does not
 CREATE MODEL rep_bad WITH (label = 'sensor') AS SELECT sensor, last_value(value) OVER (ORDER BY sensor) AS value FROM readings;
 > ERROR: A model's query cannot use last_value() with this frame: its result depends on the order of tied rows; give it a ROWS frame
 CREATE MODEL rep_bad WITH (label = 'alive') AS SELECT stored_bytes, alive FROM weft.system.nodes;
@@ -69,3 +71,11 @@ FROM readings WINDOW by_sensor AS (ORDER BY sensor) ORDER BY value;
 SELECT count(*) AS with_sensor FROM readings r WHERE EXISTS (SELECT 1 FROM readings o WHERE o.sensor = r.id LIMIT 1);
 > with_sensor
 > 2
+
+-- A histogram's entries are in the order of their keys, not of their arrival.
+SELECT map_keys(histogram(-id)) AS keys, histogram(id) FILTER (WHERE id > 9) IS NULL AS none FROM readings;
+> keys | none
+> [-5, -4, -3, -2, -1] | true
+SELECT DISTINCT map_keys(histogram(-id) OVER ()) AS keys FROM readings;
+> keys
+> [-5, -4, -3, -2, -1]

@@ -144,11 +144,16 @@ final class BlockCells implements Cells {
         long hash = length;
         int index = start;
         for (int end = start + length - 1; index < end; index += 2) {
-            long pair = (long) bits[index] << 32 | Integer.toUnsignedLong(bits[index + 1]);
+            long pair = (long) canonical(bits[index]) << 32 | Integer.toUnsignedLong(canonical(bits[index + 1]));
             hash = Long.rotateLeft((hash ^ pair) * ODD_MULTIPLIER, 29);
         }
-        return length % 2 == 0 ? hash : Hashes.combine(hash, bits[index]);
-    }
+        return length % 2 == 0 ? hash : Hashes.combine(hash, canonical(bits[index]));
+}
+
+/** One zero and one NaN, as for single values. */
+private int canonical(int bits) {
+return form == ScalarForm.SINGLE ? Float.floatToIntBits(Float.intBitsToFloat(bits) + 0f) : bits;
+}
 
     private int[] floatBits(int row, int length) {
         Block elements = arrays().getRawElementBlock();

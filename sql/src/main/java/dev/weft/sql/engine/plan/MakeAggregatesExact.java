@@ -32,6 +32,7 @@ record MakeAggregatesExact(Metadata metadata) implements PlanOptimizer {
     private static final Set<String> ARITHMETIC =
             Set.of("sum", "avg", "variance", "var_samp", "var_pop", "stddev", "stddev_samp", "stddev_pop");
 
+    /** Not approx_distinct: near 256 values its sketch turns from exact to dense sooner or later, as rows are split. */
     private static final Set<String> ORDER_FREE = Set.of(
             "count",
             "count_if",
@@ -44,7 +45,6 @@ record MakeAggregatesExact(Metadata metadata) implements PlanOptimizer {
             "bitwise_or_agg",
             "bitwise_xor_agg",
             "checksum",
-            "approx_distinct",
             "histogram");
 
     private static final Set<String> SAFE_WHEN_ORDERED = Set.of("array_agg", "listagg", "map_agg", "multimap_agg");
@@ -106,11 +106,11 @@ record MakeAggregatesExact(Metadata metadata) implements PlanOptimizer {
                 || SAFE_WHEN_ORDERED.contains(name) && ordered) {
             return function;
         }
-        String advice = SAFE_WHEN_ORDERED.contains(name)
-                ? "; give it an ORDER BY"
-                : name.equals("max_by") || name.equals("min_by")
-                        ? "; " + name.substring(0, 3) + "(ROW(key, value))[2] does not"
-                        : "";
+        String advice = switch (name) {
+case "max_by", "min_by" -> "; " + name.substring(0, 3) + "(ROW(key, value))[2] does not";
+case "approx_distinct" -> "; count(DISTINCT value) does not";
+default -> SAFE_WHEN_ORDERED.contains(name) ? "; give it an ORDER BY" : "";
+};
         String spelling =
                 name.equals("any_value") || name.equals("arbitrary") ? "arbitrary() or any_value()" : name + "()";
         throw Unrepeatable.because(spelling, "its result depends on the order in which rows arrive" + advice);
