@@ -13,7 +13,8 @@ import picocli.CommandLine.Option;
         name = "recover",
         description = {
             "Makes waiting gateways go on without those that are gone for good.",
-            "Changes that only the absent gateways or lost disks held are lost."
+            "Changes that only the absent gateways or lost disks held are lost.",
+"Stop every worker first, and start it again afterwards."
         })
 public final class RecoverCommand implements Runnable {
     @Option(
