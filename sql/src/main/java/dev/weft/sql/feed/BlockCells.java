@@ -148,12 +148,12 @@ final class BlockCells implements Cells {
             hash = Long.rotateLeft((hash ^ pair) * ODD_MULTIPLIER, 29);
         }
         return length % 2 == 0 ? hash : Hashes.combine(hash, canonical(bits[index]));
-}
+    }
 
-/** One zero and one NaN, as for single values. */
-private int canonical(int bits) {
-return form == ScalarForm.SINGLE ? Float.floatToIntBits(Float.intBitsToFloat(bits) + 0f) : bits;
-}
+    /** One zero and one NaN, as for single values. */
+    private int canonical(int bits) {
+        return form == ScalarForm.SINGLE ? Float.floatToIntBits(Float.intBitsToFloat(bits) + 0f) : bits;
+    }
 
     private int[] floatBits(int row, int length) {
         Block elements = arrays().getRawElementBlock();

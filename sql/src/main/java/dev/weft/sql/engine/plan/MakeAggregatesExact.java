@@ -107,10 +107,10 @@ record MakeAggregatesExact(Metadata metadata) implements PlanOptimizer {
             return function;
         }
         String advice = switch (name) {
-case "max_by", "min_by" -> "; " + name.substring(0, 3) + "(ROW(key, value))[2] does not";
-case "approx_distinct" -> "; count(DISTINCT value) does not";
-default -> SAFE_WHEN_ORDERED.contains(name) ? "; give it an ORDER BY" : "";
-};
+            case "max_by", "min_by" -> "; " + name.substring(0, 3) + "(ROW(key, value))[2] does not";
+            case "approx_distinct" -> "; count(DISTINCT value) does not";
+            default -> SAFE_WHEN_ORDERED.contains(name) ? "; give it an ORDER BY" : "";
+        };
         String spelling =
                 name.equals("any_value") || name.equals("arbitrary") ? "arbitrary() or any_value()" : name + "()";
         throw Unrepeatable.because(spelling, "its result depends on the order in which rows arrive" + advice);

@@ -38,7 +38,7 @@ public final class Optimizers implements PlanOptimizersFactory {
                 List.of(
                         new WhenRepeatable(new RefuseChance()),
                         new WhenRepeatable(new MakeAggregatesExact(metadata)),
-new WhenRepeatable(new SortHistograms(metadata)),
+                        new WhenRepeatable(new SortHistograms(metadata)),
                         new SplitTableFunctions()));
         all = List.copyOf(optimizers);
     }

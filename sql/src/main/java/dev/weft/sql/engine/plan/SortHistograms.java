@@ -25,12 +25,27 @@ record SortHistograms(Metadata metadata) implements PlanOptimizer {
     public PlanNode optimize(PlanNode plan, Context context) {
         return PlanRewrite.bottomUp(plan, node -> switch (node) {
             case AggregationNode aggregation ->
-                sort(aggregation, aggregation.getAggregations(), Aggregation::getResolvedFunction, context,
-                        calls -> AggregationNode.builderFrom(aggregation).setAggregations(calls).build());
+                sort(
+                        aggregation,
+                        aggregation.getAggregations(),
+                        Aggregation::getResolvedFunction,
+                        context,
+                        calls -> AggregationNode.builderFrom(aggregation)
+                                .setAggregations(calls)
+                                .build());
             case WindowNode window ->
-                sort(window, window.getWindowFunctions(), WindowNode.Function::getResolvedFunction, context,
-                        calls -> new WindowNode(window.getId(), window.getSource(), window.getSpecification(), calls,
-                                window.getPrePartitionedInputs(), window.getPreSortedOrderPrefix()));
+                sort(
+                        window,
+                        window.getWindowFunctions(),
+                        WindowNode.Function::getResolvedFunction,
+                        context,
+                        calls -> new WindowNode(
+                                window.getId(),
+                                window.getSource(),
+                                window.getSpecification(),
+                                calls,
+                                window.getPrePartitionedInputs(),
+                                window.getPreSortedOrderPrefix()));
             default -> node;
         });
     }
@@ -56,7 +71,8 @@ record SortHistograms(Metadata metadata) implements PlanOptimizer {
             return node;
         }
         Assignments.Builder outputs = Assignments.builder();
-        node.getOutputSymbols().forEach(output -> outputs.put(output, sorted.getOrDefault(output, output.toSymbolReference())));
+        node.getOutputSymbols()
+                .forEach(output -> outputs.put(output, sorted.getOrDefault(output, output.toSymbolReference())));
         return new ProjectNode(context.idAllocator().getNextId(), withCalls.apply(renamed), outputs.build());
     }
 
