@@ -37,6 +37,7 @@ public final class Rig implements AutoCloseable {
                             "--host=" + url(index).getHost(),
                             "--port=" + url(index).getPort(),
                             "--secret-file=" + secret,
+                            "--trust-clients",
                             "--memory=2G",
                             "--threads=1"),
                     settableClocks));
