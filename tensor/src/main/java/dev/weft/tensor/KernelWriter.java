@@ -18,6 +18,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
+import java.lang.invoke.VarHandle;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.nio.ByteOrder;
@@ -153,6 +154,11 @@ final class KernelWriter {
     void pushInt(int address) {
         memory().getstatic(RAW, "INT", INT_LAYOUT).lload(address);
         code.invokeinterface(SEGMENT, "get", MethodTypeDesc.of(CD_int, INT_LAYOUT, CD_long));
+    }
+
+    /** Stops the JIT from moving later loads ahead of earlier ones. On x86 this takes no instruction. */
+    void keepLoadsInOrder() {
+        code.invokestatic(describe(VarHandle.class), "acquireFence", MTD_void);
     }
 
     /** Replaces a, b and c on the stack with {@code a * b + c}. */

@@ -69,6 +69,10 @@ interface ProductKernel {
     private static void writeStep(KernelWriter writer, int[][] sums, int left, int right) {
         int[] columns = writer.loadVectors(right, sums[0].length);
         for (int row = 0; row < sums.length; row++) {
+            if (row > 0 && Raw.LANES < 16) {
+                // The JIT would load all the factors first, and 16 registers cannot hold them beside the sums.
+                writer.keepLoadsInOrder();
+            }
             writer.pushBroadcast(left, row * Packing.LEFT_ROW_BYTES);
             int factor = writer.keep();
             for (int vector = 0; vector < columns.length; vector++) {

@@ -18,12 +18,12 @@ import java.util.stream.Stream;
  * second-level cache while the right operand streams past it from memory, one panel at a time.
  */
 final class Tiling {
-    /** With 32 registers, 6 x 4 sums and their operands fill them. With 16, the JIT spills any tile beyond 4 x 2. */
-    private static final int TALL_ROWS = LANES >= 16 ? 6 : 4;
+    /** With 32 registers, 6 x 4 sums and their operands fill them. With 16, the JIT often spills 6 x 2. */
+    private static final int TALL_ROWS = LANES >= 16 ? 6 : 5;
 
     private static final int SHORT_ROWS = 2;
     private static final int NARROW_ROWS = Products.ROW_ALIGN;
-    private static final int BLOCK_ROWS = 528;
+    private static final int BLOCK_ROWS = 528 / TALL_ROWS * TALL_ROWS;
     private static final int BLOCK_COLS = 1024;
 
     private static final int LINE_BYTES = 64;
@@ -35,7 +35,7 @@ final class Tiling {
     private static final boolean READS_AHEAD = isIntel();
 
     /** The sums of this many rows are fetched at once, so that their cache misses overlap. */
-    private static final int FETCH_ROWS = READS_AHEAD ? 12 : 48;
+    private static final int FETCH_ROWS = (READS_AHEAD ? 2 : 8) * TALL_ROWS;
 
     private static final ProductKernel TALL = ProductKernel.of(TALL_ROWS, PANEL / LANES, READS_AHEAD);
     private static final ProductKernel SHORT = ProductKernel.of(SHORT_ROWS, PANEL / LANES, false);
