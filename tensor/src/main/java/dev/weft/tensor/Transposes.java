@@ -17,8 +17,7 @@ import jdk.incubator.vector.IntVector;
  * log2(lanes) times leaves each of its columns in one vector.
  */
 public final class Transposes {
-    private static final int BAND_COLS = Integer.getInteger("bc", 128);
-    static final int OUTER = Integer.getInteger("outer", 128), TOUCH = Integer.getInteger("tt", 0);
+    private static final int BAND_COLS = 128;
     private static final int BAND_BYTES = BAND_COLS * VECTOR_BYTES;
     /** Picks lanes from two vectors in turn. */
     private static final int[] ALTERNATING =
@@ -44,28 +43,13 @@ public final class Transposes {
         }
         long scratch = BANDS.take(2 * BAND_BYTES).address();
         // A ragged edge is covered by a last band that overlaps the one before it.
-        for (int start = 0; start < cols; start += OUTER) {
-            int stop = Math.min(cols, start + OUTER);
+        for (int start = 0; start < cols; start += BAND_COLS) {
+            int stop = Math.min(cols, start + BAND_COLS);
             for (int row = 0; row < rows; row += LANES) {
                 int top = Math.min(row, rows - LANES);
                 for (int done = start; done < stop; ) {
                     int left = Math.min(done, cols - LANES);
                     int width = Math.min(BAND_COLS, Math.max(LANES, (stop - left) / LANES * LANES));
-                    if (TOUCH == 1) {
-                        int z = 0;
-                        for (int r = 0; r < LANES; r++)
-                            for (int c = 0; c < width; c += 16)
-                                z ^= ALL.get(
-                                        Raw.INT, (from + (top + r) * fromStride + (left + c) * 4L) & Raw.ADDRESS_MASK);
-                        ALL.set(Raw.INT, scratch, z);
-                    }
-                    if (TOUCH == 2 && row == 0) {
-                        int z = 0;
-                        for (int r = 0; r < width; r++)
-                            for (int c = 0; c < rows; c += 16)
-                                z ^= ALL.get(Raw.INT, (to + (left + r) * toStride + c * 4L) & Raw.ADDRESS_MASK);
-                        ALL.set(Raw.INT, scratch, z);
-                    }
                     long columns =
                             shuffle(from + top * fromStride + (long) left * Float.BYTES, fromStride, width, scratch);
                     scatter(columns, width, to + left * toStride + (long) top * Float.BYTES, toStride, smallest);
