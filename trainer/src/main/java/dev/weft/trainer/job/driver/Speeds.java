@@ -32,10 +32,20 @@ final class Speeds {
 
     /** By node id. A node that is missing is to be taken for a typical one. */
     Map<String, Double> of(double iterationFlops) {
-        if (byNode.isEmpty() && iterationFlops > ITERATION_FLOPS_WORTH_MEASURING) {
+        if (byNode.isEmpty() && iterationFlops > ITERATION_FLOPS_WORTH_MEASURING && spansHosts()) {
             byNode = cautious(measure());
         }
         return byNode;
+    }
+
+    /** On one host the cores are alike, and a reading shows only which of them had a busy sibling at that moment. */
+    private boolean spansHosts() {
+        return cluster.membership().members().stream()
+                        .filter(Member::takesWork)
+                        .map(member -> member.address().host())
+                        .distinct()
+                        .count()
+                > 1;
     }
 
     void learn(Seating seating, List<Machine> shown) {

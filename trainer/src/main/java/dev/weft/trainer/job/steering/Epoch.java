@@ -209,7 +209,7 @@ final class Epoch {
             progressAt = idle ? now : progressAt;
             commands.add(steer());
         }
-        supply.replenish(number(), pace.granted(), pace.end(), now).ifPresent(commands::add);
+        supply.replenish(number(), pace.granted(), pace.lastNeeded(now), now).ifPresent(commands::add);
     }
 
     private Command steer() {

@@ -11,6 +11,7 @@ final class Pace {
     private static final long ITERATIONS_FORESEEN = 1_000_000_000;
     private static final long TIME_AHEAD = 1_000;
     private static final double SPEED_MEMORY = 3_000;
+    private static final double SAMPLING_MARGIN = 1.25;
     private static final double COMMIT_SHARE = 0.03;
     private static final long COMMIT_INTERVAL_MIN = 1_000;
     private static final long COMMIT_INTERVAL_MAX = 60_000;
@@ -145,6 +146,15 @@ final class Pace {
                 ? ITERATIONS_AHEAD_MIN
                 : Math.clamp(
                         (long) Math.ceil(TIME_AHEAD / iterationMillis), ITERATIONS_AHEAD_MIN, ITERATIONS_AHEAD_MAX);
+    }
+
+    /** The last iteration worth sampling for. For a timed run it is a generous guess, and always beyond the next. */
+    long lastNeeded(long now) {
+        if (deadline == Goal.NONE || iterationMillis == 0) {
+            return end;
+        }
+        double left = SAMPLING_MARGIN * Math.max(0, deadline - now) / iterationMillis;
+        return Math.min(end, granted + ITERATIONS_AHEAD_MIN + (long) Math.min(left, ITERATIONS_FORESEEN));
     }
 
     boolean isOver() {
