@@ -230,7 +230,7 @@ final class TrainingPromisesTest {
         assertThat(sql.doubleValue("SELECT sum(norm(block)) FROM large.biases WHERE layer = 1"))
                 .isPositive();
         assertThat(cluster.nodes())
-                .allSatisfy(node -> assertThat(node.residentBytes()).isLessThan(NODE_MEGABYTES << 20));
+                .allSatisfy(node -> assertThat(node.peakResidentBytes()).isBetween(1L, NODE_MEGABYTES << 20));
         sql.execute("DROP MODEL large");
     }
 
