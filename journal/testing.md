@@ -1,0 +1,39 @@
+# How the suite runs, and whether changed fault tests are still as strict
+
+## The problem
+The first `./weft test` was one Maven run. Maven tests a module only after those that it depends on, so the acceptance
+tests, which are most of the time, began last; and one failing unit test in `trainer` kept them from running at all.
+Nothing had a time limit, and a test JVM that was killed left its nodes running, because they detach.
+
+## Options
+| Option | Verdict |
+|---|---|
+| One Maven run with `-T` and `--fail-at-end` | Stopped after 2 minutes at the first failure, with `sql`, `server` and `acceptance` unrun |
+| The same, ignoring test failures | Not tried: it keeps the waiting, and Maven's exit code no longer means anything |
+| One JVM, classes in parallel on one cluster | Not tried: some classes damage the copies of the cluster that they use, or read its list of queries |
+| **Compile once, then independent parts, longest first** | Chosen: `acceptance/suite.sh`. Each part pays for starting Maven |
+
+Every process of a run carries the run's folder in its environment, which is how the last step finds detached nodes.
+Ports come from below the range of outgoing connections, and are claimed by listening (`PortRange`).
+
+## What running everything at once found
+Both had passed alone.
+- A test put a node of its own at its cluster's port + 100, which belonged to another cluster. It now claims a port.
+- Two classes each made a model called `timed`. A schema for each class does not help, because model names are the whole
+  cluster's, and which classes share a cluster changes from run to run. The shared cluster is now emptied after each class.
+
+## Changes to fault tests
+When a fault test fails, the system is fixed, and the test's limits, timing, workload and seed stay. A test that is itself
+wrong is replaced with one as strict, and someone who did not write the change checks it. These are the checks.
+
+| Change | Verdict |
+|---|---|
+| `FeedFaultsTest`, a node killed during sampling, after it had failed: the check that the scan broke moved to just after the kill | **As strict.** The condition is the same. The gateway forgets old queries, so at the end it could no longer be seen |
+| The same test: its slowing filter went from 1,500 to 60 hashes a row | **As strict.** The filter only widens the window for the kill, and the test fails unless the kill breaks the scan. Run once more with 1,500, it passes too. The first guess, that 60 leaves too short a window, was wrong: Trino runs the filter below the aggregation, on 200,000 rows and not 5,000, and with 1,500 one scan took 127 s on a busy machine |
+| The same test: not changed, but wrong | **Repaired.** It asked once which worker was sampling, and threw if none was yet. It now waits for one |
+| `TrainingPromisesTest`, a model larger than a node: nodes of 1792M rather than 1280M | **As strict, but it was too weak, and is repaired.** The promise is a ratio, and 2.83 GB of weights are still over 1.5 times a node's memory. Nothing shows the promise for nodes of 1280M. But memory was read after the run, when nodes had fallen to 0.39-0.55 GB from peaks of 1.05-1.20 GB. The test now reads the peak |
+| `SteeringTest`: two uncommitted versions of a large model at most, rather than one | **A weaker bound, held as tightly.** The policy changed on purpose, and no document promised one. With three allowed, the test fails. The risk is memory, so the 2.83 GB model was trained by hand on eight 1792M nodes with a commit at each of four iterations: one epoch, and the peaks above |
+| `GatewayFailureTest`: the log is filled with 300 entries of 20 kB rather than 4,500 of 800 bytes, and images come every 64 entries; `GatewayChaosTest` pads its writes | **Stricter.** The first still waits until the log's start is dropped; the second now sends images in the midst of its faults, and found a race |
+| `StoreNodeTest`: the store's background work runs on the calling thread | **As strict** in what it asserts. Real threads are left to `DurabilityTest` and `weft faults` |
+| The checker times a storm's faults as one episode | **No verdict changes**: recovery times are reported, and fail no run |
+| The checker uses first sightings in place of commit times | **As strict** for every earlier kind of fault: it does so only in runs with clock jumps |
