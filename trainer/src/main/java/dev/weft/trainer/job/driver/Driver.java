@@ -67,7 +67,8 @@ final class Driver implements AutoCloseable {
 
     private Optional<Observations> observations = Optional.empty();
     private Optional<Seating> rebalanced = Optional.empty();
-    private int rebalancings;
+    private volatile int rebalancings;
+    private Attempt outdated;
     private Attempt attempt;
     private volatile long epoch;
     private volatile boolean closed;
@@ -231,18 +232,30 @@ final class Driver implements AutoCloseable {
         speeds.learn(current.seating, finding.machines());
         double secondsLeft = status().millisLeft().orElse(Long.MAX_VALUE) / 1e3;
         Model model = current.footing.recipe().model();
+        List<Worker> workers = current.seating.workers();
+        if (rebalancings < PATIENCE_MAX
+                && Layouts.withoutLaggards(workers, speedsFor(model)).size() < workers.size()) {
+            replace(current, Optional.empty(), "a node is far slower than the rest");
+            return;
+        }
         Optional<Seating> better = Layouts.rebalance(
                 job, model, current.seating, finding, secondsLeft, Math.min(2 + rebalancings, PATIENCE_MAX));
-        synchronized (this) {
-            if (better.isPresent() && attempt == current && rebalanced.isEmpty()) {
-                rebalanced = better;
-                rebalancings++;
-                handle(new Event.LayoutOutdated(
-                        "the slowest node takes %.2f s an iteration, and new shares promise %.2f s"
-                                .formatted(
-                                        finding.slowestSeconds(),
-                                        better.get().plan().estimate().busiestSeconds())));
-            }
+        better.ifPresent(seating -> replace(
+                current,
+                better,
+                "the slowest node takes %.2f s an iteration, and new shares promise %.2f s"
+                        .formatted(
+                                finding.slowestSeconds(),
+                                seating.plan().estimate().busiestSeconds())));
+    }
+
+    /** @param next empty to lay out afresh */
+    private synchronized void replace(Attempt current, Optional<Seating> next, String reason) {
+        if (attempt == current && outdated != current) {
+            outdated = current;
+            rebalanced = next;
+            rebalancings++;
+            handle(new Event.LayoutOutdated(reason));
         }
     }
 

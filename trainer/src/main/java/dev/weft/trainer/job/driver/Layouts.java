@@ -41,6 +41,8 @@ public final class Layouts {
     /** Speeds drift, so a layout is not expected to suit for longer than this. */
     private static final double HORIZON_SECONDS = 600;
 
+    private static final double LAGGARD = 0.3;
+
     private record Candidate(Worker worker, Member member, Capacity capacity) {}
 
     private final Membership membership;
@@ -110,7 +112,9 @@ public final class Layouts {
             throw new ClusterException("Waiting for a second machine: every version is stored on two");
         }
         List<Worker> all = Stream.concat(trusted.stream(), suspects.stream()).toList();
-        return seat(job, model, trusted, speeds)
+        List<Worker> able = withoutLaggards(trusted, speeds);
+        return seat(job, model, able, speeds)
+                .or(() -> able.size() == trusted.size() ? Optional.empty() : seat(job, model, trusted, speeds))
                 .or(() -> suspects.isEmpty() ? Optional.empty() : seat(job, model, all, speeds))
                 .orElseThrow(() -> new ClusterException(
                         "Waiting for memory: the model does not fit in what is free on the %d nodes that are up"
@@ -119,7 +123,7 @@ public final class Layouts {
 
     boolean isWorthChanging(Job job, Model model, Seating present, List<Worker> trusted, Map<String, Double> speeds) {
         int asked = geometryOf(model, job.terms().nodes()).nodes();
-        return seat(job, model, trusted, speeds)
+        return seat(job, model, withoutLaggards(trusted, speeds), speeds)
                 .filter(other -> other.workers().size() > present.workers().size())
                 .filter(other -> asked > 0
                         || other.plan().seconds() * GAIN_WORTH_A_CHANGE
@@ -157,6 +161,14 @@ public final class Layouts {
                 .toList();
         return Optional.of(
                 new Seating(plan, finding.machines(), present.costs(), present.workers(), seats, present.stateBytes()));
+    }
+
+    /** A node far slower than the rest adds little, and whatever ails it may get worse. It is left as a spare. */
+    static List<Worker> withoutLaggards(List<Worker> workers, Map<String, Double> speeds) {
+        double usual = medianFlops(speeds.values().stream());
+        return workers.stream()
+                .filter(worker -> speeds.getOrDefault(worker.id(), usual) >= LAGGARD * usual)
+                .toList();
     }
 
     private Optional<Seating> seat(Job job, Model model, List<Worker> offered, Map<String, Double> speeds) {

@@ -21,7 +21,8 @@ import java.util.concurrent.Executors;
  */
 final class Speeds {
     private static final double ITERATION_FLOPS_WORTH_MEASURING = 2e11;
-    private static final Duration TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration TIMEOUT = Duration.ofSeconds(4);
+    private static final double FLOPS_OF_THE_SILENT = 1e9;
 
     private final ClusterNode cluster;
     private volatile Map<String, Double> byNode = Map.of();
@@ -49,7 +50,8 @@ final class Speeds {
     }
 
     void learn(Seating seating, List<Machine> shown) {
-        Map<String, Double> learned = new ConcurrentHashMap<>();
+        // Those that were left out keep their reading, so that they stay out.
+        Map<String, Double> learned = new ConcurrentHashMap<>(byNode);
         List<Worker> workers = seating.workers();
         for (int place = 0; place < workers.size(); place++) {
             learned.put(
@@ -88,7 +90,8 @@ final class Speeds {
                 measured.put(member.id(), flops);
             }
         } catch (RpcException _) {
-            // It counts as typical until it has shown otherwise.
+            // Most nodes answer in a fifth of the time allowed.
+            measured.put(member.id(), FLOPS_OF_THE_SILENT);
         }
     }
 }

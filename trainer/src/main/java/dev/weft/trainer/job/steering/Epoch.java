@@ -29,6 +29,10 @@ final class Epoch {
     private static final long INQUEST_MILLIS = 300;
 
     private static final long NOTICEABLE_MILLIS = 5_000;
+
+    /** A job that crawls must not come to take that for normal. */
+    private static final int SLOWDOWN_MAX = 4;
+
     private static final long PATIENCE_MILLIS = 60_000;
     private static final int PATIENCE_DOUBLINGS_MAX = 4;
 
@@ -323,7 +327,9 @@ final class Epoch {
         if (isWaitingForSpool()) {
             activity = Optional.of("sampling the source");
             stall = stall.or(() -> supply.trouble().map(reason -> "Cannot sample the source: " + reason));
-        } else if (now - progressAt > Math.max(NOTICEABLE_MILLIS, 3 * iterationMillis())) {
+        } else if (now - progressAt
+                > Math.max(
+                        NOTICEABLE_MILLIS, 3 * Math.min(iterationMillis(), SLOWDOWN_MAX * opening.iterationMillis()))) {
             stall = stall.or(() -> Optional.of(waitingFor()));
         }
         if (isRestoring()) {
