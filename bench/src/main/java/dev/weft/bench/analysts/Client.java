@@ -1,0 +1,100 @@
+package dev.weft.bench.analysts;
+
+import dev.weft.bench.analysts.Outcome.Advice;
+import dev.weft.bench.analysts.Outcome.Failure;
+import dev.weft.bench.analysts.Outcome.Verdict;
+import dev.weft.harness.Sql;
+import java.net.URI;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+
+/** One user with the stock JDBC driver, who stays with a gateway until it stops answering and then tries the next. */
+final class Client implements AutoCloseable {
+    private static final double RETRY_FOR_SECONDS = 30;
+    private static final long RETRY_PAUSE_NANOS = 250_000_000;
+
+    private final String user;
+    private final List<URI> gateways;
+    private final AtomicInteger gateway;
+    private final Map<Integer, Sql> connections = new ConcurrentHashMap<>();
+
+    Client(String user, List<URI> gateways, int firstGateway) {
+        this.user = user;
+        this.gateways = gateways;
+        this.gateway = new AtomicInteger(firstGateway % gateways.size());
+    }
+
+    static String url(URI gateway) {
+        return "jdbc:trino://" + gateway.getAuthority() + "/weft/main";
+    }
+
+    List<List<Object>> rows(String sql) {
+        int current = gateway.get();
+        try {
+            // The driver would otherwise knock at a dead gateway for minutes.
+            return connections
+                    .computeIfAbsent(current, _ -> Sql.connect(url(gateways.get(current)) + "?timeout=5s", user))
+                    .rows(sql);
+        } catch (Sql.Failure e) {
+            if (advice(e) == Advice.LOST_THE_GATEWAY) {
+                gateway.compareAndSet(current, (current + 1) % gateways.size());
+            }
+            throw e;
+        }
+    }
+
+    Outcome ask(Question question, long dueNanos) {
+        Optional<Failure> first = Optional.empty();
+        while (true) {
+            try {
+                List<List<Object>> rows = rows(question.sql());
+                double seconds = secondsSince(dueNanos);
+                return new Outcome(question, seconds, judge(question, rows), first);
+            } catch (Sql.Failure e) {
+                first = first.or(() -> Optional.of(new Failure(e.getMessage(), advice(e), secondsSince(dueNanos))));
+                if (question.kind() == Question.Kind.APPEND
+                        || secondsSince(dueNanos) > first.get().seconds() + RETRY_FOR_SECONDS) {
+                    return new Outcome(question, Double.POSITIVE_INFINITY, Verdict.UNANSWERED, first);
+                }
+                LockSupport.parkNanos(RETRY_PAUSE_NANOS);
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        connections.values().forEach(Sql::close);
+    }
+
+    private static Verdict judge(Question question, List<List<Object>> rows) {
+        try {
+            if (question.isRight().test(rows)) {
+                return Verdict.RIGHT;
+            }
+            System.out.println("WRONG: " + question.sql() + "\n  gave " + rows);
+            return Verdict.WRONG;
+        } catch (Question.Unverifiable e) {
+            return Verdict.UNCHECKED;
+        }
+    }
+
+    /** Only errors that come from the server have an error code. */
+    private static Advice advice(Sql.Failure failure) {
+        SQLException cause = (SQLException) failure.getCause();
+        if (cause.getErrorCode() == 0 && !String.valueOf(cause.getMessage()).startsWith("Query failed")) {
+            return Advice.LOST_THE_GATEWAY;
+        }
+        return failure.getMessage().matches("(?s).*\\b(retry|retried)\\b.*")
+                ? Advice.SAID_TO_RETRY
+                : Advice.DID_NOT_SAY_TO_RETRY;
+    }
+
+    private static double secondsSince(long nanos) {
+        return (System.nanoTime() - nanos) / 1e9;
+    }
+}
