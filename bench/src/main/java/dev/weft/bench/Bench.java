@@ -1,5 +1,6 @@
 package dev.weft.bench;
 
+import dev.weft.bench.analysts.Analysts;
 import dev.weft.bench.kernels.KernelBenchmark;
 import dev.weft.harness.Sql;
 import picocli.CommandLine;
@@ -9,7 +10,7 @@ import picocli.CommandLine;
         name = "weft bench",
         mixinStandardHelpOptions = true,
         scope = CommandLine.ScopeType.INHERIT,
-        subcommands = {Training.class, Planning.class, Peak.class, Queries.class, KernelBenchmark.class})
+        subcommands = {Training.class, Planning.class, Peak.class, Queries.class, Analysts.class, KernelBenchmark.class})
 public final class Bench {
     private Bench() {}
 
