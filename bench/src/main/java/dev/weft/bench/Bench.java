@@ -10,7 +10,8 @@ import picocli.CommandLine;
         name = "weft bench",
         mixinStandardHelpOptions = true,
         scope = CommandLine.ScopeType.INHERIT,
-        subcommands = {Training.class, Planning.class, Peak.class, Queries.class, Analysts.class, KernelBenchmark.class})
+        subcommands = {Training.class, Planning.class, Peak.class, Queries.class, Analysts.class, KernelBenchmark.class
+        })
 public final class Bench {
     private Bench() {}
 

@@ -27,7 +27,10 @@ public final class Analysts implements Callable<Integer> {
     private static final int AGGREGATES = 10;
     private static final int RATE_REFINEMENTS = 2;
 
-    @Option(names = "--server", split = ",", description = "The gateways' URLs. Without it, nodes are started here, and train.")
+    @Option(
+            names = "--server",
+            split = ",",
+            description = "The gateways' URLs. Without it, nodes are started here, and train.")
     List<URI> servers;
 
     @Option(names = "--workers", description = "One-core workers of a local cluster, beside its gateway.")
@@ -51,7 +54,10 @@ public final class Analysts implements Callable<Integer> {
     @Option(names = "--seed", description = "Of the schedule and the keys.")
     long seed = RandomGenerator.getDefault().nextInt(1, 1_000_000);
 
-    @Option(names = "--model", description = "Read this model of `weft bench desk` or the like, once it has a version. Over 256 MB, a small one is scored in its place.")
+    @Option(
+            names = "--model",
+            description =
+                    "Read this model of `weft bench desk` or the like, once it has a version. Over 256 MB, a small one is scored in its place.")
     String model;
 
     @Option(names = "--width", description = "Without --model: of the 11 hidden layers of the model to train.")
@@ -60,7 +66,9 @@ public final class Analysts implements Callable<Integer> {
     @Option(names = "--train", description = "Measure the analysts alone, training alone, and then both.")
     boolean train;
 
-    @Option(names = "--find-rate", description = "Raise the rate until the lookups' p99 passes 1 s, with --seconds at each.")
+    @Option(
+            names = "--find-rate",
+            description = "Raise the rate until the lookups' p99 passes 1 s, with --seconds at each.")
     boolean findRate;
 
     @Option(names = "--aggregate", description = "Only time a trivial aggregate over this table of generate_examples.")
@@ -76,8 +84,11 @@ public final class Analysts implements Callable<Integer> {
         if (servers != null) {
             return run();
         }
-        try (LocalCluster cluster =
-                LocalCluster.of(workers + 1).gateways(1).dedicatedGateways().memory("3G").start()) {
+        try (LocalCluster cluster = LocalCluster.of(workers + 1)
+                .gateways(1)
+                .dedicatedGateways()
+                .memory("3G")
+                .start()) {
             servers = List.of(cluster.server(0));
             train = true;
             return run();
@@ -100,7 +111,9 @@ public final class Analysts implements Callable<Integer> {
                     ? new Trainee(observer, model)
                     : train ? Trainee.create(sql, observer, 11, width, 2048) : small;
             Trainee scored = trainee.awaitBytes() <= SCORED_BYTES_MAX ? trainee : small;
-            print("%d clients, %.1f queries/s, scale %s, seed %d; reading %s, scoring with %s", clients, rate, scale, seed, trainee.name(), scored.name());
+            print(
+                    "%d clients, %.1f queries/s, scale %s, seed %d; reading %s, scoring with %s",
+                    clients, rate, scale, seed, trainee.name(), scored.name());
             ModelQuestions questions = new ModelQuestions(sql, trainee.name(), scored.name(), observer::rows);
             try (Crowd crowd = new Crowd(servers, clients, shop, questions, seed)) {
                 measure(crowd, trainee);
@@ -116,7 +129,9 @@ public final class Analysts implements Callable<Integer> {
             load(crowd, "analysts");
             long last = trainee.iteration();
             if (last > first) {
-                print("training meanwhile, iterations %d to %d: %.1f samples/s", first + 1, last, trainee.samplesPerSecond(first, last));
+                print(
+                        "training meanwhile, iterations %d to %d: %.1f samples/s",
+                        first + 1, last, trainee.samplesPerSecond(first, last));
             }
             return;
         }
@@ -142,7 +157,9 @@ public final class Analysts implements Callable<Integer> {
         }
         double before = trainee.samplesPerSecond(alone, shared);
         double during = trainee.samplesPerSecond(shared, end);
-        print("training: %.1f samples/s alone, %.1f beside the analysts: %.0f%%", before, during, 100 * during / before);
+        print(
+                "training: %.1f samples/s alone, %.1f beside the analysts: %.0f%%",
+                before, during, 100 * during / before);
     }
 
     private void load(Crowd crowd, String title) {
@@ -197,7 +214,11 @@ public final class Analysts implements Callable<Integer> {
                 return 1;
             }
         }
-        print("aggregate, ms in turn: %s", IntStream.range(0, AGGREGATES).mapToObj(round -> Math.round(1000 * times[round])).toList());
+        print(
+                "aggregate, ms in turn: %s",
+                IntStream.range(0, AGGREGATES)
+                        .mapToObj(round -> Math.round(1000 * times[round]))
+                        .toList());
         Arrays.sort(times);
         print("median %.0f ms", 1000 * Report.percentile(times, 50));
         return 0;

@@ -18,7 +18,8 @@ final class Crowd implements AutoCloseable {
     private static final int BURST_CLIENTS = 100;
     private static final int BURST_EVERY_SECONDS = 120;
 
-    private final ExecutorService threads = Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
+    private final ExecutorService threads =
+            Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
     private final List<Client> analysts;
     private final Client writer;
     private final Shop shop;

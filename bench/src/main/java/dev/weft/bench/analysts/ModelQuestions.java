@@ -42,10 +42,10 @@ final class ModelQuestions {
         for (List<Object> layer : sql.rows("""
                 SELECT layer, max(row_offset + "rows"), max(col_offset + cols) FROM system.placement
                 WHERE model = '%s' AND family = 'weights' GROUP BY 1""".formatted(readModel))) {
-            List<Object> block = sql.rows("""
+            List<Object> block =
+                    sql.rows("""
                     SELECT matrix_rows(block), matrix_cols(block) FROM %s.weights
-                    WHERE layer = %s AND row_offset = 0 AND col_offset = 0""".formatted(readModel, layer.getFirst()))
-                    .getFirst();
+                    WHERE layer = %s AND row_offset = 0 AND col_offset = 0""".formatted(readModel, layer.getFirst())).getFirst();
             layers.add(new Layer(
                     number(layer, 0), number(layer, 1), number(layer, 2), number(block, 0), number(block, 1)));
         }
@@ -69,8 +69,7 @@ final class ModelQuestions {
                 .toList();
         Function<String, String> sql = asOf -> """
                 SELECT version, col_offset, norm(block), total(block) FROM %s.weights %s
-                WHERE layer = %d AND row_offset = %d AND col_offset >= %d AND col_offset < %d ORDER BY col_offset"""
-                .formatted(read.name(), asOf, layer.number(), row, col, end);
+                WHERE layer = %d AND row_offset = %d AND col_offset >= %d AND col_offset < %d ORDER BY col_offset""".formatted(read.name(), asOf, layer.number(), row, col, end);
         return audited(
                 shape,
                 read,
@@ -83,9 +82,9 @@ final class ModelQuestions {
     private Question scoring(long firstId) {
         Function<String, String> sql = version -> """
                 SELECT model_version, id, prediction, probabilities FROM TABLE(predict(model => '%s', %s
-                    input => TABLE(SELECT * FROM TABLE(generate_examples(rows => %d, first_id => %d))))) ORDER BY id"""
-                .formatted(scored.name(), version, SCORED_ROWS, firstId);
-        List<Long> ids = LongStream.range(firstId, firstId + SCORED_ROWS).boxed().toList();
+                    input => TABLE(SELECT * FROM TABLE(generate_examples(rows => %d, first_id => %d))))) ORDER BY id""".formatted(scored.name(), version, SCORED_ROWS, firstId);
+        List<Long> ids =
+                LongStream.range(firstId, firstId + SCORED_ROWS).boxed().toList();
         return audited(
                 "scoring",
                 scored,
@@ -96,7 +95,11 @@ final class ModelQuestions {
     }
 
     private Question audited(
-            String shape, Model model, String sql, LongFunction<String> atVersion, Predicate<List<List<Object>>> sound) {
+            String shape,
+            Model model,
+            String sql,
+            LongFunction<String> atVersion,
+            Predicate<List<List<Object>>> sound) {
         long oldest = model.newestSeen().get();
         return new Question(Kind.MODEL, shape, sql, rows -> {
             if (!sound.test(rows)) {

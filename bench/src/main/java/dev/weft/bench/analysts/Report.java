@@ -28,7 +28,8 @@ record Report(List<Outcome> outcomes) {
         print("%n%-26s %7s %8s %8s %8s %7s", title, "queries", "p50 ms", "p99 ms", "worst", "errors");
         for (Kind kind : Kind.values()) {
             printLine(words(kind), of(kind));
-            var shapes = of(kind).stream().collect(groupingBy(each -> each.question().shape(), TreeMap::new, toList()));
+            var shapes =
+                    of(kind).stream().collect(groupingBy(each -> each.question().shape(), TreeMap::new, toList()));
             if (shapes.size() > 1) {
                 shapes.forEach((shape, some) -> printLine("  " + shape, some));
             }
@@ -53,16 +54,23 @@ record Report(List<Outcome> outcomes) {
         List<Outcome> retried = failed.stream()
                 .filter(each -> each.question().kind() != Kind.APPEND)
                 .toList();
-        double[] sinceDue = retried.stream().mapToDouble(Outcome::seconds).sorted().toArray();
+        double[] sinceDue =
+                retried.stream().mapToDouble(Outcome::seconds).sorted().toArray();
         double[] sinceError = retried.stream()
-                .mapToDouble(each -> each.seconds() - each.failure().orElseThrow().seconds())
+                .mapToDouble(
+                        each -> each.seconds() - each.failure().orElseThrow().seconds())
                 .sorted()
                 .toArray();
-        print("%d errors %s, of which %d were appends, which are not sent again", failed.size(), advice, failed.size() - retried.size());
+        print(
+                "%d errors %s, of which %d were appends, which are not sent again",
+                failed.size(), advice, failed.size() - retried.size());
         if (!retried.isEmpty()) {
             print(
                     "  a retry succeeded %.1f s after the error (worst %.1f), and %.1f s after it was due (worst %.1f)",
-                    percentile(sinceError, 50), percentile(sinceError, 100), percentile(sinceDue, 50), percentile(sinceDue, 100));
+                    percentile(sinceError, 50),
+                    percentile(sinceError, 100),
+                    percentile(sinceDue, 50),
+                    percentile(sinceDue, 100));
         }
         failed.stream()
                 .flatMap(each -> each.failure().stream())

@@ -63,11 +63,7 @@ final class Shop {
         long last = first + orders / DAYS - 1;
         return switch (random.nextInt(10)) {
             case 0 ->
-                new Question(
-                        Kind.SCAN,
-                        "whole table",
-                        totalsSql("channel", "", 1, orders),
-                        totalsByChannel::equals);
+                new Question(Kind.SCAN, "whole table", totalsSql("channel", "", 1, orders), totalsByChannel::equals);
             case 1 -> totalsOf("large join", "tier", "accounts USING (account_id)", first, last, n -> account(n) % 5);
             case 2, 3, 4 ->
                 totalsOf("small join", "category", "products USING (product_id)", first, last, n -> product(n) % 12);
@@ -100,19 +96,20 @@ final class Shop {
         long from = Math.max(0, nextBatch.get() - RECENT_BATCHES);
         Set<Long> required = Set.copyOf(acknowledged.tailSet(from));
         String batchOfRow = "(order_id - %d) / %d".formatted(orders + 1, BATCH_ROWS);
-        return new Question(Kind.SCAN, "newest rows", totalsSql(batchOfRow, "", firstOf(from), Long.MAX_VALUE), rows -> {
-            Set<Long> seen = new HashSet<>();
-            for (List<Object> row : rows) {
-                long batch = (Long) row.getFirst();
-                if (batch >= nextBatch.get()
-                        || !seen.add(batch)
-                        || !totals(firstOf(batch), firstOf(batch + 1) - 1, _ -> batch)
-                                .equals(List.of(row))) {
-                    return false;
-                }
-            }
-            return seen.containsAll(required);
-        });
+        return new Question(
+                Kind.SCAN, "newest rows", totalsSql(batchOfRow, "", firstOf(from), Long.MAX_VALUE), rows -> {
+                    Set<Long> seen = new HashSet<>();
+                    for (List<Object> row : rows) {
+                        long batch = (Long) row.getFirst();
+                        if (batch >= nextBatch.get()
+                                || !seen.add(batch)
+                                || !totals(firstOf(batch), firstOf(batch + 1) - 1, _ -> batch)
+                                        .equals(List.of(row))) {
+                            return false;
+                        }
+                    }
+                    return seen.containsAll(required);
+                });
     }
 
     private Question totalsOf(String shape, String key, String join, long first, long last, LongUnaryOperator keyOf) {

@@ -13,12 +13,12 @@ record Trainee(Client client, String name) {
     /** Makes one with a first version, unless it is there. */
     static Trainee create(Sql sql, Client client, int layers, int width, int batch) {
         String name = "analysts_" + layers + "x" + width;
-        sql.execute("CREATE TABLE IF NOT EXISTS analysts_examples AS SELECT * FROM TABLE(generate_examples(rows => 100000))");
+        sql.execute(
+                "CREATE TABLE IF NOT EXISTS analysts_examples AS SELECT * FROM TABLE(generate_examples(rows => 100000))");
         sql.execute("""
                 CREATE MODEL IF NOT EXISTS %s WITH (label = 'label', id = 'id', hidden = ARRAY%s, optimizer = 'sgd',
                     learning_rate = 0.003, batch_size = %d, keep_versions = 10)
-                AS SELECT id, signal, x1, x2, x3, label FROM analysts_examples"""
-                .formatted(name, Collections.nCopies(layers, width), batch));
+                AS SELECT id, signal, x1, x2, x3, label FROM analysts_examples""".formatted(name, Collections.nCopies(layers, width), batch));
         sql.execute("TRAIN MODEL " + name + " TO VERSION 1");
         return new Trainee(client, name);
     }
@@ -43,8 +43,9 @@ record Trainee(Client client, String name) {
 
     /** That of the latest job, whether or not it has ended. */
     long iteration() {
-        List<List<Object>> jobs = client.rows(
-                "SELECT iteration FROM system.jobs WHERE model = '%s' ORDER BY started_at DESC LIMIT 1".formatted(name));
+        List<List<Object>> jobs =
+                client.rows("SELECT iteration FROM system.jobs WHERE model = '%s' ORDER BY started_at DESC LIMIT 1"
+                        .formatted(name));
         return jobs.isEmpty() ? 0 : (Long) jobs.getFirst().getFirst();
     }
 
@@ -52,8 +53,6 @@ record Trainee(Client client, String name) {
     double samplesPerSecond(long after, long last) {
         return (Double) client.rows("""
                 SELECT coalesce(sum(samples_per_second * seconds) / sum(seconds), nan()) FROM %s.history
-                WHERE iteration > %d AND iteration <= %d""".formatted(name, after, last))
-                .getFirst()
-                .getFirst();
+                WHERE iteration > %d AND iteration <= %d""".formatted(name, after, last)).getFirst().getFirst();
     }
 }

@@ -81,8 +81,8 @@ final class ChangeSink implements ConnectorMergeSink {
     private void copySurvivors(FileRef file, RoaringBitmap deletedRows) {
         List<FileColumn> columns =
                 write.columns().stream().map(WeftColumn::inFile).toList();
-        try (var reader =
-                new DataFileReader(store, file, 0, file.size(), columns, TupleDomain.all(), MemoryContext.NO_LIMIT)) {
+        try (var reader = new DataFileReader(
+                store::read, file, 0, file.size(), columns, TupleDomain.all(), MemoryContext.NO_LIMIT)) {
             int rowsBefore = 0;
             for (SourcePage page = reader.getNextSourcePage(); page != null; page = reader.getNextSourcePage()) {
                 int first = rowsBefore;

@@ -15,6 +15,7 @@ import dev.weft.sql.table.Tables;
 import dev.weft.sql.table.ValueHash;
 import io.airlift.json.JsonCodec;
 import io.trino.spi.TrinoException;
+import io.trino.spi.connector.Assignment;
 import io.trino.spi.connector.ColumnHandle;
 import io.trino.spi.connector.ColumnMetadata;
 import io.trino.spi.connector.ConnectorMetadata;
@@ -26,11 +27,16 @@ import io.trino.spi.connector.ConnectorViewDefinition;
 import io.trino.spi.connector.Constraint;
 import io.trino.spi.connector.ConstraintApplicationResult;
 import io.trino.spi.connector.PointerType;
+import io.trino.spi.connector.ProjectionApplicationResult;
 import io.trino.spi.connector.RelationColumnsMetadata;
 import io.trino.spi.connector.SchemaTableName;
+import io.trino.spi.expression.ConnectorExpression;
+import io.trino.spi.expression.Variable;
 import io.trino.spi.predicate.TupleDomain;
 import io.trino.spi.statistics.Estimate;
 import io.trino.spi.statistics.TableStatistics;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -114,6 +120,7 @@ abstract class ReadMetadata implements ConnectorMetadata {
                                 ? Optional.of(provided.provider())
                                 : Optional.empty(),
                         TupleDomain.all(),
+                        Optional.empty(),
                         false))
                 .orElse(null);
     }
@@ -175,6 +182,29 @@ abstract class ReadMetadata implements ConnectorMetadata {
         }
         return Optional.of(new ConstraintApplicationResult<>(
                 scan.where(predicate), constraint.getSummary(), constraint.getExpression(), false));
+    }
+
+    /** Only notes which columns are read, so that splits can be sized by them. */
+    @Override
+    public Optional<ProjectionApplicationResult<ConnectorTableHandle>> applyProjection(
+            ConnectorSession session,
+            ConnectorTableHandle table,
+            List<ConnectorExpression> projections,
+            Map<String, ColumnHandle> assignments) {
+        ScanHandle scan = (ScanHandle) table;
+        Set<String> fields = new HashSet<>();
+        List<Assignment> kept = new ArrayList<>();
+        assignments.forEach((variable, handle) -> {
+            WeftColumn column = (WeftColumn) handle;
+            fields.add(column.field());
+            kept.add(new Assignment(variable, column, column.type()));
+        });
+        if (scan.provider().isPresent()
+                || scan.fields().equals(Optional.of(fields))
+                || !projections.stream().allMatch(Variable.class::isInstance)) {
+            return Optional.empty();
+        }
+        return Optional.of(new ProjectionApplicationResult<>(scan.reading(fields), projections, kept, false));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.weft.sql.connector;
 
+import dev.weft.sql.table.ColumnSummary;
 import dev.weft.sql.table.FileFilter;
 import dev.weft.sql.table.ManifestEntry;
 import dev.weft.sql.table.TableVersion;
@@ -8,8 +9,10 @@ import io.trino.spi.connector.ConnectorTableHandle;
 import io.trino.spi.connector.SchemaTableName;
 import io.trino.spi.predicate.TupleDomain;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -18,6 +21,7 @@ import java.util.stream.Collectors;
  *
  * @param provider absent for a stored table
  * @param predicate only saves work; the engine applies it again
+ * @param fields those that it reads, once they are known
  * @param smallFilesOnly whether it reads just the files that are worth merging
  */
 public record ScanHandle(
@@ -25,16 +29,39 @@ public record ScanHandle(
         OptionalLong version,
         Optional<String> provider,
         TupleDomain<WeftColumn> predicate,
+        Optional<Set<String>> fields,
         boolean smallFilesOnly)
         implements ConnectorTableHandle {
     private static final long SMALL_FILE_BYTES = 32 << 20;
 
     ScanHandle where(TupleDomain<WeftColumn> narrower) {
-        return new ScanHandle(name, version, provider, narrower, smallFilesOnly);
+        return new ScanHandle(name, version, provider, narrower, fields, smallFilesOnly);
     }
 
     ScanHandle ofSmallFiles() {
-        return new ScanHandle(name, version, provider, predicate, true);
+        return new ScanHandle(name, version, provider, predicate, fields, true);
+    }
+
+    ScanHandle reading(Set<String> wanted) {
+        return new ScanHandle(name, version, provider, predicate, Optional.of(wanted), smallFilesOnly);
+    }
+
+    /** Whether it asks for rows by their keys. */
+    boolean isLookup() {
+        return predicate.getDomains().orElse(Map.of()).values().stream()
+                .anyMatch(domain -> domain.getValues().isDiscreteSet());
+    }
+
+    /** About how many bytes it reads from a file: all of it, unless the columns that it wants are smaller. */
+    long work(ManifestEntry file) {
+        long size = file.ref().size();
+        return fields.map(wanted -> wanted.stream()
+                        .map(file.columns()::get)
+                        .filter(Objects::nonNull)
+                        .mapToLong(ColumnSummary::bytes)
+                        .sum())
+                .map(bytes -> Math.min(size, bytes + file.tree().rows()))
+                .orElse(size);
     }
 
     /** Passes the files that the scan reads, and the manifests above them. */

@@ -44,6 +44,7 @@ final class Scans implements ConnectorSplitManager, ConnectorPageSourceProvider 
     private final Membership membership;
     private final Function<Member, HostAddress> hosts;
     private final Store store;
+    private final DataFileReader.Bytes bytes;
     private final Manifests manifests;
     private final Executor executor;
 
@@ -59,6 +60,9 @@ final class Scans implements ConnectorSplitManager, ConnectorPageSourceProvider 
         this.connector = connector;
         this.membership = membership;
         this.store = store;
+        this.bytes = membership.self().computes()
+                ? store::read
+                : new SmallFiles(store, Runtime.getRuntime().maxMemory() / 32);
         this.manifests = manifests;
         this.executor = executor;
     }
@@ -78,6 +82,7 @@ final class Scans implements ConnectorSplitManager, ConnectorPageSourceProvider 
                         stored.version(),
                         manifests,
                         file -> store.holders(file).stream().map(hosts).toList(),
+                        new SplitPlacer(lookupHost(scan)),
                         executor);
             case Source.Provided(var _, ProvidedTable.Distributed provided) ->
                 splits(
@@ -113,7 +118,7 @@ final class Scans implements ConnectorSplitManager, ConnectorPageSourceProvider 
         }
         if (split instanceof FileSplit part) {
             return new DataFileReader(
-                    store,
+                    bytes,
                     part.file(),
                     part.start(),
                     part.length(),
@@ -131,6 +136,12 @@ final class Scans implements ConnectorSplitManager, ConnectorPageSourceProvider 
                 .map(column -> new ColumnMetadata(column.name(), column.type()))
                 .toList();
         return connector.provider(scan.provider().orElseThrow()).read(part.payload(), wanted, predicate);
+    }
+
+    /** A dedicated gateway is warm, and is not training. Handing it a small file costs a worker far less than a task. */
+    private Optional<HostAddress> lookupHost(ScanHandle scan) {
+        Member self = membership.self();
+        return scan.isLookup() && !self.computes() ? Optional.of(hosts.apply(self)) : Optional.empty();
     }
 
     private static Page compute(ProvidedTable.Computed table, List<WeftColumn> columns, TupleDomain<String> predicate) {

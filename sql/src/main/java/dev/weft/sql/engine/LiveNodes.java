@@ -12,6 +12,9 @@ import io.trino.node.InternalNode;
 import io.trino.node.InternalNodeManager;
 import io.trino.spi.HostAddress;
 import io.trino.spi.NodeVersion;
+import java.net.InetAddress;
+import java.net.URI;
+import java.net.UnknownHostException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -100,7 +103,28 @@ final class LiveNodes implements InternalNodeManager {
     }
 
     private InternalNode toTrino(Member member) {
-        return new InternalNode(
-                member.id(), exposure.internalUri(member), new NodeVersion(Engine.TRINO_VERSION), member.gateway());
+        URI uri = exposure.internalUri(member);
+        NodeVersion version = new NodeVersion(Engine.TRINO_VERSION);
+        // Trino has its own record of this node, which would not equal a subclass.
+        return member.id().equals(node.self().id())
+                ? new InternalNode(member.id(), uri, version, member.gateway())
+                : new ResolvedOnce(member.id(), uri, version, member.gateway());
+    }
+
+    /** Trino looks up every node's name for every stage of every query. */
+    private static final class ResolvedOnce extends InternalNode {
+        private volatile InetAddress address;
+
+        ResolvedOnce(String id, URI uri, NodeVersion version, boolean gateway) {
+            super(id, uri, version, gateway);
+        }
+
+        @Override
+        public InetAddress getInternalAddress() throws UnknownHostException {
+            if (address == null) {
+                address = super.getInternalAddress();
+            }
+            return address;
+        }
     }
 }

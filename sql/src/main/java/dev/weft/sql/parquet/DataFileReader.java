@@ -4,7 +4,6 @@ import static io.trino.spi.type.BigintType.BIGINT;
 import static io.trino.spi.type.VarcharType.VARCHAR;
 
 import dev.weft.store.FileRef;
-import dev.weft.store.Store;
 import io.airlift.slice.Slices;
 import io.airlift.units.DataSize;
 import io.trino.memory.context.AggregatedMemoryContext;
@@ -68,9 +67,14 @@ public final class DataFileReader implements ConnectorPageSource {
     private long completedRows;
     private boolean finished;
 
+    /** Where files are read from: the store, or something in front of it. */
+    public interface Bytes {
+        void read(FileRef file, long position, ByteBuffer into);
+    }
+
     /** @param predicate by field; row groups that cannot satisfy it are skipped */
     public DataFileReader(
-            Store store,
+            Bytes bytes,
             FileRef file,
             long start,
             long length,
@@ -78,7 +82,7 @@ public final class DataFileReader implements ConnectorPageSource {
             TupleDomain<String> predicate,
             MemoryContext accounting) {
         this.accounting = accounting;
-        source = new StoreSource(store, file);
+        source = new StoreSource(bytes, file);
         try {
             ParquetMetadata footer = MetadataReader.readFooter(source, OPTIONS, Optional.empty(), Optional.empty());
             MessageType schema = footer.getFileMetaData().getSchema();
@@ -232,18 +236,18 @@ public final class DataFileReader implements ConnectorPageSource {
     }
 
     private static final class StoreSource extends AbstractParquetDataSource {
-        private final Store store;
+        private final Bytes bytes;
         private final FileRef file;
 
-        StoreSource(Store store, FileRef file) {
+        StoreSource(Bytes bytes, FileRef file) {
             super(new ParquetDataSourceId(file.toString()), file.size(), OPTIONS);
-            this.store = store;
+            this.bytes = bytes;
             this.file = file;
         }
 
         @Override
         protected void readInternal(long position, byte[] buffer, int offset, int length) {
-            store.read(file, position, ByteBuffer.wrap(buffer, offset, length).slice());
+            bytes.read(file, position, ByteBuffer.wrap(buffer, offset, length).slice());
         }
     }
 }
