@@ -1,0 +1,77 @@
+package dev.weft.server.exchange;
+
+import static com.google.common.io.MoreFiles.getFileExtension;
+
+import com.google.common.io.ByteStreams;
+import dev.weft.server.cli.CommandException;
+import dev.weft.server.cli.GatewayOptions;
+import dev.weft.server.cli.ProgressBar;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "export", description = "Writes one version of a model as safetensors or ONNX.")
+public final class ExportCommand implements Callable<Integer> {
+    private static final int CHUNK_BYTES = 4 << 20;
+
+    @Mixin
+    private GatewayOptions gateway;
+
+    @Option(names = "--model-version", paramLabel = "N", description = "Default: the latest.")
+    private Long version;
+
+    @Parameters(index = "0", paramLabel = "MODEL")
+    private String model;
+
+    @Parameters(index = "1", paramLabel = "FILE", description = "Ends in .safetensors or .onnx.")
+    private Path file;
+
+    /** The file appears whole or not at all. */
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        String format = getFileExtension(file).toLowerCase(Locale.ROOT);
+        if (!Set.of("safetensors", "onnx").contains(format)) {
+            throw new CommandException("the file's name must end in .safetensors or .onnx");
+        }
+        Path partial = file.resolveSibling(file.getFileName() + ".partial");
+        partial.toFile().deleteOnExit();
+        try (OutputStream out = Files.newOutputStream(partial);
+                var transfer = new Transfer(gateway.gateway())) {
+            save(transfer.send(transfer.request(format, model, version)), out);
+        }
+        Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
+        System.out.printf(Locale.ROOT, "Wrote %,d bytes to %s%n", Files.size(file), file);
+        return 0;
+    }
+
+    private static void save(HttpResponse<InputStream> response, OutputStream out) throws IOException {
+        long length = response.headers().firstValueAsLong("Content-Length").orElseThrow();
+        try (var bar = new ProgressBar()) {
+            for (long done = 0; done < length; done += CHUNK_BYTES) {
+                bar.show((double) done / length, "");
+                out.write(read(response.body(), (int) Math.min(CHUNK_BYTES, length - done)));
+            }
+        }
+    }
+
+    private static byte[] read(InputStream in, int length) {
+        try {
+            byte[] chunk = new byte[length];
+            ByteStreams.readFully(in, chunk);
+            return chunk;
+        } catch (IOException e) {
+            throw new CommandException("the export broke off: the gateway, or both copies of a block, went away", e);
+        }
+    }
+}

@@ -1,0 +1,112 @@
+package dev.weft.sql.exchange;
+
+import static dev.weft.trainer.job.ledger.Decisions.decide;
+import static dev.weft.trainer.model.ModelException.invalid;
+
+import com.google.common.collect.Maps;
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.Json;
+import dev.weft.store.FileRef;
+import dev.weft.store.Lease;
+import dev.weft.store.OpenLease;
+import dev.weft.store.PinnedSnapshot;
+import dev.weft.store.Placement;
+import dev.weft.store.Store;
+import dev.weft.tensor.Matrix;
+import dev.weft.trainer.feed.Feeds;
+import dev.weft.trainer.feed.Source;
+import dev.weft.trainer.feed.encoding.Encoding;
+import dev.weft.trainer.job.driver.Layouts;
+import dev.weft.trainer.job.ledger.Definitions;
+import dev.weft.trainer.model.Model;
+import dev.weft.trainer.version.BlockShape;
+import dev.weft.trainer.version.Recipe;
+import dev.weft.trainer.version.Version;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Makes a safetensors file version 0 of a model that has no version yet. */
+record Import(ClusterNode cluster, Store store, Feeds feeds) {
+    Version run(PinnedSnapshot pin, Model before, InputStream file) throws IOException {
+        Definitions.requireUntrained(pin.snapshot(), before);
+        Safetensors head = Safetensors.read(file);
+        Source source = feeds.freeze(before.definition().source(), pin.snapshot());
+        try (OpenLease open = store.openLease("import into " + before.name())) {
+            Lease lease = open.lease();
+            Model model = encodingIn(head)
+                    .map(encoding -> withEncoding(before, encoding, lease))
+                    .orElse(before);
+            Version version = write(model, head, file, lease);
+            decide(cluster.catalog(), snapshot -> {
+                cluster.membership().probeMajority(snapshot);
+                var change = Definitions.startFrom(snapshot, before, new Recipe(-1, model, source), version);
+                return lease.guardAndEnd(pin.guard(change)).build();
+            });
+            return version;
+        }
+    }
+
+    private static Optional<Encoding> encodingIn(Safetensors head) {
+        String format = head.metadata().getOrDefault(Export.FORMAT_KEY, Export.FORMAT);
+        if (!format.equals(Export.FORMAT)) {
+            throw invalid("This file is in Weft's format %s, which needs a newer Weft", format);
+        }
+        return Optional.ofNullable(head.metadata().get(Export.ENCODING_KEY)).map(json -> Json.read(json, Encoding.class));
+    }
+
+    /** Weights mean nothing under other means and categories than those that they were trained with. */
+    private Model withEncoding(Model model, Encoding theirs, Lease lease) {
+        Encoding encoding = model.encoding(store).withFeaturesOf(theirs);
+        FileRef file = store.write(lease, Placement.table(), ByteBuffer.wrap(Json.toBytes(encoding)))
+                .ref();
+        Model.Inputs inputs = new Model.Inputs(
+                file, encoding.featureWidth(), encoding.labelWidth(), encoding.rows(), encoding.skippedRows());
+        return new Model(model.name(), model.id(), model.createdAt(), model.definition(), inputs);
+    }
+
+    private Version write(Model model, Safetensors head, InputStream file, Lease lease) throws IOException {
+        List<Parameter> all = Parameter.allOf(model, 0);
+        Map<Safetensors.Tensor, Parameter> matched = match(head, all);
+        int block = Layouts.geometryOf(model, 0).block();
+        try (var writer = new VersionWriter(store, lease, new BlockShape(block, block))) {
+            for (var pair : matched.entrySet()) {
+                writer.add(pair.getValue(), band -> pair.getKey().element().read(file, band));
+            }
+            for (Parameter moment : all.stream().filter(Parameter::optimizers).toList()) {
+                writer.add(moment, Matrix::clear);
+            }
+            return writer.finish(model.program().step(0));
+        }
+    }
+
+    /** In the file's order. A matrix of one row may come as a vector, as PyTorch's biases do. */
+    private static Map<Safetensors.Tensor, Parameter> match(Safetensors head, List<Parameter> all) {
+        Map<String, Parameter> wanted = new LinkedHashMap<>(Maps.uniqueIndex(
+                all.stream().filter(parameter -> !parameter.optimizers()).toList(), Parameter::name));
+        String names = String.join(", ", wanted.keySet().stream().limit(12).toList());
+        Map<Safetensors.Tensor, Parameter> matched = new LinkedHashMap<>();
+        for (Safetensors.Tensor tensor : head.tensors()) {
+            Parameter parameter = wanted.remove(tensor.name());
+            if (parameter == null) {
+                throw invalid("The model has no matrix '%s'; it has %s", tensor.name(), names);
+            }
+            long rows = parameter.shape().rows();
+            long cols = parameter.shape().cols();
+            if (!tensor.shape().equals(List.of(rows, cols)) && !(rows == 1 && tensor.shape().equals(List.of(cols)))) {
+                throw invalid(
+                        "The model needs '%s' to be %s, inputs by outputs, not %s",
+                        tensor.name(), List.of(rows, cols), tensor.shape());
+            }
+            matched.put(tensor, parameter);
+        }
+        if (!wanted.isEmpty()) {
+            throw invalid("The file lacks the tensor '%s'", wanted.keySet().iterator().next());
+        }
+        return matched;
+    }
+}

@@ -1,0 +1,101 @@
+package dev.weft.sql.exchange;
+
+import dev.weft.algebra.Step;
+import dev.weft.store.Lease;
+import dev.weft.store.Placement;
+import dev.weft.store.Store;
+import dev.weft.store.StoredFile;
+import dev.weft.tensor.Matrix;
+import dev.weft.tensor.Rect;
+import dev.weft.trainer.version.BlockShape;
+import dev.weft.trainer.version.Contents;
+import dev.weft.trainer.version.Coverage;
+import dev.weft.trainer.version.History;
+import dev.weft.trainer.version.Part;
+import dev.weft.trainer.version.PartWriter;
+import dev.weft.trainer.version.Tile;
+import dev.weft.trainer.version.Version;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
+
+/** Stores a version 0 from one node, in files that are spread over the cluster. */
+final class VersionWriter implements AutoCloseable {
+    private static final long FILE_BYTES = 128 << 20;
+
+    /** Yields a matrix's rows from top to bottom. */
+    interface Rows {
+        void fill(Matrix band) throws IOException;
+    }
+
+    private final Store store;
+    private final Lease lease;
+    private final BlockShape block;
+    private final MemorySegment stage;
+    private final List<Part> parts = new ArrayList<>();
+    private PartWriter file;
+    private long fileBytes;
+
+    VersionWriter(Store store, Lease lease, BlockShape block) {
+        this.store = store;
+        this.lease = lease;
+        this.block = block;
+        this.stage = PartWriter.newStage(block);
+        startFile();
+    }
+
+    void add(Parameter parameter, Rows rows) throws IOException {
+        for (Rect band : parameter.bands(block.rows())) {
+            if (fileBytes >= FILE_BYTES) {
+                parts.add(file.finish());
+                startFile();
+            }
+            try (Arena arena = Arena.ofConfined()) {
+                Matrix values = Matrix.allocate(arena, band.rows().length(), band.cols().length());
+                rows.fill(values);
+                file.add(parameter.slot(), band, values);
+            }
+            fileBytes += band.bytes();
+        }
+    }
+
+    /** Returns once every copy is synced. */
+    Version finish(Step initial) {
+        parts.add(file.finish());
+        List<Tile> tiles = parts.stream().flatMap(part -> part.tiles().stream()).toList();
+        Coverage.check(initial, tiles);
+        StoredFile manifest = store.writeManifest(
+                lease, Placement.modelVersion(), Contents.of(tiles, History.EMPTY).toManifest());
+        return new Version(
+                0,
+                Instant.now(),
+                HexFormat.of().toHexDigits(parts.stream().mapToLong(Part::fingerprint).sum()),
+                Stream.concat(parts.stream().map(Part::stored), Stream.of(manifest))
+                        .mapToInt(stored -> Set.copyOf(stored.machines()).size())
+                        .min()
+                        .orElseThrow(),
+                tiles.stream().mapToLong(tile -> tile.rect().bytes()).sum(),
+                Optional.empty(),
+                Version.NO_JOB,
+                manifest.ref());
+    }
+
+    @Override
+    public void close() {
+        file.close();
+    }
+
+    private void startFile() {
+        Placement anywhere = Placement.modelVersion().byKey(ThreadLocalRandom.current().nextLong());
+        file = new PartWriter(store.create(lease, anywhere), block, stage);
+        fileBytes = 0;
+    }
+}
