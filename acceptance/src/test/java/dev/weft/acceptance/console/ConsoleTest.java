@@ -1,0 +1,83 @@
+package dev.weft.acceptance.console;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.Resources;
+import dev.weft.harness.Await;
+import dev.weft.harness.LocalCluster;
+import dev.weft.harness.Sql;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+final class ConsoleTest {
+    private final LocalCluster cluster = LocalCluster.shared();
+
+    @Test
+    void followsAJobAndRunsSql() throws IOException {
+        try (Sql sql = cluster.connectToNewSchema("console");
+                var page = new Browser(cluster.server(1) + "/#watched")) {
+            sql.execute("CREATE TABLE examples AS SELECT * FROM TABLE(generate_examples(rows => 5000, inputs => 64))");
+            sql.execute("""
+                    CREATE MODEL watched WITH (label = 'label', hidden = ARRAY[256, 256, 256], geometry = 'layout = pipeline')
+                    AS SELECT signal, label FROM examples""");
+            page.await("#nodes", "4 of 4 up.*leader");
+
+            page.runSql("TRAIN MODEL watched FOR INTERVAL '1' HOUR WITH (nodes = 4, wait = false);");
+            try {
+                page.await("#jobs tr:nth-child(2)", "watched running .* 0:5\\d:\\d\\d 4");
+                page.await("#loss", "at iteration");
+                String earlier = page.text("#loss small");
+                Await.until("the curve grows", () -> !page.text("#loss small").equals(earlier));
+                page.await("#plan", "Frames.*weights\\[4], 256 x 16");
+                page.await("#map", "tiles on \\d nodes.*weights\\[2] 256×256.*B/s over \\d+ links");
+                page.screenshot("training");
+            } finally {
+                sql.execute("STOP TRAINING watched");
+            }
+            page.await("#jobs tr:nth-child(2)", "watched stopped");
+            page.await("#versions", (String) sql.value("SELECT max_by(fingerprint, version) FROM watched.versions"));
+            assertThat(page.count("#map .node")).isEqualTo(4);
+            assertThat(page.count("#map .node .tile")).isEqualTo(2 * page.count("#map .model .tile"));
+            // In a pipeline, the batch's 256 x 256 activations or their errors leave every node, as 14 bits or more each.
+            assertThat(sql.column("SELECT sum(bytes_per_iteration) FROM system.traffic WHERE model = 'watched' GROUP BY sender"))
+                    .hasSize(4)
+                    .allMatch(bytes -> (double) bytes > 10_000);
+
+            page.runSql("SELECT '<b>bold</b>', 9007199254740993, to_matrix(ARRAY[ARRAY[1.5, 2]]), NULL");
+            page.await("#sql .rows", "<b>bold</b> 9007199254740993 1 x 2 \\[1.500, 2.000] NULL");
+            page.runSql("SELECT * FROM tpch.sf1000.lineitem");
+            page.await("#sql .outcome", "The first 500 rows");
+            page.runSql("SELECT nonsense");
+            page.await("#sql .outcome", "line 1:8: Column 'nonsense' cannot be resolved");
+            assertThat(page.errors()).isEmpty();
+            sql.execute("DROP MODEL watched");
+        }
+    }
+
+    /** No test can start 400 nodes, so a script makes up the system tables' rows and has the page draw them. */
+    @Test
+    void staysReadableAt400Nodes() throws IOException {
+        try (var page = new Browser(cluster.server(0) + "/")) {
+            page.await("#nodes", "4 of 4 up");
+            page.evaluate(Resources.toString(Resources.getResource("console-400-nodes.js"), UTF_8));
+            page.await("#nodes", "397 of 400 up");
+            assertThat(page.text("#nodes tr:nth-child(2)")).contains("down");
+            assertThat(page.text("#jobs")).contains("stalled", "Both holders of a file are down");
+            assertThat(page.text("#map .caption")).contains("the 500 busiest are drawn");
+            assertThat(page.evaluate("""
+                            const picture = document.querySelector('#map svg').getBoundingClientRect();
+                            return [...document.querySelectorAll('#map .card')].map(card => card.getBoundingClientRect())
+                              .filter(card => card.width >= 12 && card.right <= picture.right && card.bottom <= picture.bottom)
+                              .length"""))
+                    .isEqualTo(400L);
+            page.screenshot("400-nodes");
+
+            page.pointAt("#map .node:nth-of-type(150)");
+            page.await("#map .caption", "node148:8080 holds .* of weights\\[\\d+].* It sends");
+            assertThat(page.count("#map .model .held")).isEqualTo(2);
+            page.screenshot("400-nodes-one-in-focus");
+            assertThat(page.errors()).isEmpty();
+        }
+    }
+}

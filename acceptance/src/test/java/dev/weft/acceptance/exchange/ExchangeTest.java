@@ -1,0 +1,240 @@
+package dev.weft.acceptance.exchange;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import ai.onnxruntime.OrtException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.primitives.Floats;
+import dev.weft.harness.Command;
+import dev.weft.harness.LocalCluster;
+import dev.weft.harness.Sql;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class ExchangeTest {
+    private static final String FEATURES = "weight, colour, fragile, day, moment, signal, tags, prices";
+    private static final String MIXED = """
+            CREATE OR REPLACE MODEL %s WITH (label = 'kind', hidden = ARRAY[150, 33], activation = 'gelu', dropout = 0.1,
+                learning_rate = 0.01, geometry = 'block = 32')
+            AS SELECT %s, kind FROM things WHERE %s""";
+
+    @TempDir
+    private static Path folder;
+
+    private static LocalCluster cluster;
+    private static Sql sql;
+
+    /** Every kind of column, with NULLs, and after id 900 with values that training never sees. */
+    @BeforeAll
+    static void trainOnEveryKindOfColumn() {
+        cluster = LocalCluster.shared();
+        sql = cluster.connectToNewSchema("exchange");
+        sql.execute("""
+                CREATE TABLE things AS
+                SELECT id, if(id % 7 > 0, 1e6 + sin(id) * 40) AS weight,
+                    if(id % 11 > 0, 'größe ' || CAST(id % if(id > 900, 6, 4) AS varchar)) AS colour, id % 2 = 0 AS fragile,
+                    if(id % 13 > 0, date_add('day', id * 37 - 20000, DATE '2000-01-01')) AS day,
+                    date_add('second', id * 9973, TIMESTAMP '2026-01-01 00:00:00') AS moment,
+                    CAST(ARRAY[cos(id), if(id % 5 > 0, id % 17), 3] AS array(real)) AS signal,
+                    ARRAY['a', 't' || CAST(id % if(id > 900, 9, 3) AS varchar), 't0'] AS tags,
+                    MAP(ARRAY['x', 'y' || CAST(id % 2 AS varchar)], ARRAY[0.5e0, id % 3]) AS prices,
+                    'kind ' || CAST(id % 4 % 3 AS varchar) AS kind, 3 * sin(id) + id % 4 AS amount
+                FROM UNNEST(sequence(1, 1000)) t(id)""");
+        sql.execute(MIXED.formatted("exported", FEATURES, "id <= 900"));
+        sql.execute("TRAIN MODEL exported FOR 20 ITERATIONS WITH (nodes = 3, commit_every = 10)");
+    }
+
+    @AfterAll
+    static void dropModels() {
+        Stream.of("exported", "imported", "handmade").forEach(model -> sql.execute("DROP MODEL IF EXISTS " + model));
+        sql.close();
+    }
+
+    @Test
+    void onnxRuntimeClassifiesAsPredictDoes() throws OrtException {
+        Path file = export("exported", "classifier.onnx", "--model-version=10");
+        assertSameClasses(OnnxFile.run(file, rawColumns()), predict("exported", ", version => 10"));
+    }
+
+    @Test
+    void aHandWrittenProgramIsExportedToo() throws OrtException {
+        String program = """
+                CREATE OR REPLACE MODEL handmade WITH (label = '%s', task = '%s') AS SELECT weight, colour, %1$s FROM things
+                USING RECURSIVE
+                    w[0] AS (SELECT r, c, m FROM TABLE(random_blocks(label_width, feature_width, stream => 1, scale => 1))),
+                    w[i:1...] AS (SELECT r, c, m * 0.9 AS m FROM w[i-1]),
+                    z[i:1...] AS (SELECT x.r, w.r AS c, sum(matmul(x.m, transpose(w.m))) AS m
+                                  FROM features[i] x JOIN w[i-1] w ON x.c = w.c GROUP BY x.r, w.r),
+                    y[i:1...] AS (SELECT r, c, pow(tanh(m), 3) * i + m * step(m) - gelu_slope(m) + maximum(sigmoid(m), 0.4)
+                                      + sqrt(abs(m)) * sign(m) + ln(1 + exp(-m)) + minimum(relu(m), 1) AS m FROM z[i])
+                PREDICT y[i]""";
+        sql.execute(program.formatted("kind", "classification"));
+        sql.execute("TRAIN MODEL handmade FOR 2 ITERATIONS");
+        assertSameClasses(OnnxFile.run(export("handmade", "logits.onnx"), rawColumns()), predict("handmade", ""));
+
+        sql.execute(program.formatted("amount", "regression"));
+        sql.execute("TRAIN MODEL handmade FOR 2 ITERATIONS");
+        float[] actual = (float[]) OnnxFile.run(export("handmade", "regression.onnx"), rawColumns()).get("prediction");
+        assertClose(actual, predict("handmade", "").stream().map(List::getFirst).toList());
+    }
+
+    @Test
+    void safetensorsHoldsTheWeightsBitForBit() throws IOException {
+        ByteBuffer file = ByteBuffer.wrap(Files.readAllBytes(export("exported", "weights.safetensors")))
+                .order(LITTLE_ENDIAN);
+        int start = Long.BYTES + (int) file.getLong(0);
+        JsonNode header = new ObjectMapper().readTree(Arrays.copyOfRange(file.array(), Long.BYTES, start));
+        assertThat(header.at("/__metadata__/weft.fingerprint").asText())
+                .isEqualTo(sql.value("SELECT fingerprint FROM exported.versions WHERE version = 20"));
+
+        long compared = 0;
+        for (String family : List.of("weights", "biases")) {
+            for (List<Object> block :
+                    sql.rows("SELECT layer, row_offset, col_offset, to_array(block) FROM exported." + family)) {
+                JsonNode tensor = header.get(family + "." + block.get(0));
+                assertThat(tensor.get("dtype").asText()).isEqualTo("F32");
+                long row = (long) block.get(1);
+                for (Object values : (List<?>) block.get(3)) {
+                    long at = row++ * tensor.at("/shape/1").asLong() + (long) block.get(2);
+                    for (Object value : (List<?>) values) {
+                        int position = start + tensor.at("/data_offsets/0").asInt() + (int) at++ * Float.BYTES;
+                        assertThat(file.getFloat(position)).isEqualTo(value);
+                        compared += Float.BYTES;
+                    }
+                }
+            }
+        }
+        assertThat(start + compared).isEqualTo(file.capacity());
+    }
+
+    @Test
+    void anImportedModelPredictsAlikeThoughItsOwnRowsDifferAndTrainsOn() {
+        String file = export("exported", "start.safetensors").toString();
+        sql.execute(MIXED.formatted("imported", FEATURES, "id > 500"));
+        cluster.weft("import", "imported", file).orThrow();
+
+        assertThat(predict("imported", "")).isEqualTo(predict("exported", ""));
+        assertThat(sql.rows("SELECT version, min_copies, job_id FROM imported.versions"))
+                .containsExactly(Arrays.asList(0L, 2L, null));
+        sql.execute("TRAIN MODEL imported FOR 2 ITERATIONS WITH (nodes = 2)");
+        assertThat(sql.doubleValue("SELECT loss FROM imported.history WHERE iteration = 1"))
+                .isLessThan(sql.doubleValue("SELECT loss FROM exported.history WHERE iteration = 1") / 2);
+        assertRefused(cluster.weft("import", "imported", file), "already has a version");
+    }
+
+    @Test
+    void aFileFromElsewhereIsTakenOnlyIfItFits() throws IOException {
+        sql.execute("""
+                CREATE OR REPLACE MODEL imported WITH (label = 'amount', task = 'regression', hidden = ARRAY[], standardize = false)
+                AS SELECT id, id * 2 AS twice, amount FROM things""");
+        String header = """
+                {"weights.1": {"dtype": "BF16", "shape": %s, "data_offsets": [2, 6]},
+                 "biases.1": {"dtype": "F16", "shape": [1], "data_offsets": [0, 2]}}""";
+        short half = 0x3800;
+        short two = 0x4000;
+        short minusThree = (short) 0xC040;
+        short nan = 0x7FC0;
+        assertRefused(importFile(header.formatted("[1, 2]"), half, two, minusThree), "to be [2, 1], inputs by outputs");
+        assertRefused(importFile(header.formatted("[2, 1]"), half, two), "ends too early");
+        assertRefused(importFile(header.formatted("[2, 1]"), half, two, nan), "NaN");
+        assertThat(sql.rows("SELECT * FROM imported.versions")).isEmpty();
+        assertRefused(cluster.weft("export", "imported", folder.resolve("none.onnx").toString()), "has no version yet");
+        assertThat(folder).isDirectoryNotContaining("glob:**/none*");
+
+        importFile(header.formatted("[2, 1]"), half, two, minusThree).orThrow();
+        assertThat(sql.value("SELECT prediction FROM TABLE(predict('imported', TABLE(SELECT 10 AS id, 1 AS twice)))"))
+                .isEqualTo(2 * 10 - 3 * 1 + 0.5);
+    }
+
+    private static Command importFile(String header, short... elements) throws IOException {
+        ByteBuffer bytes = ByteBuffer.allocate(Long.BYTES + header.length() + elements.length * Short.BYTES)
+                .order(LITTLE_ENDIAN);
+        bytes.putLong(header.length()).put(header.getBytes(UTF_8)).asShortBuffer().put(elements);
+        return cluster.weft("import", "imported", Files.write(folder.resolve("foreign"), bytes.array()).toString());
+    }
+
+    private static Path export(String model, String name, String... options) {
+        Path file = folder.resolve(name);
+        String[] arguments = Stream.concat(Stream.of(model, file.toString()), Stream.of(options)).toArray(String[]::new);
+        cluster.weft("export", arguments).orThrow();
+        return file;
+    }
+
+    private static List<List<Object>> predict(String model, String moreArguments) {
+        return sql.rows("SELECT prediction, probabilities FROM TABLE(predict(model => '%s', input => TABLE(things)%s)) ORDER BY id"
+                .formatted(model, moreArguments));
+    }
+
+    /** The table as docs/export.md says to pass it. */
+    private static Map<String, Object> rawColumns() {
+        Map<String, Object> inputs = new HashMap<>();
+        inputs.put("weight", doubles(column("weight")));
+        inputs.put("colour", column("coalesce(colour, '')").toArray(String[]::new));
+        inputs.put("fragile", column("CAST(fragile AS varchar)").toArray(String[]::new));
+        inputs.put("day", doubles(column("date_diff('day', DATE '1970-01-01', day)")));
+        inputs.put("moment", doubles(column("date_diff('second', TIMESTAMP '1970-01-01 00:00:00', moment) / 86400e0")));
+        inputs.put("signal", lists("signal").map(ExchangeTest::doubles).toArray(double[][]::new));
+        inputs.put("tags", texts("tags"));
+        inputs.put("tags.weights", floats("repeat(1, 3)"));
+        inputs.put("prices", texts("map_keys(prices)"));
+        inputs.put("prices.weights", floats("map_values(prices)"));
+        return inputs;
+    }
+
+    private static List<Object> column(String expression) {
+        return sql.column("SELECT " + expression + " FROM things ORDER BY id");
+    }
+
+    private static Stream<List<?>> lists(String expression) {
+        return column(expression).stream().map(row -> (List<?>) row);
+    }
+
+    private static String[][] texts(String expression) {
+        return lists(expression).map(row -> row.toArray(String[]::new)).toArray(String[][]::new);
+    }
+
+    private static float[][] floats(String expression) {
+        return lists(expression)
+                .map(row -> Floats.toArray(row.stream().map(Number.class::cast).toList()))
+                .toArray(float[][]::new);
+    }
+
+    private static double[] doubles(List<?> values) {
+        return values.stream()
+                .mapToDouble(value -> value == null ? Double.NaN : ((Number) value).doubleValue())
+                .toArray();
+    }
+
+    private static void assertSameClasses(Map<String, Object> actual, List<List<Object>> expected) {
+        assertThat((Object[]) actual.get("prediction"))
+                .containsExactlyElementsOf(expected.stream().map(List::getFirst).toList());
+        float[][] probabilities = (float[][]) actual.get("probabilities");
+        for (int row = 0; row < expected.size(); row++) {
+            assertClose(probabilities[row], (List<?>) expected.get(row).get(1));
+        }
+    }
+
+    private static void assertClose(float[] actual, List<?> expected) {
+        assertThat(doubles(Floats.asList(actual))).containsExactly(doubles(expected), within(2e-5));
+    }
+
+    private static void assertRefused(Command command, String reason) {
+        assertThat(command.exitCode()).isNotZero();
+        assertThat(command.err()).contains(reason).hasLineCount(1);
+    }
+}
