@@ -12,14 +12,19 @@ logs=$build/test-logs
 # Longest first. Each of these is a part by itself; the other acceptance tests share a few clusters.
 long_tests=(TrainingPromisesTest PromisesTest DurabilityTest)
 
-install_test_data() {
-    [ ! -d /usr/share/datasets/fashion-mnist ] || return 0
-    if [ "$(id -u)" = 0 ] && command -v apt-get >/dev/null; then
-        echo "weft: installing the Debian package dataset-fashion-mnist, which the tests train on" >&2
-        apt-get install -qy dataset-fashion-mnist || { apt-get update -q && apt-get install -qy dataset-fashion-mnist; }
-    else
-        fail "the tests train on Fashion-MNIST. Install it with: sudo apt-get install dataset-fashion-mnist"
+# The tests train on Fashion-MNIST, open the console in Chromium, and run Trino's npm client.
+install_test_tools() {
+    local missing=()
+    [ -d /usr/share/datasets/fashion-mnist ] || missing+=(dataset-fashion-mnist)
+    [ -x /usr/bin/chromium ] && [ -x /usr/bin/chromedriver ] || missing+=(chromium chromium-driver)
+    command -v npm >/dev/null || missing+=(npm)
+    if [ ${#missing[@]} != 0 ]; then
+        [ "$(id -u)" = 0 ] && command -v apt-get >/dev/null ||
+            fail "the tests need some Debian packages. Install them with: sudo apt-get install ${missing[*]}"
+        echo "weft: installing the Debian packages that the tests need: ${missing[*]}" >&2
+        apt-get install -qy "${missing[@]}" || { apt-get update -q && apt-get install -qy "${missing[@]}"; }
     fi
+    (cd "$root/acceptance/src/test/node" && { npm ls >/dev/null 2>&1 || npm install --ignore-scripts --no-audit --no-fund; })
 }
 
 # A part with a cluster keeps about three cores and 8 GB busy.
@@ -105,7 +110,7 @@ report() {
 }
 
 run_suite() {
-    install_test_data
+    install_test_tools
     build_if_stale
     rm -rf "$logs"
     mkdir -p "$logs" "${WEFT_TEST_DIR:=${TMPDIR:-/tmp}}"

@@ -1,5 +1,7 @@
 package dev.weft.server;
 
+import dev.weft.server.exchange.ImportCommand;
+import dev.weft.server.exchange.ExportCommand;
 import dev.weft.server.admin.CredentialsCommand;
 import dev.weft.server.admin.DrainCommand;
 import dev.weft.server.admin.RecoverCommand;
@@ -30,6 +32,8 @@ import picocli.CommandLine.ScopeType;
             NodeCommand.class,
             SqlCommand.class,
             LoadCommand.class,
+            ExportCommand.class,
+            ImportCommand.class,
             StatusCommand.class,
             DrainCommand.class,
             RecoverCommand.class,

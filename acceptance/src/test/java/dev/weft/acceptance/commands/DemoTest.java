@@ -11,15 +11,18 @@ import org.junit.jupiter.api.Test;
 
 final class DemoTest {
     @Test
-    void trainsAModelThatBeatsGuessingAndLeavesNothingBehind() {
-        try (var ports = PortRange.claim(2)) {
-            String tour = Distribution.weft("demo", "--exit", "--nodes=2", "--port=" + ports.first())
+    void trainsAModelThatBeatsGuessingSurvivesACrashAndLeavesNothingBehind() {
+        try (var ports = PortRange.claim(3)) {
+            String tour = Distribution.weft("demo", "--exit", "--drill", "--port=" + ports.first())
                     .orThrow()
                     .out();
 
             // Always answering "on time" would score 0.67.
             assertThat(Double.parseDouble(find("accuracy.*\\n[-+]+\\n +([0-9.]+)", tour)))
                     .isGreaterThan(0.85);
+            assertThat(tour).contains("Killed node 2");
+            assertThat(Long.parseLong(find("The job was at iteration (\\d+)", tour))).isBetween(1L, 999L);
+            assertThat(find("with a crash: +(\\w{16})", tour)).isEqualTo(find("undisturbed: +(\\w{16})", tour));
             String dir = find("a process of its own, in (\\S+)", tour);
             assertThat(Path.of(dir)).doesNotExist();
             assertThat(ProcessHandle.allProcesses())

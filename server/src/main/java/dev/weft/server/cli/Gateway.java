@@ -1,5 +1,9 @@
 package dev.weft.server.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Base64;
+import java.net.http.HttpRequest;
 import com.google.common.base.Throwables;
 import io.airlift.security.pem.PemReader;
 import java.io.IOException;
@@ -57,6 +61,14 @@ public record Gateway(URI uri, String user, String schema, Optional<String> pass
         HttpClient.Builder client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
         certificate.map(Gateway::trusting).ifPresent(client::sslContext);
         return client.build();
+    }
+
+    /** A request that is signed in as this user. */
+    public HttpRequest.Builder request(String path) {
+        HttpRequest.Builder request = HttpRequest.newBuilder(uri.resolve(path)).header("X-Trino-User", user);
+        password.map(text -> Base64.getEncoder().encodeToString((user + ":" + text).getBytes(UTF_8)))
+                .ifPresent(credentials -> request.header("Authorization", "Basic " + credentials));
+        return request;
     }
 
     private static SSLContext trusting(Path certificate) {

@@ -26,6 +26,9 @@ public final class DemoCommand implements Callable<Integer> {
     @Option(names = "--exit", description = "Stop after the tour instead of opening a shell.")
     private boolean exit;
 
+    @Option(names = "--drill", description = "After the tour, train the model again and kill a node midway.")
+    private boolean drill;
+
     @Option(names = "--nodes", paramLabel = "N", defaultValue = "3", description = "Default: 3.")
     private int nodes;
 
@@ -42,17 +45,33 @@ public final class DemoCommand implements Callable<Integer> {
         cluster.launch(cluster.all());
         cluster.awaitServing(cluster.all());
 
+        System.out.printf("The console is at %s%n%n", cluster.gateway(0).uri());
+
         try (var session = new Session(cluster.gateway(0), Format.ALIGNED)) {
             if (!tour(session)) {
                 throw new CommandException("the demo failed");
             }
-            if (!exit && ProgressBar.isTerminal()) {
-                System.out.printf(
-                        "Your turn. Try: TRAIN MODEL late FOR 2000 ITERATIONS;%nLeaving the shell ends the cluster.%n%n");
-                Shell.run(session);
+            var mischief = new Mischief(cluster, session);
+            if (drill) {
+                mischief.drill();
+            }
+            if (!exit) {
+                stayOpen(cluster.gateway(0), session, mischief);
             }
         }
         return 0;
+    }
+
+    private static void stayOpen(Gateway gateway, Session session, Mischief mischief)
+            throws IOException, InterruptedException, SQLException {
+        if (!ProgressBar.isTerminal()) {
+            System.out.printf("The console is at %1$s, and weft sql --server %1$s opens a shell. Ctrl-C ends the cluster.%n", gateway.uri());
+            Thread.currentThread().join();
+        }
+        System.out.printf("Your turn. Open the console at %s, and try any SQL, or:%n", gateway.uri());
+        mischief.commands().forEach(System.out::println);
+        System.out.printf("Leaving the shell ends the cluster.%n%n");
+        Shell.run(session, mischief.commands());
     }
 
     private static boolean tour(Session session) throws IOException {

@@ -75,7 +75,7 @@ final class Mischief {
         System.out.printf("The same weights, bit for bit. The node is still down; revive brings it back.%n%n");
     }
 
-    private void kill(int node) throws IOException {
+    private void kill(int node) {
         if (node < 1 || node >= cluster.all().size()) {
             throw new CommandException("choose a node from 1 to %d; node 0 serves this shell"
                     .formatted(cluster.all().size() - 1));

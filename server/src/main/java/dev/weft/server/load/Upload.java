@@ -13,7 +13,6 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Base64;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -62,16 +61,9 @@ final class Upload implements AutoCloseable {
     }
 
     private CompletableFuture<String> send(String method, String path, byte[] body) {
-        var request = HttpRequest.newBuilder(gateway.uri().resolve(Uploads.PATH + path))
+        var request = gateway.request(Uploads.PATH + path)
                 .method(method, HttpRequest.BodyPublishers.ofByteArray(body))
-                .header("X-Trino-User", gateway.user())
                 .timeout(REQUEST_LIMIT);
-        gateway.password()
-                .ifPresent(password -> request.header(
-                        "Authorization",
-                        "Basic "
-                                + Base64.getEncoder()
-                                        .encodeToString((gateway.user() + ":" + password).getBytes(UTF_8))));
         return http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString())
                 .thenApply(response -> {
                     if (response.statusCode() != 200) {

@@ -119,6 +119,13 @@ public final class LocalNodes {
         return processes.size();
     }
 
+    /** Ends a node as a crash would, and says whether it was running. */
+    public boolean kill(int node) {
+        Optional<ProcessHandle> process = process(node).running();
+        process.ifPresent(ProcessHandle::destroyForcibly);
+        return process.isPresent();
+    }
+
     private List<ProcessHandle> running(List<Integer> nodes) {
         return nodes.stream()
                 .map(index -> process(index).running())

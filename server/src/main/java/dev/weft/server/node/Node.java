@@ -1,5 +1,7 @@
 package dev.weft.server.node;
 
+import dev.weft.server.console.Console;
+import dev.weft.sql.exchange.ModelFiles;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.Settings;
 import dev.weft.cluster.rpc.Address;
@@ -52,7 +54,9 @@ final class Node implements AutoCloseable {
                 new ScoreExtension(own(new Scorers(cluster, store, resources.threads(), resources.scoringBytes()))));
         var training = own(new Training(cluster, store, feed.feeds(), resources.threads(), resources.trainingBytes()));
         extensions.add(new ModelExtension(cluster, store, feed.feeds(), training, access));
+        extensions.add(new ModelFiles(cluster, store, feed.feeds(), access));
         extensions.add(new MatrixExtension());
+        extensions.add(new Console());
         own(Engine.start(cluster, store, access, EngineSettings.of(settings.directory(), exposure), extensions));
     }
 

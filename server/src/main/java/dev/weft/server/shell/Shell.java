@@ -1,5 +1,8 @@
 package dev.weft.server.shell;
 
+import dev.weft.server.cli.CommandException;
+import java.util.regex.Matcher;
+import java.util.List;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -33,20 +36,54 @@ public final class Shell {
     /** For a terminal that does not say, such as that of a container. */
     private static final Size USUAL_SIZE = Size.of(80, 24);
 
+    /** @param usage a word, followed by {@code N} if it takes a number */
+    public record Extra(String usage, String help, Action action) {
+        public interface Action {
+            void run(int number) throws IOException, InterruptedException, SQLException;
+        }
+
+        private Matcher matcher(String input) {
+            return Pattern.compile("(?i)\\s*" + usage.replace(" N", "\\s+(\\d{1,9})") + "\\s*;?\\s*").matcher(input);
+        }
+
+        /** Says whether the input was this command. */
+        private boolean act(String input) {
+            Matcher command = matcher(input);
+            if (!command.matches()) {
+                return false;
+            }
+            try {
+                action.run(command.groupCount() == 0 ? 0 : Integer.parseInt(command.group(1)));
+            } catch (IOException | InterruptedException | SQLException | CommandException e) {
+                System.err.println(CommandException.describe(e));
+            }
+            return true;
+        }
+
+        @Override
+        public String toString() {
+            return "  %-8s %s".formatted(usage, help);
+        }
+    }
+
     private Shell() {}
 
     public static void run(Session session) throws IOException, SQLException {
+        run(session, List.of());
+    }
+
+    public static void run(Session session, List<Extra> extras) throws IOException, SQLException {
         try (Terminal terminal = TerminalBuilder.builder().system(true).build()) {
             if (terminal.getSize().getColumns() == 0) {
                 terminal.setSize(USUAL_SIZE);
             }
             var completions = new Completions(session.gateway());
-            LineReader reader = reader(terminal, completions);
+            LineReader reader = reader(terminal, completions, extras);
             terminal.handle(Terminal.Signal.INT, _ -> session.cancel());
             System.err.println("Connected to " + session.gateway().uri() + ". Type help for help.");
             for (boolean more = true; more; completions.forgetNames()) {
                 try {
-                    more = act(reader.readLine("weft:" + session.schema() + "> "), session);
+                    more = act(reader.readLine("weft:" + session.schema() + "> "), session, extras);
                 } catch (UserInterruptException _) {
                     // Ctrl-C while typing drops the text.
                 } catch (EndOfFileException _) {
@@ -57,7 +94,10 @@ public final class Shell {
     }
 
     /** Says whether to go on. */
-    private static boolean act(String input, Session session) throws IOException {
+    private static boolean act(String input, Session session, List<Extra> extras) throws IOException {
+        if (extras.stream().anyMatch(extra -> extra.act(input))) {
+            return true;
+        }
         var command = OWN_COMMAND.matcher(input);
         if (!command.matches()) {
             session.run(input, "");
@@ -65,18 +105,19 @@ public final class Shell {
             session.format(Format.valueOf(command.group(2).toUpperCase(Locale.ROOT)));
         } else if (command.group(1).equalsIgnoreCase("help")) {
             System.err.println(HELP);
+            extras.forEach(System.err::println);
         } else {
             return false;
         }
         return true;
     }
 
-    private static LineReader reader(Terminal terminal, Completions completions) {
+    private static LineReader reader(Terminal terminal, Completions completions, List<Extra> extras) {
         String history =
                 System.getenv().getOrDefault("WEFT_HISTORY", System.getProperty("user.home") + "/.weft_history");
         return LineReaderBuilder.builder()
                 .terminal(terminal)
-                .parser(new UntilSemicolon())
+                .parser(new UntilSemicolon(extras))
                 .completer(completions)
                 .history(new DefaultHistory() {
                     @Override
@@ -94,7 +135,10 @@ public final class Shell {
 
     /** Keeps Enter from ending the input until the last statement is finished. */
     private static final class UntilSemicolon extends DefaultParser {
-        UntilSemicolon() {
+        private final List<Extra> extras;
+
+        UntilSemicolon(List<Extra> extras) {
+            this.extras = extras;
             setEscapeChars(null);
         }
 
@@ -102,6 +146,7 @@ public final class Shell {
         public ParsedLine parse(String line, int cursor, ParseContext context) {
             if (context == ParseContext.ACCEPT_LINE
                     && !OWN_COMMAND.matcher(line).matches()
+                    && extras.stream().noneMatch(extra -> extra.matcher(line).matches())
                     && !Statements.split(line).unfinished().isEmpty()) {
                 throw new EOFError(-1, -1, "unfinished statement");
             }

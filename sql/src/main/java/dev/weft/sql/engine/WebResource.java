@@ -5,6 +5,7 @@ import static io.trino.server.security.ResourceSecurity.AccessType.AUTHENTICATED
 import static jakarta.ws.rs.core.MediaType.TEXT_PLAIN;
 import static java.util.stream.Collectors.toMap;
 
+import jakarta.ws.rs.core.StreamingOutput;
 import com.google.common.collect.Maps;
 import com.google.inject.Inject;
 import com.google.inject.Module;
@@ -51,6 +52,7 @@ public final class WebResource {
         return binder -> {
             binder.bind(Services.class).toInstance(services);
             jaxrsBinder(binder).bind(WebResource.class);
+            jaxrsBinder(binder).bindInstance(new PublicPages(extensions));
         };
     }
 
@@ -88,7 +90,7 @@ public final class WebResource {
         try {
             WebService.Response response = service.answer(
                     new WebService.Request(request.getMethod(), path.subList(2, path.size()), parameters, user, body));
-            return Response.ok(response.body(), response.contentType()).build();
+            return ok(response).build();
         } catch (IOException | RuntimeException e) {
             return Response.status(
                             e instanceof AccessDeniedException
@@ -98,5 +100,10 @@ public final class WebResource {
                     .type(TEXT_PLAIN)
                     .build();
         }
+    }
+
+    static Response.ResponseBuilder ok(WebService.Response response) {
+        StreamingOutput body = response.body().writer()::writeTo;
+        return Response.ok(body, response.contentType()).header(HttpHeaders.CONTENT_LENGTH, response.body().length());
     }
 }

@@ -37,6 +37,15 @@ public interface Extension {
         return List.of();
     }
 
+    /**
+     * A static page that gateways serve to anyone, without a sign-in. Called for every GET, so it must be quick.
+     *
+     * @param path without its first slash
+     */
+    default Optional<WebService.Response> page(String path) {
+        return Optional.empty();
+    }
+
     /** Called once on each gateway, before it accepts clients. */
     default void gatewayStarted(Queries queries) {}
 }

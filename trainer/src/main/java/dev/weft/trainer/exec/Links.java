@@ -89,7 +89,7 @@ final class Links {
 
     private void receive(Link link, int peer) throws IOException {
         inbound.put(link, new Watch(peer));
-        Meter.Share share = meter.share(Activity.RECEIVING);
+        Meter.Share share = meter.receiving();
         while (true) {
             Envelope envelope = link.read(pool);
             for (List<Integer> branch : Relay.branches(envelope.onward())) {
@@ -117,7 +117,7 @@ final class Links {
             Session session = handshake.initiate(channel, address.nodeId());
             Link.greet(session, new Link.Greeting(spec.id(), spec.self()));
             Link link = new Link(session, spec.peers().size());
-            Meter.Share share = meter.share(Activity.SENDING);
+            Meter.Share share = meter.sendingTo(address.nodeId());
             while (true) {
                 Envelope envelope = outbox.poll(1, TimeUnit.SECONDS);
                 if (envelope == null) {

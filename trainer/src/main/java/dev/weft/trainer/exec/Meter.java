@@ -1,5 +1,7 @@
 package dev.weft.trainer.exec;
 
+import java.util.function.LongConsumer;
+import java.util.HashMap;
 import dev.weft.planner.schedule.Pace;
 import dev.weft.planner.schedule.Work;
 import java.lang.management.GarbageCollectorMXBean;
@@ -21,10 +23,11 @@ final class Meter {
     private final long startMicros = System.currentTimeMillis() * 1000;
     private final long collectorMillisBefore = collectorMillis();
     private final long[] nanos = new long[Activity.values().length];
-    private final long[] bytes = new long[Activity.values().length];
+    private final Map<String, Long> bytesSentTo = new HashMap<>();
     private final List<Stopwatch> computing = new ArrayList<>();
     private final Deque<TraceEvent> trace = new ArrayDeque<>();
     private double flops;
+    private long bytesReceived;
     private long iterations;
 
     /** Times the jobs of one worker. */
@@ -76,9 +79,11 @@ final class Meter {
     /** Charges all of a link thread's processor time to one activity. */
     final class Share {
         private final Activity activity;
+        private final LongConsumer count;
         private long processor = THREADS.getCurrentThreadCpuTime();
 
-        private Share(Activity activity) {
+        private Share(Activity activity, LongConsumer count) {
+            this.count = count;
             this.activity = activity;
         }
 
@@ -86,7 +91,7 @@ final class Meter {
             long now = THREADS.getCurrentThreadCpuTime();
             synchronized (Meter.this) {
                 nanos[activity.ordinal()] += now - processor;
-                bytes[activity.ordinal()] += moved;
+                count.accept(moved);
             }
             processor = now;
         }
@@ -100,8 +105,12 @@ final class Meter {
         return computing.getLast();
     }
 
-    Share share(Activity activity) {
-        return new Share(activity);
+    Share sendingTo(String peer) {
+        return new Share(Activity.SENDING, bytes -> bytesSentTo.merge(peer, bytes, Long::sum));
+    }
+
+    Share receiving() {
+        return new Share(Activity.RECEIVING, bytes -> bytesReceived += bytes);
     }
 
     synchronized void add(Activity activity, long spentNanos) {
@@ -128,8 +137,8 @@ final class Meter {
                 iterations,
                 seconds,
                 flops,
-                bytes[Activity.SENDING.ordinal()],
-                bytes[Activity.RECEIVING.ordinal()],
+                Map.copyOf(bytesSentTo),
+                bytesReceived,
                 peakMemoryBytes);
     }
 

@@ -1,5 +1,6 @@
 package dev.weft.trainer.exec;
 
+import java.util.HashMap;
 import java.util.EnumMap;
 import java.util.Map;
 
@@ -8,6 +9,7 @@ import java.util.Map;
  *
  * @param seconds summed over threads: processor time, but elapsed time for waiting, being displaced and commits
  * @param flops of the products
+ * @param bytesSentTo by the id of the node that they went to
  */
 public record Profile(
         double elapsedSeconds,
@@ -15,12 +17,16 @@ public record Profile(
         long iterations,
         Map<Activity, Double> seconds,
         double flops,
-        long bytesSent,
+        Map<String, Long> bytesSentTo,
         long bytesReceived,
         long peakMemoryBytes) {
 
     public double seconds(Activity activity) {
         return seconds.getOrDefault(activity, 0.0);
+    }
+
+    public long bytesSent() {
+        return bytesSentTo.values().stream().mapToLong(Long::longValue).sum();
     }
 
     /** Elapsed time in which the node had work of its own to do. */
@@ -31,13 +37,15 @@ public record Profile(
     public Profile since(Profile earlier) {
         Map<Activity, Double> spent = new EnumMap<>(Activity.class);
         seconds.forEach((activity, time) -> spent.put(activity, time - earlier.seconds(activity)));
+        Map<String, Long> sent = new HashMap<>(bytesSentTo);
+        earlier.bytesSentTo.forEach((peer, bytes) -> sent.merge(peer, -bytes, Long::sum));
         return new Profile(
                 elapsedSeconds - earlier.elapsedSeconds,
                 threads,
                 iterations - earlier.iterations,
                 spent,
                 flops - earlier.flops,
-                bytesSent - earlier.bytesSent,
+                sent,
                 bytesReceived - earlier.bytesReceived,
                 peakMemoryBytes);
     }

@@ -20,6 +20,9 @@ public record Version(
         Optional<Float> loss,
         long job,
         FileRef manifest) {
+    /** In place of a job, for a version that was imported. */
+    public static final long NO_JOB = 0;
+
     public Version withManifest(FileRef other) {
         return new Version(number, committedAt, fingerprint, minCopies, bytes, loss, job, other);
     }

@@ -77,7 +77,7 @@ public final class JobTables implements TableProvider {
 
     @Override
     public List<String> tables(StatementScope scope, String schema) {
-        return List.of("jobs", "placement", "trace");
+        return List.of("jobs", "placement", "traffic", "trace");
     }
 
     @Override
@@ -93,6 +93,7 @@ public final class JobTables implements TableProvider {
                         _ -> access.viewer(scope.user()).isAdministrator()
                                 ? TraceTable.rows(training.timelines())
                                 : List.of()));
+            case "traffic" -> Optional.of(TrafficTable.of(training, () -> access.viewer(scope)));
             default -> Optional.empty();
         };
     }

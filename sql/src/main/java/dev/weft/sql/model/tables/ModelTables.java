@@ -173,7 +173,7 @@ public final class ModelTables implements TableProvider {
                             recipe.model().options().learningRate(),
                             version.loss().map(Float::doubleValue).orElse(null),
                             version.bytes(),
-                            version.job());
+                            version.job() == Version.NO_JOB ? null : version.job());
                 })
                 .toList();
     }

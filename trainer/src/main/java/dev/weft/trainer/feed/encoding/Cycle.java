@@ -12,6 +12,10 @@ public enum Cycle {
         this.days = days;
     }
 
+    public double days() {
+        return days;
+    }
+
     /** The angle of a moment, given in days since 1970. */
     double angle(double moment) {
         double turns = moment / days;

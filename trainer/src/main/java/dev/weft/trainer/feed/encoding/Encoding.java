@@ -53,6 +53,25 @@ public record Encoding(
         return names;
     }
 
+    /** For weights that were learned under another encoding of the same columns. */
+    public Encoding withFeaturesOf(Encoding other) {
+        if (!outline().equals(other.outline())) {
+            throw new EncodingException(
+                    "These weights were trained on %s, but the model has %s".formatted(other.outline(), outline()));
+        }
+        return new Encoding(other.features, target, id, rows, skippedRows, storedRows);
+    }
+
+    private List<String> outline() {
+        List<String> outline = new ArrayList<>();
+        features.forEach(feature -> outline.add(
+                feature.column() + " " + feature.getClass().getSimpleName().toLowerCase(Locale.ROOT)));
+        if (target.orElse(null) instanceof Target.Classes classes) {
+            outline.add("classes " + classes.values());
+        }
+        return outline;
+    }
+
     public List<Input> inputs() {
         List<Input> inputs = new ArrayList<>();
         for (Feature feature : features) {

@@ -2,7 +2,7 @@ package dev.weft.trainer.score.metrics;
 
 /** A classifier's output for one row. */
 public final class Probabilities {
-    private static final double SUM_TOLERANCE = 1e-3;
+    public static final double SUM_TOLERANCE = 1e-3;
 
     private Probabilities() {}
 

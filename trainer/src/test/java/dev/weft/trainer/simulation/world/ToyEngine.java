@@ -169,7 +169,7 @@ final class ToyEngine implements Engine {
                     iterations,
                     Map.of(Activity.WAITING, (world.now() - startedAt) / 1e10),
                     0,
-                    0,
+                    Map.of(),
                     0,
                     0);
         }
