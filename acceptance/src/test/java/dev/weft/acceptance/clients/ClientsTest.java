@@ -84,7 +84,7 @@ final class ClientsTest {
                 PreparedStatement train = connection.prepareStatement(TRAIN);
                 PreparedStatement read = connection.prepareStatement("SELECT block FROM sides.weights WHERE layer = ?");
                 PreparedStatement score = connection.prepareStatement(
-                        "SELECT prediction FROM TABLE(predict(model => ?, input => TABLE(SELECT ? AS x)))")) {
+                        "WITH one AS (SELECT ? AS x) SELECT prediction FROM TABLE(predict(?, TABLE(one)))")) {
             insert.setLong(1, 100);
             insert.setString(2, "right");
             insert.addBatch();
@@ -99,10 +99,10 @@ final class ClientsTest {
             assertThat(blocks.next()).isTrue();
             assertThat((byte[]) blocks.getObject("block")).hasSize(12 + 8 * 2 * Float.BYTES);
 
-            score.setString(1, "sides");
-            score.setInt(2, -70);
+            score.setString(2, "sides");
+            score.setInt(1, -70);
             assertThat(values(score.executeQuery(), "prediction")).containsExactly("left");
-            score.setInt(2, 70);
+            score.setInt(1, 70);
             assertThat(values(score.executeQuery(), "prediction")).containsExactly("right");
             assertThatThrownBy(create::executeUpdate).hasMessageContaining("Model 'sides' already exists");
         }

@@ -29,7 +29,7 @@ final class ConsoleTest {
                 page.await("#loss", "at iteration");
                 String earlier = page.text("#loss small");
                 Await.until("the curve grows", () -> !page.text("#loss small").equals(earlier));
-                page.await("#plan", "Frames.*weights\\[4], 256 x 16");
+                page.await("#plan", "250 frames.*4 of 4 nodes");
                 page.await("#map", "tiles on \\d nodes.*weights\\[2] 256×256.*B/s over \\d+ links");
                 page.screenshot("training");
             } finally {

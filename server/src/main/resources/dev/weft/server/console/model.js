@@ -10,6 +10,7 @@ export class ModelView {
   #loss;
   #open = true;
   #plannedFor;
+  #jobNodes = 0;
 
   constructor(client, name) {
     this.name = name;
@@ -21,7 +22,9 @@ export class ModelView {
   }
 
   follow(jobs) {
-    this.#loss.follow(jobs.find(job => job.model === this.name && job.ended_at == null));
+    const job = jobs.find(each => each.model === this.name && each.ended_at == null);
+    this.#jobNodes = job?.nodes || this.#jobNodes;
+    this.#loss.follow(job);
   }
 
   async refresh(nodes) {
@@ -55,13 +58,15 @@ export class ModelView {
 
   /** Planning for hundreds of nodes takes the gateway seconds, so it is asked again only if their number changes. */
   async #plan(nodesUp) {
-    if (this.#plannedFor === nodesUp) {
+    const cluster = `${this.#jobNodes} of ${nodesUp}`;
+    if (this.#plannedFor === cluster) {
       return;
     }
-    this.#plannedFor = nodesUp;
-    const text = await this.#client.run(`EXPLAIN TRAIN MODEL ${quoted(this.name)} FOR 1000 ITERATIONS`)
+    this.#plannedFor = cluster;
+    const options = this.#jobNodes ? `WITH (nodes = ${this.#jobNodes})` : '';
+    const text = await this.#client.run(`EXPLAIN TRAIN MODEL ${quoted(this.name)} FOR 1000 ITERATIONS ${options}`)
       .then(result => result.rows[0][0], error => error.message);
-    if (this.#open) {
+    if (this.#open && this.#plannedFor === cluster) {
       find('#plan pre').textContent = text;
     }
   }
