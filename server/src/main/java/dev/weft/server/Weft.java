@@ -1,7 +1,5 @@
 package dev.weft.server;
 
-import dev.weft.server.exchange.ImportCommand;
-import dev.weft.server.exchange.ExportCommand;
 import dev.weft.server.admin.CredentialsCommand;
 import dev.weft.server.admin.DrainCommand;
 import dev.weft.server.admin.RecoverCommand;
@@ -10,6 +8,8 @@ import dev.weft.server.admin.StatusCommand;
 import dev.weft.server.cli.CommandException;
 import dev.weft.server.cli.Size;
 import dev.weft.server.demo.DemoCommand;
+import dev.weft.server.exchange.ExportCommand;
+import dev.weft.server.exchange.ImportCommand;
 import dev.weft.server.load.LoadCommand;
 import dev.weft.server.local.LocalCommand;
 import dev.weft.server.node.NodeCommand;

@@ -42,7 +42,8 @@ final class ClientsTest {
     static void makeATable() {
         cluster = LocalCluster.shared();
         sql = cluster.connectToNewSchema(SCHEMA);
-        sql.execute("CREATE TABLE points AS SELECT x, if(x < 0, 'left', 'right') AS side FROM UNNEST(sequence(-99, 99)) t(x)");
+        sql.execute(
+                "CREATE TABLE points AS SELECT x, if(x < 0, 'left', 'right') AS side FROM UNNEST(sequence(-99, 99)) t(x)");
     }
 
     @AfterEach
@@ -72,7 +73,11 @@ final class ClientsTest {
     @Test
     void theNpmClient() {
         Path folder = Distribution.sourceRoot().resolve("acceptance/src/test/node");
-        Stream<String> start = Stream.of("node", folder.resolve("run-sql.js").toString(), cluster.server(2).toString(), SCHEMA);
+        Stream<String> start = Stream.of(
+                "node",
+                folder.resolve("run-sql.js").toString(),
+                cluster.server(2).toString(),
+                SCHEMA);
         assertTranscript(Command.run(Stream.concat(start, SESSION.stream()).toList(), Map.of("no_proxy", "*")));
     }
 
@@ -82,7 +87,8 @@ final class ClientsTest {
         try (PreparedStatement insert = connection.prepareStatement("INSERT INTO points VALUES (?, ?)");
                 PreparedStatement create = connection.prepareStatement(CREATE);
                 PreparedStatement train = connection.prepareStatement(TRAIN);
-                PreparedStatement read = connection.prepareStatement("SELECT block FROM sides.weights WHERE layer = ?");
+                PreparedStatement read =
+                        connection.prepareStatement("SELECT block FROM sides.weights WHERE layer = ?");
                 PreparedStatement score = connection.prepareStatement(
                         "WITH one AS (SELECT ? AS x) SELECT prediction FROM TABLE(predict(?, TABLE(one)))")) {
             insert.setLong(1, 100);
@@ -109,12 +115,14 @@ final class ClientsTest {
 
         DatabaseMetaData metadata = connection.getMetaData();
         assertThat(values(metadata.getCatalogs(), "TABLE_CAT")).contains("weft", "tpch");
-        assertThat(values(metadata.getSchemas("weft", null), "TABLE_SCHEM")).contains("main", SCHEMA, "sides", "system");
+        assertThat(values(metadata.getSchemas("weft", null), "TABLE_SCHEM"))
+                .contains("main", SCHEMA, "sides", "system");
         assertThat(values(metadata.getTables("weft", "sides", "%", null), "TABLE_NAME"))
                 .contains("weights", "biases", "versions", "history", "inputs");
         assertThat(values(metadata.getColumns("weft", SCHEMA, "points", "%"), "TYPE_NAME"))
                 .containsExactly("bigint", "varchar(5)");
-        assertThat(values(metadata.getColumns("weft", null, "%", "block"), "TYPE_NAME")).containsOnly("matrix");
+        assertThat(values(metadata.getColumns("weft", null, "%", "block"), "TYPE_NAME"))
+                .containsOnly("matrix");
         assertThat(values(metadata.getTypeInfo(), "TYPE_NAME")).contains("matrix");
     }
 

@@ -21,7 +21,8 @@ final class DemoTest {
             assertThat(Double.parseDouble(find("accuracy.*\\n[-+]+\\n +([0-9.]+)", tour)))
                     .isGreaterThan(0.85);
             assertThat(tour).contains("Killed node 2");
-            assertThat(Long.parseLong(find("The job was at iteration (\\d+)", tour))).isBetween(1L, 999L);
+            assertThat(Long.parseLong(find("The job was at iteration (\\d+)", tour)))
+                    .isBetween(1L, 999L);
             assertThat(find("with a crash: +(\\w{16})", tour)).isEqualTo(find("undisturbed: +(\\w{16})", tour));
             String dir = find("a process of its own, in (\\S+)", tour);
             assertThat(Path.of(dir)).doesNotExist();

@@ -1,6 +1,7 @@
 package dev.weft.acceptance.console;
 
 import dev.weft.harness.Await;
+import dev.weft.harness.PortRange;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -20,6 +21,7 @@ import org.openqa.selenium.logging.LogType;
 
 /** Debian's Chromium, headless, on one page. Elements are named by CSS selectors. */
 public final class Browser implements AutoCloseable {
+    private final PortRange ports = PortRange.claim(1);
     private final ChromeDriver driver;
 
     public Browser(String url) {
@@ -31,6 +33,7 @@ public final class Browser implements AutoCloseable {
         driver = new ChromeDriver(
                 new ChromeDriverService.Builder()
                         .usingDriverExecutable(new File("/usr/bin/chromedriver"))
+                        .usingPort(ports.first())
                         .build(),
                 options);
         driver.get(url);
@@ -49,7 +52,7 @@ public final class Browser implements AutoCloseable {
                 text -> text.matches("(?s).*" + regex + ".*"));
     }
 
-    public int count(String selector) {
+    int count(String selector) {
         return driver.findElements(By.cssSelector(selector)).size();
     }
 
@@ -59,7 +62,7 @@ public final class Browser implements AutoCloseable {
         field.sendKeys(keys);
     }
 
-    public void runSql(String sql) {
+    void runSql(String sql) {
         type("#sql textarea", sql, Keys.chord(Keys.CONTROL, Keys.ENTER));
     }
 
@@ -92,5 +95,6 @@ public final class Browser implements AutoCloseable {
     @Override
     public void close() {
         driver.quit();
+        ports.close();
     }
 }

@@ -39,8 +39,10 @@ final class ConsoleTest {
             page.await("#versions", (String) sql.value("SELECT max_by(fingerprint, version) FROM watched.versions"));
             assertThat(page.count("#map .node")).isEqualTo(4);
             assertThat(page.count("#map .node .tile")).isEqualTo(2 * page.count("#map .model .tile"));
-            // In a pipeline, the batch's 256 x 256 activations or their errors leave every node, as 14 bits or more each.
-            assertThat(sql.column("SELECT sum(bytes_per_iteration) FROM system.traffic WHERE model = 'watched' GROUP BY sender"))
+            // In a pipeline, activations or their errors leave every node.
+            assertThat(
+                            sql.column(
+                                    "SELECT sum(bytes_per_iteration) FROM system.traffic WHERE model = 'watched' GROUP BY sender"))
                     .hasSize(4)
                     .allMatch(bytes -> (double) bytes > 10_000);
 
@@ -51,7 +53,6 @@ final class ConsoleTest {
             page.runSql("SELECT nonsense");
             page.await("#sql .outcome", "line 1:8: Column 'nonsense' cannot be resolved");
             assertThat(page.errors()).isEmpty();
-            sql.execute("DROP MODEL watched");
         }
     }
 
@@ -69,8 +70,7 @@ final class ConsoleTest {
                             const picture = document.querySelector('#map svg').getBoundingClientRect();
                             return [...document.querySelectorAll('#map .card')].map(card => card.getBoundingClientRect())
                               .filter(card => card.width >= 12 && card.right <= picture.right && card.bottom <= picture.bottom)
-                              .length"""))
-                    .isEqualTo(400L);
+                              .length""")).isEqualTo(400L);
             page.screenshot("400-nodes");
 
             page.pointAt("#map .node:nth-of-type(150)");

@@ -30,8 +30,8 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 final class DocumentsTest {
     private static final Path ROOT = Distribution.sourceRoot();
-    private static final Pattern GIVEN_OR_BLOCK =
-            Pattern.compile("(?ms)^<!-- given: (?<given>[\\w, ]+) -->|^(?<skip><!-- not run[^\\n]*\\n+)?```sql\\n(?<sql>.*?)^```");
+    private static final Pattern GIVEN_OR_BLOCK = Pattern.compile(
+            "(?ms)^<!-- given: (?<given>[\\w, ]+) -->|^(?<skip><!-- not run[^\\n]*\\n+)?```sql\\n(?<sql>.*?)^```");
     private static final Pattern END_OF_STATEMENT = Pattern.compile("(?m);[ \\t]*(--.*)?$");
     private static final Pattern LINK = Pattern.compile("]\\((?!\\w+:)([^)#\\s]+)[^)]*\\)");
 
@@ -40,14 +40,15 @@ final class DocumentsTest {
     void theSqlRuns(Path document) throws IOException {
         String schema = "document_" + document.toString().toLowerCase().replaceAll("\\W", "_");
         try (Sql sql = LocalCluster.shared().connectToNewSchema(schema)) {
-            List<Object> others = sql.column("SHOW MODELS");
             try {
                 for (String statement : statementsOf(document)) {
-                    assertThatCode(() -> sql.run(statement)).as("%s: %s", document, statement).doesNotThrowAnyException();
+                    assertThatCode(() -> sql.run(statement))
+                            .as("%s: %s", document, statement)
+                            .doesNotThrowAnyException();
                 }
             } finally {
                 // Models belong to no schema, and the next document may use the same names.
-                sql.column("SHOW MODELS").stream().filter(model -> !others.contains(model)).forEach(model -> {
+                sql.column("SHOW MODELS").forEach(model -> {
                     sql.run("STOP TRAINING " + model);
                     sql.run("DROP MODEL " + model);
                 });
@@ -89,7 +90,8 @@ final class DocumentsTest {
 
     private static List<String> statementsOf(Path document) throws IOException {
         List<String> scripts = new ArrayList<>();
-        for (MatchResult match : GIVEN_OR_BLOCK.matcher(read(document)).results().toList()) {
+        for (MatchResult match :
+                GIVEN_OR_BLOCK.matcher(read(document)).results().toList()) {
             if (match.group("given") != null) {
                 for (String name : match.group("given").split(", *")) {
                     scripts.add(Resources.toString(Resources.getResource("givens/" + name + ".sql"), UTF_8));

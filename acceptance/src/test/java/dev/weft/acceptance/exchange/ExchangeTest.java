@@ -60,8 +60,7 @@ final class ExchangeTest {
     }
 
     @AfterAll
-    static void dropModels() {
-        Stream.of("exported", "imported", "handmade").forEach(model -> sql.execute("DROP MODEL IF EXISTS " + model));
+    static void disconnect() {
         sql.close();
     }
 
@@ -89,7 +88,8 @@ final class ExchangeTest {
 
         sql.execute(program.formatted("amount", "regression"));
         sql.execute("TRAIN MODEL handmade FOR 2 ITERATIONS");
-        float[] actual = (float[]) OnnxFile.run(export("handmade", "regression.onnx"), rawColumns()).get("prediction");
+        float[] actual = (float[]) OnnxFile.run(export("handmade", "regression.onnx"), rawColumns())
+                .get("prediction");
         assertClose(actual, predict("handmade", "").stream().map(List::getFirst).toList());
     }
 
@@ -153,7 +153,8 @@ final class ExchangeTest {
         assertRefused(importFile(header.formatted("[2, 1]"), half, two), "ends too early");
         assertRefused(importFile(header.formatted("[2, 1]"), half, two, nan), "NaN");
         assertThat(sql.rows("SELECT * FROM imported.versions")).isEmpty();
-        assertRefused(cluster.weft("export", "imported", folder.resolve("none.onnx").toString()), "has no version yet");
+        assertRefused(
+                cluster.weft("export", "imported", folder.resolve("none.onnx").toString()), "has no version yet");
         assertThat(folder).isDirectoryNotContaining("glob:**/none*");
 
         importFile(header.formatted("[2, 1]"), half, two, minusThree).orThrow();
@@ -164,20 +165,28 @@ final class ExchangeTest {
     private static Command importFile(String header, short... elements) throws IOException {
         ByteBuffer bytes = ByteBuffer.allocate(Long.BYTES + header.length() + elements.length * Short.BYTES)
                 .order(LITTLE_ENDIAN);
-        bytes.putLong(header.length()).put(header.getBytes(UTF_8)).asShortBuffer().put(elements);
-        return cluster.weft("import", "imported", Files.write(folder.resolve("foreign"), bytes.array()).toString());
+        bytes.putLong(header.length())
+                .put(header.getBytes(UTF_8))
+                .asShortBuffer()
+                .put(elements);
+        return cluster.weft(
+                "import",
+                "imported",
+                Files.write(folder.resolve("foreign"), bytes.array()).toString());
     }
 
     private static Path export(String model, String name, String... options) {
         Path file = folder.resolve(name);
-        String[] arguments = Stream.concat(Stream.of(model, file.toString()), Stream.of(options)).toArray(String[]::new);
+        String[] arguments = Stream.concat(Stream.of(model, file.toString()), Stream.of(options))
+                .toArray(String[]::new);
         cluster.weft("export", arguments).orThrow();
         return file;
     }
 
     private static List<List<Object>> predict(String model, String moreArguments) {
-        return sql.rows("SELECT prediction, probabilities FROM TABLE(predict(model => '%s', input => TABLE(things)%s)) ORDER BY id"
-                .formatted(model, moreArguments));
+        return sql.rows(
+                "SELECT prediction, probabilities FROM TABLE(predict(model => '%s', input => TABLE(things)%s)) ORDER BY id"
+                        .formatted(model, moreArguments));
     }
 
     /** The table as docs/export.md says to pass it. */

@@ -2,10 +2,12 @@ package dev.weft.acceptance.security;
 
 import static dev.weft.acceptance.security.GuardedCluster.passwordOf;
 import static dev.weft.acceptance.security.GuardedCluster.signedInAs;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Throwables;
+import dev.weft.acceptance.console.Browser;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Secret;
 import dev.weft.harness.Command;
@@ -13,8 +15,10 @@ import dev.weft.harness.Distribution;
 import dev.weft.harness.Sql;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -332,6 +336,40 @@ final class GuardedClusterTest {
                                 Map.of("WEFT_PASSWORD", "any"))
                         .err())
                 .contains("is not trusted");
+    }
+
+    @Test
+    void theConsoleAndModelFilesShowAUserOnlyWhatSqlWould() throws IOException {
+        Sql owner = ownerOf("clinic");
+        Sql vera = user("vera", 0);
+        owner.execute(model("triage", "SELECT id, note, amount, late FROM clinic.pay"));
+        owner.run("TRAIN MODEL triage FOR 2 ITERATIONS WITH (nodes = 2)");
+        String file = cluster.dir.resolve("triage.safetensors").toString();
+        Function<String, Command> export = name -> cluster.weft("vera", passwordOf("vera"), "export", "triage", name);
+
+        try (var page = new Browser("https://" + cluster.host + ":" + cluster.port(1))) {
+            page.await("#sign-in", "Password");
+            page.type("[name=user]", "vera");
+            page.type("[name=password]", "a-wrong-guess\n");
+            page.await("#trouble", "Wrong user name or password");
+            page.type("[name=password]", passwordOf("vera") + "\n");
+            page.await("#jobs", "No jobs yet");
+            assertThat(vera.rows("SELECT * FROM weft.system.traffic")).isEmpty();
+            assertThat(export.apply(file).err()).contains("Access Denied");
+
+            owner.execute("GRANT SELECT ON MODEL triage TO vera");
+            page.await("#jobs", "triage finished");
+            page.await("#map", "version 2");
+            assertThat(page.text("#trouble")).isEmpty();
+        }
+        export.apply(file).orThrow();
+        assertThat(Files.readString(Path.of(file), ISO_8859_1))
+                .contains("weights.1")
+                .doesNotContain(CANARY);
+        assertThat(export.apply(file + ".onnx").err()).contains("Access Denied");
+        assertThat(cluster.weft("vera", passwordOf("vera"), "import", "triage", file)
+                        .err())
+                .contains("Access Denied");
     }
 
     @Test

@@ -2,8 +2,6 @@ package dev.weft.server.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.Base64;
-import java.net.http.HttpRequest;
 import com.google.common.base.Throwables;
 import io.airlift.security.pem.PemReader;
 import java.io.IOException;
@@ -11,11 +9,13 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.Base64;
 import java.util.Optional;
 import java.util.Properties;
 import javax.net.ssl.SSLContext;

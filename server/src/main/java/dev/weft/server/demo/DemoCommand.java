@@ -65,7 +65,9 @@ public final class DemoCommand implements Callable<Integer> {
     private static void stayOpen(Gateway gateway, Session session, Mischief mischief)
             throws IOException, InterruptedException, SQLException {
         if (!ProgressBar.isTerminal()) {
-            System.out.printf("The console is at %1$s, and weft sql --server %1$s opens a shell. Ctrl-C ends the cluster.%n", gateway.uri());
+            System.out.printf(
+                    "The console is at %1$s, and weft sql --server %1$s opens a shell. Ctrl-C ends the cluster.%n",
+                    gateway.uri());
             Thread.currentThread().join();
         }
         System.out.printf("Your turn. Open the console at %s, and try any SQL, or:%n", gateway.uri());

@@ -49,7 +49,7 @@ final class Mischief {
         System.out.printf("Training %s, defined exactly as late, on all %d nodes.%n", TWIN, nodes);
         ask(twinDefinition);
         String train = "TRAIN MODEL %s TO VERSION %d".formatted(TWIN, version);
-        String job = ask(train + " WITH (nodes = %d, wait = false)".formatted(nodes), "job_id");
+        String job = ask(train + " WITH (nodes = %d, commit_every = 100, wait = false)".formatted(nodes), "job_id");
         awaitCommit(job);
         kill(nodes - 1);
         System.out.printf(

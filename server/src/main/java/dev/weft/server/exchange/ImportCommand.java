@@ -24,7 +24,8 @@ public final class ImportCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         var contents = HttpRequest.BodyPublishers.ofFile(file);
         try (var transfer = new Transfer(gateway.gateway())) {
-            String fingerprint = Transfer.text(transfer.send(transfer.request("safetensors", model, null).PUT(contents)));
+            String fingerprint = Transfer.text(
+                    transfer.send(transfer.request("safetensors", model, null).PUT(contents)));
             System.out.printf("Committed version 0 of %s, with fingerprint %s%n", model, fingerprint);
         }
         return 0;

@@ -1,16 +1,16 @@
 package dev.weft.server.node;
 
-import dev.weft.server.console.Console;
-import dev.weft.sql.exchange.ModelFiles;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.Settings;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.server.cli.Size;
+import dev.weft.server.console.Console;
 import dev.weft.sql.access.Access;
 import dev.weft.sql.access.AccessExtension;
 import dev.weft.sql.engine.Engine;
 import dev.weft.sql.engine.EngineSettings;
 import dev.weft.sql.engine.guard.Exposure;
+import dev.weft.sql.exchange.ModelFiles;
 import dev.weft.sql.extension.Extension;
 import dev.weft.sql.feed.FeedExtension;
 import dev.weft.sql.generate.Generators;

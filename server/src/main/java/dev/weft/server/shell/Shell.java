@@ -1,13 +1,13 @@
 package dev.weft.server.shell;
 
 import dev.weft.server.cli.CommandException;
-import java.util.regex.Matcher;
-import java.util.List;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Instant;
+import java.util.List;
 import java.util.Locale;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jline.reader.EOFError;
 import org.jline.reader.EndOfFileException;
@@ -43,7 +43,8 @@ public final class Shell {
         }
 
         private Matcher matcher(String input) {
-            return Pattern.compile("(?i)\\s*" + usage.replace(" N", "\\s+(\\d{1,9})") + "\\s*;?\\s*").matcher(input);
+            return Pattern.compile("(?i)\\s*" + usage.replace(" N", "\\s+(\\d{1,9})") + "\\s*;?\\s*")
+                    .matcher(input);
         }
 
         /** Says whether the input was this command. */

@@ -6,6 +6,7 @@ import {showJobs, showNodes} from './tables.js';
 
 const JOBS_MILLIS = 1000;
 const OTHERS_MILLIS = 3000;
+const OVERDUE_MILLIS = 5000;
 
 /** However slow or large the cluster, a loop of queries rests twice as long as it has waited, up to this. */
 const REST_MILLIS_MAX = 15_000;
@@ -17,11 +18,17 @@ function report(subject, error) {
   find('#trouble').textContent = [...troubles.values()].find(Boolean) ?? '';
 }
 
+/** The panel with the subject's name is dimmed while what it shows may be out of date. */
 async function poll(subject, millis, refresh) {
+  const markStale = stale => find('#' + subject).classList.toggle('stale', stale);
   while (true) {
     const start = performance.now();
     if (!document.hidden) {
-      await refresh().then(() => report(subject), error => report(subject, error));
+      const overdue = setTimeout(markStale, OVERDUE_MILLIS, true);
+      const error = await refresh().catch(failure => failure);
+      clearTimeout(overdue);
+      markStale(error != null);
+      report(subject, error);
     }
     await pause(Math.min(REST_MILLIS_MAX, Math.max(millis, 2 * (performance.now() - start))));
   }
@@ -51,7 +58,7 @@ async function signIn() {
 
 const client = await signIn();
 const chooser = find('#model select');
-let nodes = [];
+let nodes;
 let jobs = [];
 let view;
 
@@ -85,7 +92,7 @@ async function refreshModel() {
     chooser.value = model.model;
     find('#model small').textContent =
       `${model.state}; ${count(model.inputs)} inputs${model.label ? `, predicts ${model.label}` : ''}`;
-    await view.refresh(nodes);
+    await view.refresh(nodes ?? await client.rows('SELECT * FROM system.nodes'));
   }
 }
 
@@ -95,6 +102,5 @@ openSqlBox(client.fork());
 chooser.onchange = () => location.hash = encodeURIComponent(chooser.value);
 window.onhashchange = () => refreshModel().catch(error => report('model', error));
 poll('jobs', JOBS_MILLIS, refreshJobs);
-await refreshNodes().catch(error => report('nodes', error));
 poll('nodes', OTHERS_MILLIS, refreshNodes);
 poll('model', OTHERS_MILLIS, refreshModel);

@@ -6,7 +6,6 @@ import jakarta.ws.rs.HttpMethod;
 import jakarta.ws.rs.container.ContainerRequestContext;
 import jakarta.ws.rs.container.ContainerRequestFilter;
 import jakarta.ws.rs.container.PreMatching;
-import jakarta.ws.rs.core.Response;
 import java.util.List;
 
 /** Serves the extensions' {@linkplain Extension#page pages}, ahead of any sign-in and of Trino's own page at the root. */

@@ -5,7 +5,6 @@ import static io.trino.server.security.ResourceSecurity.AccessType.AUTHENTICATED
 import static jakarta.ws.rs.core.MediaType.TEXT_PLAIN;
 import static java.util.stream.Collectors.toMap;
 
-import jakarta.ws.rs.core.StreamingOutput;
 import com.google.common.collect.Maps;
 import com.google.inject.Inject;
 import com.google.inject.Module;
@@ -24,6 +23,7 @@ import jakarta.ws.rs.core.Context;
 import jakarta.ws.rs.core.HttpHeaders;
 import jakarta.ws.rs.core.PathSegment;
 import jakarta.ws.rs.core.Response;
+import jakarta.ws.rs.core.StreamingOutput;
 import jakarta.ws.rs.core.UriInfo;
 import java.io.IOException;
 import java.io.InputStream;
@@ -104,6 +104,7 @@ public final class WebResource {
 
     static Response.ResponseBuilder ok(WebService.Response response) {
         StreamingOutput body = response.body().writer()::writeTo;
-        return Response.ok(body, response.contentType()).header(HttpHeaders.CONTENT_LENGTH, response.body().length());
+        return Response.ok(body, response.contentType())
+                .header(HttpHeaders.CONTENT_LENGTH, response.body().length());
     }
 }

@@ -48,7 +48,8 @@ final class Export {
         long offset = 0;
         for (Parameter parameter : parameters) {
             if (!parameter.optimizers()) {
-                List<Long> shape = List.of((long) parameter.shape().rows(), (long) parameter.shape().cols());
+                List<Long> shape = List.of((long) parameter.shape().rows(), (long)
+                        parameter.shape().cols());
                 tensors.add(new Safetensors.Tensor(parameter.name(), Safetensors.Element.F32, shape, offset));
                 pieces.add(elements(parameter));
                 offset += parameter.shape().bytes();

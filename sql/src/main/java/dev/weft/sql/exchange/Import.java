@@ -56,7 +56,8 @@ record Import(ClusterNode cluster, Store store, Feeds feeds) {
         if (!format.equals(Export.FORMAT)) {
             throw invalid("This file is in Weft's format %s, which needs a newer Weft", format);
         }
-        return Optional.ofNullable(head.metadata().get(Export.ENCODING_KEY)).map(json -> Json.read(json, Encoding.class));
+        return Optional.ofNullable(head.metadata().get(Export.ENCODING_KEY))
+                .map(json -> Json.read(json, Encoding.class));
     }
 
     /** Weights mean nothing under other means and categories than those that they were trained with. */
@@ -97,7 +98,8 @@ record Import(ClusterNode cluster, Store store, Feeds feeds) {
             }
             long rows = parameter.shape().rows();
             long cols = parameter.shape().cols();
-            if (!tensor.shape().equals(List.of(rows, cols)) && !(rows == 1 && tensor.shape().equals(List.of(cols)))) {
+            if (!tensor.shape().equals(List.of(rows, cols))
+                    && !(rows == 1 && tensor.shape().equals(List.of(cols)))) {
                 throw invalid(
                         "The model needs '%s' to be %s, inputs by outputs, not %s",
                         tensor.name(), List.of(rows, cols), tensor.shape());
@@ -105,7 +107,8 @@ record Import(ClusterNode cluster, Store store, Feeds feeds) {
             matched.put(tensor, parameter);
         }
         if (!wanted.isEmpty()) {
-            throw invalid("The file lacks the tensor '%s'", wanted.keySet().iterator().next());
+            throw invalid(
+                    "The file lacks the tensor '%s'", wanted.keySet().iterator().next());
         }
         return matched;
     }

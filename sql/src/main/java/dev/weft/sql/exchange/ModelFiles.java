@@ -33,7 +33,8 @@ import java.util.OptionalLong;
  * PUT /weft/models/v1/safetensors?model=NAME
  * </pre>
  */
-public record ModelFiles(ClusterNode cluster, Store store, Feeds feeds, Access access) implements Extension, WebService {
+public record ModelFiles(ClusterNode cluster, Store store, Feeds feeds, Access access)
+        implements Extension, WebService {
     public static final String PATH = "/weft/models/v1";
 
     private static final long DRAINED_BYTES_MAX = 1L << 30;
@@ -80,10 +81,14 @@ public record ModelFiles(ClusterNode cluster, Store store, Feeds feeds, Access a
         Viewer.require(viewer.may(Privilege.SELECT, object), "select from " + object);
         String number = request.parameters().get("version");
         Version version = Versions.get(
-                viewer.snapshot(), model, number == null ? OptionalLong.empty() : OptionalLong.of(Long.parseLong(number)));
-        Optional<Encoding> encoding = viewer.seesSourceOf(model) ? Optional.of(model.encoding(store)) : Optional.empty();
+                viewer.snapshot(),
+                model,
+                number == null ? OptionalLong.empty() : OptionalLong.of(Long.parseLong(number)));
+        Optional<Encoding> encoding =
+                viewer.seesSourceOf(model) ? Optional.of(model.encoding(store)) : Optional.empty();
         Viewer.require(
-                !onnx || encoding.isPresent(), "export the inputs of " + object + " without the right to read its source");
+                !onnx || encoding.isPresent(),
+                "export the inputs of " + object + " without the right to read its source");
         Export export = new Export(store, model, version);
         return onnx ? export.onnx(encoding.orElseThrow()) : export.safetensors(encoding);
     }

@@ -61,7 +61,8 @@ record Safetensors(List<Tensor> tensors, Map<String, String> metadata) {
         }
         List<Tensor> tensors = new ArrayList<>();
         Map<String, String> metadata = new HashMap<>();
-        for (var entry : Json.MAPPER.readTree(readFully(in, (int) length).array()).properties()) {
+        for (var entry :
+                Json.MAPPER.readTree(readFully(in, (int) length).array()).properties()) {
             if (entry.getKey().equals(METADATA)) {
                 entry.getValue().forEachEntry((key, value) -> metadata.put(key, value.asText()));
             } else {
@@ -84,7 +85,8 @@ record Safetensors(List<Tensor> tensors, Map<String, String> metadata) {
         ObjectNode header = Json.MAPPER.createObjectNode();
         metadata.forEach(header.putObject(METADATA)::put);
         for (Tensor tensor : tensors) {
-            ObjectNode entry = header.putObject(tensor.name()).put("dtype", tensor.element().name());
+            ObjectNode entry = header.putObject(tensor.name())
+                    .put("dtype", tensor.element().name());
             tensor.shape().forEach(entry.putArray("shape")::add);
             entry.putArray("data_offsets").add(tensor.offset()).add(tensor.offset() + tensor.bytes());
         }
@@ -92,7 +94,11 @@ record Safetensors(List<Tensor> tensors, Map<String, String> metadata) {
         int padded = Math.ceilDiv(json.length, Long.BYTES) * Long.BYTES;
         byte[] head = new byte[Long.BYTES + padded];
         Arrays.fill(head, (byte) ' ');
-        return ByteBuffer.wrap(head).order(LITTLE_ENDIAN).putLong(padded).put(json).array();
+        return ByteBuffer.wrap(head)
+                .order(LITTLE_ENDIAN)
+                .putLong(padded)
+                .put(json)
+                .array();
     }
 
     private static Tensor tensor(String name, JsonNode entry) {
@@ -101,8 +107,10 @@ record Safetensors(List<Tensor> tensors, Map<String, String> metadata) {
                 .filter(known -> known.name().equals(type))
                 .findFirst()
                 .orElseThrow(() -> invalid("Tensor '%s' is of type %s, not F64, F32, F16 or BF16", name, type));
-        List<Long> shape = entry.path("shape").valueStream().map(JsonNode::asLong).toList();
-        return new Tensor(name, element, shape, entry.path("data_offsets").path(0).asLong(-1));
+        List<Long> shape =
+                entry.path("shape").valueStream().map(JsonNode::asLong).toList();
+        return new Tensor(
+                name, element, shape, entry.path("data_offsets").path(0).asLong(-1));
     }
 
     private static ByteBuffer readFully(InputStream in, int length) throws IOException {

@@ -59,7 +59,8 @@ final class VersionWriter implements AutoCloseable {
                 startFile();
             }
             try (Arena arena = Arena.ofConfined()) {
-                Matrix values = Matrix.allocate(arena, band.rows().length(), band.cols().length());
+                Matrix values =
+                        Matrix.allocate(arena, band.rows().length(), band.cols().length());
                 rows.fill(values);
                 file.add(parameter.slot(), band, values);
             }
@@ -73,11 +74,14 @@ final class VersionWriter implements AutoCloseable {
         List<Tile> tiles = parts.stream().flatMap(part -> part.tiles().stream()).toList();
         Coverage.check(initial, tiles);
         StoredFile manifest = store.writeManifest(
-                lease, Placement.modelVersion(), Contents.of(tiles, History.EMPTY).toManifest());
+                lease,
+                Placement.modelVersion(),
+                Contents.of(tiles, History.EMPTY).toManifest());
         return new Version(
                 0,
                 Instant.now(),
-                HexFormat.of().toHexDigits(parts.stream().mapToLong(Part::fingerprint).sum()),
+                HexFormat.of()
+                        .toHexDigits(parts.stream().mapToLong(Part::fingerprint).sum()),
                 Stream.concat(parts.stream().map(Part::stored), Stream.of(manifest))
                         .mapToInt(stored -> Set.copyOf(stored.machines()).size())
                         .min()
@@ -94,7 +98,8 @@ final class VersionWriter implements AutoCloseable {
     }
 
     private void startFile() {
-        Placement anywhere = Placement.modelVersion().byKey(ThreadLocalRandom.current().nextLong());
+        Placement anywhere =
+                Placement.modelVersion().byKey(ThreadLocalRandom.current().nextLong());
         file = new PartWriter(store.create(lease, anywhere), block, stage);
         fileBytes = 0;
     }

@@ -1,7 +1,5 @@
 package dev.weft.trainer.exec;
 
-import java.util.function.LongConsumer;
-import java.util.HashMap;
 import dev.weft.planner.schedule.Pace;
 import dev.weft.planner.schedule.Work;
 import java.lang.management.GarbageCollectorMXBean;
@@ -11,8 +9,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 
 /** Accounts for a run's time and bytes, and keeps a trace of its latest operations. */
 final class Meter {

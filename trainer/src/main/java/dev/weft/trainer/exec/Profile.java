@@ -1,7 +1,7 @@
 package dev.weft.trainer.exec;
 
-import java.util.HashMap;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.Map;
 
 /**

@@ -32,7 +32,8 @@ final class Formulas {
             case Formula.Constant(float value) -> graph.scalar(value);
             case Formula.Parameter(int index) -> graph.scalar((float) parameters[index]);
             case Formula.Unary(var function, var operand) -> unary(function, translate(operand));
-            case Formula.Binary(var function, var left, var right) -> binary(function, translate(left), translate(right));
+            case Formula.Binary(var function, var left, var right) ->
+                binary(function, translate(left), translate(right));
             case Formula.Random _ ->
                 throw ModelException.invalid("ONNX cannot repeat the random numbers that this model's PREDICT draws");
         };

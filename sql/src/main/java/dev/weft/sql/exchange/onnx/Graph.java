@@ -123,7 +123,9 @@ final class Graph {
         for (Object dimension : dimensions) {
             shape.add(
                     1,
-                    dimension instanceof Integer size ? new Proto().add(1, size) : new Proto().add(2, (String) dimension));
+                    dimension instanceof Integer size
+                            ? new Proto().add(1, size)
+                            : new Proto().add(2, (String) dimension));
         }
         Proto tensor = new Proto().add(1, type.code).add(2, shape);
         return new Proto().add(1, name).add(2, new Proto().add(1, tensor));

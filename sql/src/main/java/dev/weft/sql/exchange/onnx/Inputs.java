@@ -30,9 +30,11 @@ record Inputs(Graph graph) {
                 scaled(graph.input(vector.column(), DOUBLE, ROWS, vector.width()), vector.elements());
             case Feature.Moment moment -> moment(moment);
             case Feature.Category category -> {
-                String positions = graph.longs(LongStream.range(0, category.width()).toArray());
+                String positions =
+                        graph.longs(LongStream.range(0, category.width()).toArray());
                 yield graph.cast(
-                        graph.apply("Equal", positionOf(column(category, STRING), category.values()), positions), FLOAT);
+                        graph.apply("Equal", positionOf(column(category, STRING), category.values()), positions),
+                        FLOAT);
             }
             case Feature.Bag bag -> bag(bag);
         };

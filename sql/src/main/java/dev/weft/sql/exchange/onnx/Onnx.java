@@ -78,8 +78,9 @@ public final class Onnx {
 
     private String elementwise(Operator.Apply apply) {
         List<String> inputs = apply.inputs().stream().map(values::get).toList();
-        double[] parameters =
-                apply.parameters().stream().mapToDouble(scalar -> scalar.at(iteration)).toArray();
+        double[] parameters = apply.parameters().stream()
+                .mapToDouble(scalar -> scalar.at(iteration))
+                .toArray();
         String result = new Formulas(graph, inputs, parameters).translate(apply.formula());
         Shape shape = apply.shape();
         if (apply.inputs().stream().anyMatch(input -> shapeOf(input).equals(shape))) {
@@ -118,9 +119,8 @@ public final class Onnx {
         String least = graph.apply("ReduceMin", Map.of("axes", List.of(1)), rows);
         String miss = graph.apply("Abs", graph.apply("Sub", reduce(Fold.SUM, 1, rows), graph.scalar(1)));
         String areLogits = graph.apply(
-                "Or",
-                graph.apply("Less", least, graph.scalar(0)),
-                graph.apply("Greater", miss, graph.scalar((float) Probabilities.SUM_TOLERANCE)));
+                "Or", graph.apply("Less", least, graph.scalar(0)), graph.apply("Greater", miss, graph.scalar((float)
+                        Probabilities.SUM_TOLERANCE)));
         return graph.apply("Where", areLogits, graph.apply("Softmax", rows), rows);
     }
 

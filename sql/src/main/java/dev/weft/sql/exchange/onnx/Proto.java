@@ -30,7 +30,10 @@ final class Proto {
     }
 
     Proto add(int field, Body value) {
-        varint((long) field << 3 | LENGTH_DELIMITED).varint(value.length()).pieces.add(value);
+        varint((long) field << 3 | LENGTH_DELIMITED)
+                .varint(value.length())
+                .pieces
+                .add(value);
         return this;
     }
 

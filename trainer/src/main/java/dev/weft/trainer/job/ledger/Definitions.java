@@ -2,14 +2,14 @@ package dev.weft.trainer.job.ledger;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import dev.weft.cluster.membership.Member;
-import dev.weft.trainer.model.ModelException;
-import dev.weft.trainer.version.Version;
-import dev.weft.trainer.version.Recipe;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
+import dev.weft.cluster.membership.Member;
 import dev.weft.trainer.model.Model;
+import dev.weft.trainer.model.ModelException;
 import dev.weft.trainer.model.Models;
+import dev.weft.trainer.version.Recipe;
+import dev.weft.trainer.version.Version;
 import dev.weft.trainer.version.Versions;
 
 /** How models are created, altered and dropped. None of it may happen to a model that is being trained. */
@@ -51,7 +51,8 @@ public final class Definitions {
 
     public static void requireUntrained(Snapshot snapshot, Model model) {
         if (Versions.latest(snapshot, model).isPresent()) {
-            throw ModelException.invalid("Model '%s' already has a version; CREATE OR REPLACE it to start afresh", model.name());
+            throw ModelException.invalid(
+                    "Model '%s' already has a version; CREATE OR REPLACE it to start afresh", model.name());
         }
     }
 
