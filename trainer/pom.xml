@@ -23,5 +23,10 @@
       <groupId>dev.weft</groupId>
       <artifactId>weft-store</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.cronutils</groupId>
+      <artifactId>cron-utils</artifactId>
+      <version>9.2.1</version>
+    </dependency>
   </dependencies>
 </project>

@@ -21,6 +21,7 @@ import dev.weft.sql.operate.Operations;
 import dev.weft.sql.score.ScoreExtension;
 import dev.weft.store.Store;
 import dev.weft.store.node.StoreNode;
+import dev.weft.trainer.job.Scheduler;
 import dev.weft.trainer.job.Training;
 import dev.weft.trainer.score.Scorers;
 import io.airlift.log.Logger;
@@ -48,16 +49,20 @@ final class Node implements AutoCloseable {
         extensions.add(new Operations(cluster.membership(), store, access));
         extensions.add(new Generators());
         extensions.add(own(new Loading(store, access)));
-        var feed = new FeedExtension(cluster, store, settings.directory());
+        var scorers = own(new Scorers(cluster, store, resources.threads(), resources.scoringBytes()));
+        var feed = new FeedExtension(cluster, store, scorers, settings.directory());
         extensions.add(feed);
-        extensions.add(
-                new ScoreExtension(own(new Scorers(cluster, store, resources.threads(), resources.scoringBytes()))));
-        var training = own(new Training(cluster, store, feed.feeds(), resources.threads(), resources.trainingBytes()));
+        extensions.add(new ScoreExtension(scorers));
+        var training = own(new Training(
+                cluster, store, feed.feeds(), feed.validator(), resources.threads(), resources.trainingBytes()));
         extensions.add(new ModelExtension(cluster, store, feed.feeds(), training, access));
         extensions.add(new ModelFiles(cluster, store, feed.feeds(), access));
         extensions.add(new MatrixExtension());
         extensions.add(new Console());
         own(Engine.start(cluster, store, access, EngineSettings.of(settings.directory(), exposure), extensions));
+        if (cluster.self().gateway()) {
+            own(new Scheduler(cluster.catalog(), training));
+        }
     }
 
     /** Returns when the node serves. If it cannot, the process is expected to end. */

@@ -9,6 +9,8 @@ import dev.weft.sql.feed.exact.RealAggregates;
 import dev.weft.store.Store;
 import dev.weft.trainer.feed.Feeds;
 import dev.weft.trainer.feed.spool.ClusterFeeds;
+import dev.weft.trainer.score.Scorers;
+import dev.weft.trainer.score.Validator;
 import io.trino.spi.Plugin;
 import java.nio.file.Path;
 import java.util.List;
@@ -20,8 +22,8 @@ public final class FeedExtension implements Extension {
     private final ClusterFeeds feeds;
     private final List<TableFunction> functions;
 
-    public FeedExtension(ClusterNode node, Store store, Path nodeDirectory) {
-        feeds = new ClusterFeeds(node, store, nodeDirectory.resolve("feed"), database);
+    public FeedExtension(ClusterNode node, Store store, Scorers scorers, Path nodeDirectory) {
+        feeds = new ClusterFeeds(node, store, scorers, nodeDirectory.resolve("feed"), database);
         functions = List.of(
                 new ScanFunction(node.self().id(), feeds.scanner(), database::runningScan),
                 new TrainingBatchFunction(
@@ -29,6 +31,10 @@ public final class FeedExtension implements Extension {
     }
 
     public Feeds feeds() {
+        return feeds;
+    }
+
+    public Validator validator() {
         return feeds;
     }
 

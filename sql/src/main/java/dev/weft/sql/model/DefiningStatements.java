@@ -7,7 +7,9 @@ import static io.trino.spi.type.DoubleType.DOUBLE;
 import static io.trino.spi.type.TimestampWithTimeZoneType.TIMESTAMP_TZ_MILLIS;
 import static io.trino.spi.type.VarcharType.VARCHAR;
 
+import dev.weft.algebra.Program;
 import dev.weft.algebra.ProgramException;
+import dev.weft.algebra.Step;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.Snapshot;
@@ -90,7 +92,9 @@ final class DefiningStatements {
             return List.of();
         }
         Encoding encoding = feeds.fit(
-                freeze(source, before, create.query()), definition.options().encoding());
+                        freeze(source, before, create.query()),
+                        definition.options().encoding())
+                .holdingOut(definition.options().holdout());
         try (OpenLease open = store.openLease("CREATE MODEL " + create.model())) {
             FileRef file = store.write(open.lease(), Placement.table(), ByteBuffer.wrap(Json.toBytes(encoding)))
                     .ref();
@@ -98,6 +102,7 @@ final class DefiningStatements {
                     file, encoding.featureWidth(), encoding.labelWidth(), encoding.rows(), encoding.skippedRows());
             Model model = new Model(create.model(), UUID.randomUUID().toString(), Instant.now(), definition, inputs);
             bind(model, create.program());
+            checkValidation(model);
             decide(
                     catalog,
                     snapshot -> isWanted(create, snapshot)
@@ -155,6 +160,23 @@ final class DefiningStatements {
             Optional<Location> location = written.map(program -> program.locate(e.line(), e.column()));
             throw new TrinoException(GENERIC_USER_ERROR, location, e.problem(), e);
         }
+    }
+
+    private static void checkValidation(Model model) {
+        if (model.options().validation().isEmpty()) {
+            return;
+        }
+        Program program = model.program();
+        boolean predictsLabel = program.scoring(0, 1)
+                .filter(step -> widthOf(step) == model.inputs().labelWidth())
+                .isPresent();
+        if (!predictsLabel || program.step(program.steadyFrom()).result().isEmpty()) {
+            throw ModelException.invalid("Option 'holdout' needs a label, a LOSS, and a PREDICT of the label's shape");
+        }
+    }
+
+    private static int widthOf(Step scoring) {
+        return scoring.operators().get(scoring.result().orElseThrow()).shape().cols();
     }
 
     List<List<Object>> alter(Statement.AlterModel alter) {

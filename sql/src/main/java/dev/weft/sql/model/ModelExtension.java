@@ -37,6 +37,7 @@ public final class ModelExtension implements Extension {
 
     private final DefiningStatements defining;
     private final TrainingStatements training;
+    private final ScheduleStatements schedules;
     private final Explanations explanations;
     private final List<TableProvider> tables;
     private final ModelGuard guard;
@@ -45,6 +46,7 @@ public final class ModelExtension implements Extension {
         this.guard = new ModelGuard(access);
         this.defining = new DefiningStatements(cluster.catalog(), store, feeds, access);
         this.training = new TrainingStatements(training);
+        this.schedules = new ScheduleStatements(cluster.catalog(), access);
         this.explanations = new Explanations(training, this.training);
         this.tables = List.of(new ModelTables(store), new JobTables(cluster.catalog(), store, training, access));
     }
@@ -72,6 +74,9 @@ public final class ModelExtension implements Extension {
                 new ModelCommand(List.of(), context -> defining.create(create, context));
             case Statement.AlterModel alter -> new ModelCommand(List.of(), _ -> defining.alter(alter));
             case Statement.DropModel drop -> new ModelCommand(List.of(), _ -> defining.drop(drop));
+            case Statement.SetSchedule set -> new ModelCommand(List.of(), context -> schedules.set(set, context));
+            case Statement.DropSchedule drop -> new ModelCommand(List.of(), _ -> schedules.drop(drop));
+            case Statement.ShowSchedules _ -> new ModelCommand(ScheduleStatements.SCHEDULES, schedules::show);
             case Statement.ShowModels _ -> new ModelCommand(DefiningStatements.MODELS, defining::showModels);
             case Statement.ShowCreateModel show ->
                 new ModelCommand(DefiningStatements.TEXT, context -> defining.showCreate(show, context));

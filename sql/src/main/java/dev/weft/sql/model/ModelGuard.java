@@ -38,7 +38,10 @@ record ModelGuard(Access access) {
             case Statement.Explain explain ->
                 checkTrainer(viewer, explain.train().model());
             case Statement.ShowCreateModel show -> checkReader(viewer, show.model());
-            case Statement.ShowModels _ -> {}
+            case Statement.SetSchedule set -> check(viewer, set.train().model(), "schedule", viewer::manages);
+case Statement.DropSchedule drop -> check(viewer, drop.model(), "schedule", viewer::manages);
+case Statement.ShowSchedules _ -> {}
+case Statement.ShowModels _ -> {}
         }
     }
 

@@ -24,6 +24,7 @@ import dev.weft.trainer.job.protocol.Timeline;
 import dev.weft.trainer.job.steering.Status;
 import dev.weft.trainer.model.Model;
 import dev.weft.trainer.model.Models;
+import dev.weft.trainer.score.Validator;
 import dev.weft.trainer.version.Damage;
 import dev.weft.trainer.version.Version;
 import dev.weft.trainer.version.Versions;
@@ -34,6 +35,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.Semaphore;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** Training on one node: agents if it computes, and drivers if it is a gateway. The methods are for gateways. */
 public final class Training implements AutoCloseable {
@@ -54,12 +56,18 @@ public final class Training implements AutoCloseable {
     private final Optional<Drivers> drivers;
 
     /** @param memoryBytes what this node may spend on training */
-    public Training(ClusterNode cluster, Store store, Feeds feeds, int threads, long memoryBytes) {
-        this(cluster, store, feeds, () -> Agents.listen(cluster), threads, memoryBytes);
+    public Training(ClusterNode cluster, Store store, Feeds feeds, Validator validator, int threads, long memoryBytes) {
+        this(cluster, store, feeds, validator, () -> Agents.listen(cluster), threads, memoryBytes);
     }
 
     public Training(
-            ClusterNode cluster, Store store, Feeds feeds, Supplier<Engine> engine, int threads, long memoryBytes) {
+            ClusterNode cluster,
+            Store store,
+            Feeds feeds,
+            Validator validator,
+            Supplier<Engine> engine,
+            int threads,
+            long memoryBytes) {
         this.cluster = cluster;
         this.store = store;
         this.feeds = feeds;
@@ -67,16 +75,17 @@ public final class Training implements AutoCloseable {
         this.agents = cluster.self().computes()
                 ? Optional.of(new Agents(cluster, store, feeds, engine.get(), threads, memoryBytes))
                 : Optional.empty();
-        this.drivers =
-                cluster.self().gateway() ? Optional.of(new Drivers(cluster, store, feeds, layouts)) : Optional.empty();
+        this.drivers = cluster.self().gateway()
+                ? Optional.of(new Drivers(cluster, store, feeds, validator, layouts))
+                : Optional.empty();
     }
 
     /** Returns once the job is in the catalog. It trains on the source as it is now. */
     public Receipt submit(String name, Order order) {
-        Receipt receipt = record(name, order);
+        Receipt receipt = submit(name, order, UnaryOperator.identity());
         // A job of no iterations computes a lost version again, or says that it cannot.
         return receipt instanceof AlreadyThere(var latest) && isLost(latest)
-                ? record(name, order.withExtent(new Order.Iterations(0)))
+                ? submit(name, order.withExtent(new Order.Iterations(0)), UnaryOperator.identity())
                 : receipt;
     }
 
@@ -88,7 +97,8 @@ public final class Training implements AutoCloseable {
         }
     }
 
-    private Receipt record(String name, Order order) {
+    /** @param rider adds to the transaction that records the job */
+    public Receipt submit(String name, Order order, UnaryOperator<Transaction.Builder> rider) {
         try (PinnedSnapshot pin = store.pin()) {
             Model model = Models.get(pin.snapshot(), name);
             Optional<Receipt> earlier = alreadyOrdered(pin.snapshot(), model, order);
@@ -102,7 +112,7 @@ public final class Training implements AutoCloseable {
                     cluster.catalog(),
                     snapshot -> alreadyOrdered(snapshot, model, order).isPresent()
                             ? Transaction.on(snapshot).build()
-                            : pin.guard(Jobs.submit(snapshot, Jobs.draft(snapshot, model, order, source)))
+                            : rider.apply(pin.guard(Jobs.submit(snapshot, Jobs.draft(snapshot, model, order, source))))
                                     .build());
             return alreadyOrdered(decidedAt, model, order)
                     .orElseGet(() -> new Accepted(Jobs.draft(decidedAt, model, order, source)));

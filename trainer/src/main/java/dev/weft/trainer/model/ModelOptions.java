@@ -9,6 +9,7 @@ import dev.weft.algebra.language.StandardNetwork.Optimizer;
 import dev.weft.algebra.language.StandardNetwork.Task;
 import dev.weft.planner.layout.Geometry;
 import dev.weft.trainer.feed.encoding.EncodingOptions;
+import dev.weft.trainer.feed.encoding.Holdout;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,7 @@ public record ModelOptions(
         long seed,
         SortedMap<String, Double> classWeights,
         boolean standardize,
+        Optional<Validation> validation,
         int keepVersions,
         String geometry) {
     private static final List<String> NAMES = List.of(
@@ -49,6 +51,10 @@ public record ModelOptions(
             "dropout",
             "class_weights",
             "standardize",
+            "holdout",
+            "validate_every",
+            "patience",
+            "min_delta",
             "keep_versions",
             "geometry");
 
@@ -56,8 +62,15 @@ public record ModelOptions(
             List.of("hidden", "activation", "optimizer", "weight_decay", "dropout");
 
     /** The rest would change the shape or the meaning of the weights, or the encoding. */
-    private static final List<String> ALTERABLE =
-            List.of("learning_rate", "weight_decay", "dropout", "keep_versions", "geometry");
+    private static final List<String> ALTERABLE = List.of(
+            "learning_rate",
+            "weight_decay",
+            "dropout",
+            "validate_every",
+            "patience",
+            "min_delta",
+            "keep_versions",
+            "geometry");
 
     private static final int BATCH_SIZE_MAX = 1 << 20;
     private static final int KEEP_VERSIONS_MAX = 10_000;
@@ -79,6 +92,7 @@ public record ModelOptions(
                 values.integer("seed").orElse(0L),
                 values.weights("class_weights"),
                 values.flag("standardize").orElse(true),
+                Validation.from(values),
                 values.count("keep_versions", KEEP_VERSIONS_MAX).orElse(3),
                 geometry(values.text("geometry").orElse("")));
         for (String name : OF_THE_NETWORK) {
@@ -134,6 +148,7 @@ public record ModelOptions(
             values.put("class_weights", classWeights);
         }
         values.put("standardize", standardize);
+        validation.ifPresent(checks -> checks.addTo(values));
         values.put("keep_versions", (long) keepVersions);
         values.put("geometry", geometry);
         return values;
@@ -162,8 +177,13 @@ public record ModelOptions(
                 seed,
                 classWeights,
                 standardize,
+                validation,
                 keepVersions,
                 geometry);
+    }
+
+    public Optional<Holdout> holdout() {
+        return validation.map(checks -> new Holdout(checks.holdout(), seed));
     }
 
     public EncodingOptions encoding() {

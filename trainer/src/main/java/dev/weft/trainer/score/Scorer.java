@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 
 /** Scores rows with one version of a model. It is thread-safe. */
 public final class Scorer {
@@ -63,25 +64,30 @@ public final class Scorer {
 
     /** Predicts every row, in order. An interrupt ends it early. */
     public void score(FeatureEncoder encoder, Rows rows, Predictions predictions) {
-        for (int first = 0; first < rows.size(); first += chunkRows) {
+        score(rows.size(), row -> encoder.encode(rows, row), predictions);
+    }
+
+    /** @param inputs the encoded features of each row */
+    public void score(int rows, IntFunction<float[]> inputs, Predictions predictions) {
+        for (int first = 0; first < rows; first += chunkRows) {
             if (Thread.currentThread().isInterrupted()) {
                 throw new CancellationException("Scoring was cancelled");
             }
-            Span chunk = new Span(first, Math.min(rows.size(), first + chunkRows));
+            Span chunk = new Span(first, Math.min(rows, first + chunkRows));
             // Rows do not affect each other, so padding to a few sizes saves binding the program for every size.
             int padded = Math.max(CHUNK_ROWS_MIN, Integer.highestOneBit(2 * chunk.length() - 1));
             forward(padded)
                     .run(
                             weights,
                             version + 1,
-                            features -> encode(encoder, rows, chunk, features),
+                            features -> encode(inputs, chunk, features),
                             result -> report(result, chunk, predictions));
         }
     }
 
-    private static void encode(FeatureEncoder encoder, Rows rows, Span chunk, Matrix features) {
+    private static void encode(IntFunction<float[]> inputs, Span chunk, Matrix features) {
         for (int row = 0; row < chunk.length(); row++) {
-            float[] encoded = encoder.encode(rows, chunk.from() + row);
+            float[] encoded = inputs.apply(chunk.from() + row);
             MemorySegment.copy(
                     encoded, 0, features.data(), ValueLayout.JAVA_FLOAT, features.byteOffset(row, 0), encoded.length);
         }

@@ -15,10 +15,10 @@ import java.util.stream.Stream;
 
 /** What a version's manifest says. Any node can read it, and through it any part of the version. */
 public record Contents(int format, List<Tile> tiles, History history) {
-    private static final int FORMAT = 1;
+    private static final int FORMAT = 2;
 
     public Contents {
-        checkArgument(format == FORMAT, "This version is stored in format %s, which needs a newer Weft", format);
+        checkArgument(format == FORMAT, "This version is stored in format %s, which this release cannot read", format);
         tiles = List.copyOf(tiles);
     }
 

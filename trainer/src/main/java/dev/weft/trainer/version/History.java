@@ -8,6 +8,7 @@ import dev.weft.store.UnreadableFileException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The loss of every iteration up to a version. The latest are in the version's manifest, so that most commits write no
@@ -18,7 +19,8 @@ public record History(List<Segment> segments, List<Loss> recent) {
     public static final History EMPTY = new History(List.of(), List.of());
 
     private static final int RECENT_MAX = 128;
-    private static final int LOSS_BYTES = Long.BYTES + 2 * Float.BYTES;
+    private static final int LOSS_BYTES = Long.BYTES + 3 * Float.BYTES;
+    private static final float NOT_SCORED = -1;
     private static final long MERGED_BYTES_MAX = 1 << 20;
 
     public History {
@@ -26,12 +28,17 @@ public record History(List<Segment> segments, List<Loss> recent) {
         recent = List.copyOf(recent);
     }
 
+    /** Its layout is covered by the format of the {@link Contents} that name it. */
     public record Segment(FileRef file, long firstIteration, long lastIteration) {
         public List<Loss> read(Store store) {
             ByteBuffer bytes = ByteBuffer.wrap(store.readAll(file));
             List<Loss> losses = new ArrayList<>();
             while (bytes.hasRemaining()) {
-                losses.add(new Loss(bytes.getLong(), bytes.getFloat(), bytes.getFloat()));
+                losses.add(new Loss(
+                        bytes.getLong(),
+                        bytes.getFloat(),
+                        bytes.getFloat(),
+                        Optional.of(bytes.getFloat()).filter(loss -> loss != NOT_SCORED)));
             }
             return losses;
         }
@@ -59,8 +66,10 @@ public record History(List<Segment> segments, List<Loss> recent) {
             // Merging is only tidiness, and must not hold up a commit.
         }
         ByteBuffer bytes = ByteBuffer.allocate(loose.size() * LOSS_BYTES);
-        loose.forEach(
-                loss -> bytes.putLong(loss.iteration()).putFloat(loss.value()).putFloat(loss.seconds()));
+        loose.forEach(loss -> bytes.putLong(loss.iteration())
+                .putFloat(loss.value())
+                .putFloat(loss.seconds())
+                .putFloat(loss.heldOut().orElse(NOT_SCORED)));
         FileRef file = store.write(lease, placement, bytes.flip()).ref();
         sealed.add(
                 new Segment(file, loose.getFirst().iteration(), loose.getLast().iteration()));

@@ -20,4 +20,12 @@ public record Recipe(long after, Model model, Source source) {
                 model.options().seed(),
                 model.options().batchSize());
     }
+
+    /** Whether two recipes train and check alike, on the same rows, so that their held-out losses can be compared. */
+    public boolean isSameCourseAs(Recipe other) {
+        return source.snapshot().equals(other.source.snapshot())
+                && model.definition().program().equals(other.model.definition().program())
+                && model.options().learningRate() == other.model.options().learningRate()
+                && model.options().validation().equals(other.model.options().validation());
+    }
 }

@@ -10,6 +10,7 @@ import java.util.Optional;
  * @param fingerprint of all of the state, however it is tiled
  * @param minCopies the fewest machines on which any of its files was synced when it was committed
  * @param loss of the iteration that made it
+ * @param trend empty without a holdout, and until the first check
  */
 public record Version(
         long number,
@@ -19,11 +20,32 @@ public record Version(
         long bytes,
         Optional<Float> loss,
         long job,
-        FileRef manifest) {
+        FileRef manifest,
+        Optional<Trend> trend) {
     /** In place of a job, for a version that was imported. */
     public static final long NO_JOB = 0;
 
+    public Version(
+            long number,
+            Instant committedAt,
+            String fingerprint,
+            int minCopies,
+            long bytes,
+            Optional<Float> loss,
+            long job,
+            FileRef manifest) {
+        this(number, committedAt, fingerprint, minCopies, bytes, loss, job, manifest, Optional.empty());
+    }
+
+    public Optional<Float> heldOutLoss() {
+        return trend.filter(known -> known.checkedVersion() == number).map(Trend::loss);
+    }
+
+    public Version withTrend(Optional<Trend> other) {
+        return new Version(number, committedAt, fingerprint, minCopies, bytes, loss, job, manifest, other);
+    }
+
     public Version withManifest(FileRef other) {
-        return new Version(number, committedAt, fingerprint, minCopies, bytes, loss, job, other);
+        return new Version(number, committedAt, fingerprint, minCopies, bytes, loss, job, other, trend);
     }
 }

@@ -71,26 +71,33 @@ public final class Versions {
             transaction.put(recipeKey, recipe, recipe.source().files());
         }
         put(transaction, model, version);
-        keepOnly(transaction, model, model.options().keepVersions() - 1, recipe.after());
+        keepOnly(transaction, model, model.options().keepVersions() - 1, version.trend(), recipe.after());
     }
 
     /** Lets go of the versions that the model's {@code keep_versions} no longer covers. */
     public static void trim(Transaction.Builder transaction, Model model) {
         requireUnchanged(transaction, model);
-        keepOnly(transaction, model, model.options().keepVersions(), Long.MAX_VALUE);
+        Optional<Trend> trend = latest(transaction.snapshot(), model).flatMap(Version::trend);
+        keepOnly(transaction, model, model.options().keepVersions(), trend, Long.MAX_VALUE);
     }
 
-    /** Deletes all but the snapshot's latest versions, and the recipes before {@code inUse} that made none of those. */
-    private static void keepOnly(Transaction.Builder transaction, Model model, int count, long inUse) {
+    /** Deletes all but the snapshot's latest versions and the best one, and the recipes before {@code inUse} that made none of those. */
+    private static void keepOnly(
+            Transaction.Builder transaction, Model model, int count, Optional<Trend> trend, long inUse) {
         Snapshot snapshot = transaction.snapshot();
         List<Version> versions = all(snapshot, model);
         int surplus = Math.max(0, versions.size() - count);
-        versions.subList(0, surplus).forEach(old -> transaction.delete(key(model, old.number())));
-        long oldestNeeded = surplus == versions.size()
-                ? inUse
-                : recipe(snapshot, model, versions.get(surplus).number())
-                        .orElseThrow()
-                        .after();
+        long best = trend.map(Trend::bestVersion).orElse(-1L);
+        List<Version> dropped = versions.subList(0, surplus).stream()
+                .filter(old -> old.number() != best)
+                .toList();
+        dropped.forEach(old -> transaction.delete(key(model, old.number())));
+        long oldestNeeded = versions.stream()
+                .filter(version -> !dropped.contains(version))
+                .findFirst()
+                .map(oldest ->
+                        recipe(snapshot, model, oldest.number()).orElseThrow().after())
+                .orElse(inUse);
         for (Entry entry : snapshot.scan(recipePrefix(model))) {
             if (entry.as(Recipe.class).after() < oldestNeeded) {
                 transaction.delete(entry.key());

@@ -5,6 +5,7 @@ import dev.weft.sql.model.syntax.Statement.IfExists;
 import dev.weft.sql.model.syntax.Tokens.Kind;
 import dev.weft.sql.model.syntax.Tokens.Token;
 import dev.weft.trainer.job.ledger.Order;
+import dev.weft.trainer.job.ledger.Timetable;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -48,9 +49,7 @@ public final class Parser {
             return Optional.of(create(IfExists.REPLACE));
         }
         if (tokens.accept("ALTER", "MODEL")) {
-            String model = model();
-            tokens.expect("SET");
-            return Optional.of(new Statement.AlterModel(model, tokens.peek().is("(") ? options() : properties()));
+            return Optional.of(alter(model()));
         }
         if (tokens.accept("DROP", "MODEL")) {
             boolean ifExists = tokens.accept("IF", "EXISTS");
@@ -62,6 +61,9 @@ public final class Parser {
         if (tokens.accept("STOP")) {
             tokens.expect("TRAINING");
             return Optional.of(new Statement.StopTraining(model()));
+        }
+        if (tokens.accept("SHOW", "SCHEDULES")) {
+            return Optional.of(new Statement.ShowSchedules());
         }
         if (tokens.accept("SHOW", "MODELS")) {
             return Optional.of(new Statement.ShowModels());
@@ -80,6 +82,22 @@ public final class Parser {
         Optional<Excerpt> program =
                 tokens.accept("USING", "RECURSIVE") ? Optional.of(tokens.excerpt("a definition")) : Optional.empty();
         return new Statement.CreateModel(model, ifExists, options, query, program);
+    }
+
+    private Statement alter(String model) {
+        if (tokens.accept("DROP", "SCHEDULE")) {
+            return new Statement.DropSchedule(model);
+        }
+        tokens.expect("SET");
+        if (!tokens.accept("SCHEDULE")) {
+            return new Statement.AlterModel(model, tokens.peek().is("(") ? options() : properties());
+        }
+        String cron = tokens.expect(Kind.STRING, "a schedule in quotes, such as '0 22 * * *'")
+                .text();
+        String zone = tokens.accept("AT", "TIME", "ZONE")
+                ? tokens.expect(Kind.STRING, "a time zone in quotes").text()
+                : "UTC";
+        return new Statement.SetSchedule(new Timetable(cron, zone), run(model, true));
     }
 
     private Optional<Statement> explain() {
@@ -116,7 +134,10 @@ public final class Parser {
 
     private Statement.Train train(boolean needsExtent) {
         tokens.expect("MODEL");
-        String model = model();
+        return run(model(), needsExtent);
+    }
+
+    private Statement.Train run(String model, boolean needsExtent) {
         Order.Extent extent;
         if (tokens.accept("TO")) {
             tokens.expect("VERSION");

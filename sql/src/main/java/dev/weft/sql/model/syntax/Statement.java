@@ -1,6 +1,7 @@
 package dev.weft.sql.model.syntax;
 
 import dev.weft.trainer.job.ledger.Order.Extent;
+import dev.weft.trainer.job.ledger.Timetable;
 import io.trino.spi.Location;
 import java.util.Map;
 import java.util.Optional;
@@ -20,6 +21,12 @@ public sealed interface Statement {
     record Explain(Train train, boolean analyze, boolean logical, boolean json) implements Statement {}
 
     record StopTraining(String model) implements Statement {}
+
+    record SetSchedule(Timetable timetable, Train train) implements Statement {}
+
+    record DropSchedule(String model) implements Statement {}
+
+    record ShowSchedules() implements Statement {}
 
     record ShowModels() implements Statement {}
 

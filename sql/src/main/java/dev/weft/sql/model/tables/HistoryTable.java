@@ -24,7 +24,8 @@ final class HistoryTable {
             new ColumnMetadata("iteration", BIGINT),
             new ColumnMetadata("loss", DOUBLE),
             new ColumnMetadata("seconds", DOUBLE),
-            new ColumnMetadata("samples_per_second", DOUBLE));
+            new ColumnMetadata("samples_per_second", DOUBLE),
+            new ColumnMetadata("holdout_loss", DOUBLE));
 
     private static final int PAGE_ROWS = 4096;
 
@@ -61,6 +62,7 @@ final class HistoryTable {
             case "loss" -> (double) loss.value();
             case "seconds" -> (double) loss.seconds();
             case "samples_per_second" -> batchSize / (double) loss.seconds();
+            case "holdout_loss" -> loss.heldOut().map(Float::doubleValue).orElse(null);
             default -> throw new IllegalArgumentException(column);
         };
     }

@@ -1,6 +1,7 @@
 package dev.weft.sql.model.tables;
 
 import static io.trino.spi.type.BigintType.BIGINT;
+import static io.trino.spi.type.BooleanType.BOOLEAN;
 import static io.trino.spi.type.DoubleType.DOUBLE;
 import static io.trino.spi.type.TimestampWithTimeZoneType.TIMESTAMP_TZ_MILLIS;
 import static io.trino.spi.type.VarcharType.VARCHAR;
@@ -20,6 +21,7 @@ import dev.weft.trainer.model.Models;
 import dev.weft.trainer.version.Contents;
 import dev.weft.trainer.version.History;
 import dev.weft.trainer.version.Recipe;
+import dev.weft.trainer.version.Trend;
 import dev.weft.trainer.version.Version;
 import dev.weft.trainer.version.Versions;
 import io.trino.spi.connector.ColumnMetadata;
@@ -53,7 +55,10 @@ public final class ModelTables implements TableProvider {
             new ColumnMetadata("learning_rate", DOUBLE),
             new ColumnMetadata("loss", DOUBLE),
             new ColumnMetadata("bytes", BIGINT),
-            new ColumnMetadata("job_id", BIGINT));
+            new ColumnMetadata("job_id", BIGINT),
+            new ColumnMetadata("holdout_loss", DOUBLE),
+            new ColumnMetadata("best_version", BIGINT),
+            new ColumnMetadata("stopped_early", BOOLEAN));
 
     private static final List<ColumnMetadata> INPUTS = List.of(
             new ColumnMetadata("position", BIGINT),
@@ -173,7 +178,10 @@ public final class ModelTables implements TableProvider {
                             recipe.model().options().learningRate(),
                             version.loss().map(Float::doubleValue).orElse(null),
                             version.bytes(),
-                            version.job() == Version.NO_JOB ? null : version.job());
+                            version.job() == Version.NO_JOB ? null : version.job(),
+                            version.heldOutLoss().map(Float::doubleValue).orElse(null),
+                            version.trend().map(Trend::bestVersion).orElse(null),
+                            version.trend().filter(Trend::stopped).isPresent());
                 })
                 .toList();
     }

@@ -20,7 +20,8 @@ public record Encoding(
         Optional<Id> id,
         long rows,
         long skippedRows,
-        long storedRows) {
+        long storedRows,
+        Optional<Holdout> holdout) {
     /** Stands for rare, unseen and NULL values in {@link #inputs}. */
     public static final String OTHER = "(other)";
 
@@ -34,6 +35,25 @@ public record Encoding(
      * @param category the value, term, element (from 1) or cycle that this input stands for
      */
     public record Input(int position, String column, Optional<String> category, double mean, double scale) {}
+
+    public Encoding(
+            List<Feature> features,
+            Optional<Target> target,
+            Optional<Id> id,
+            long rows,
+            long skippedRows,
+            long storedRows) {
+        this(features, target, id, rows, skippedRows, storedRows, Optional.empty());
+    }
+
+    public Encoding holdingOut(Optional<Holdout> split) {
+        return new Encoding(features, target, id, rows, skippedRows, storedRows, split);
+    }
+
+    /** About how many of the fitted rows are trained on. */
+    public long trainingRows() {
+        return Math.round(rows * (1 - holdout.map(Holdout::share).orElse(0.0)));
+    }
 
     public int featureWidth() {
         return features.stream().mapToInt(Feature::width).sum();

@@ -9,6 +9,7 @@ import dev.weft.trainer.feed.encoding.Roles;
 import dev.weft.trainer.feed.order.Repeats;
 import dev.weft.trainer.feed.order.Shuffle;
 import dev.weft.trainer.feed.order.Window;
+import dev.weft.trainer.score.Scorers;
 import java.util.List;
 
 /**
@@ -18,7 +19,7 @@ import java.util.List;
  */
 public record Scan(String id, Task task) {
     @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "kind")
-    @JsonSubTypes({@Type(Survey.class), @Type(Count.class), @Type(Draw.class)})
+    @JsonSubTypes({@Type(Survey.class), @Type(Count.class), @Type(Draw.class), @Type(Validate.class)})
     public sealed interface Task {
         /** The names of the columns to read, in the order in which the rows must have them. */
         List<String> columns();
@@ -60,6 +61,9 @@ public record Scan(String id, Task task) {
             return encoding.columns();
         }
     }
+
+    /** Scores the held-out rows. */
+    public record Validate(Scorers.Subject subject, List<String> columns) implements Task {}
 
     /** What is spooled of a row. */
     public enum Payload {

@@ -13,6 +13,7 @@ import dev.weft.store.Placement;
 import dev.weft.store.Store;
 import dev.weft.trainer.feed.encoding.Column;
 import dev.weft.trainer.feed.encoding.Rows;
+import dev.weft.trainer.score.Scorers;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -43,6 +44,7 @@ public final class Scanner {
     private record Share(Collector collector, AtomicLong rows) {}
 
     private final Store store;
+    private final Scorers scorers;
     private final Path scratch;
     private final Cache<String, Share> shares = CacheBuilder.newBuilder()
             .concurrencyLevel(1)
@@ -52,7 +54,8 @@ public final class Scanner {
                     removal.getValue().collector().close())
             .build();
 
-    public Scanner(Rpc rpc, Store store, Path scratch) {
+    public Scanner(Rpc rpc, Store store, Scorers scorers, Path scratch) {
+        this.scorers = scorers;
         this.store = store;
         this.scratch = scratch;
         rpc.handleParcels(REPORT, request -> new Parcel<>(null, ByteBuffer.wrap(report(request.value()))));
@@ -83,6 +86,7 @@ public final class Scanner {
     private Collector collector(Scan scan) {
         return switch (scan.task()) {
             case Scan.Survey survey -> new SurveyCollector(survey);
+            case Scan.Validate validate -> new ValidateCollector(validate, scorers);
             case Scan.Count count -> new CountCollector(count);
             case Scan.Draw draw -> new DrawCollector(draw, scratch.resolve("piece-" + UUID.randomUUID()));
         };

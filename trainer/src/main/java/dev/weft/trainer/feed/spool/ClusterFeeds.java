@@ -21,6 +21,11 @@ import dev.weft.trainer.feed.scan.Database;
 import dev.weft.trainer.feed.scan.Findings;
 import dev.weft.trainer.feed.scan.Scan;
 import dev.weft.trainer.feed.scan.Scanner;
+import dev.weft.trainer.score.Scorers;
+import dev.weft.trainer.score.Validator;
+import dev.weft.trainer.score.metrics.Metrics;
+import dev.weft.trainer.version.Recipe;
+import dev.weft.trainer.version.Version;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.ValueLayout;
@@ -33,7 +38,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 
 /** The feed on one node of a cluster. */
-public final class ClusterFeeds implements Feeds {
+public final class ClusterFeeds implements Feeds, Validator {
     /** A statement that waits for a scan should outlast the loss of a node. */
     private static final int ATTEMPTS = 3;
 
@@ -45,7 +50,7 @@ public final class ClusterFeeds implements Feeds {
     private final Scanner scanner;
 
     /** @param scratch a directory for temporary files, which vanish with the process */
-    public ClusterFeeds(ClusterNode node, Store store, Path scratch, Database database) {
+    public ClusterFeeds(ClusterNode node, Store store, Scorers scorers, Path scratch, Database database) {
         this.node = node;
         this.store = store;
         this.database = database;
@@ -55,7 +60,7 @@ public final class ClusterFeeds implements Feeds {
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot create " + scratch, e);
         }
-        scanner = new Scanner(node.rpc(), store, scratch);
+        scanner = new Scanner(node.rpc(), store, scorers, scratch);
     }
 
     public Scanner scanner() {
@@ -92,6 +97,21 @@ public final class ClusterFeeds implements Feeds {
     @Override
     public BatchReader reader() {
         return new SpoolReader(store, scratch);
+    }
+
+    @Override
+    public float heldOutLoss(Recipe recipe, Version version) {
+        Encoding encoding = recipe.model().encoding(store);
+        var task = new Scan.Validate(new Scorers.Subject(recipe.model(), version), encoding.columns());
+        Metrics total = Metrics.empty(encoding.target().orElseThrow());
+        try (Findings findings = Findings.of(node, database, recipe.source(), task)) {
+            findings.forEachReport(Metrics.class, (_, part) -> total.add(part));
+        }
+        if (total.rows() == 0) {
+            throw new FeedException(
+                    "No row of the model's source is held out; it needs more rows, or a larger holdout");
+        }
+        return (float) total.loss();
     }
 
     /** On a gateway: the text of each id in a batch, found by drawing that batch again. */

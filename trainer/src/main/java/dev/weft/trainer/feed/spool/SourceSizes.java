@@ -4,7 +4,9 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.weft.trainer.feed.FeedSpec;
 import dev.weft.trainer.feed.SourceQuery;
+import dev.weft.trainer.feed.encoding.Holdout;
 import dev.weft.trainer.feed.scan.Database;
+import java.util.Optional;
 
 /**
  * Guesses how many rows a source has: as many as when this gateway last counted them, or as when the model was created,
@@ -15,8 +17,14 @@ final class SourceSizes {
 
     private record Size(long rows, long storedRows) {}
 
+    private record Key(SourceQuery query, Optional<Holdout> holdout) {
+        Key(FeedSpec spec) {
+            this(spec.source().query(), spec.encoding().holdout());
+        }
+    }
+
     private final Database database;
-    private final Cache<SourceQuery, Size> counted =
+    private final Cache<Key, Size> counted =
             CacheBuilder.newBuilder().maximumSize(SOURCES_MAX).build();
 
     SourceSizes(Database database) {
@@ -25,15 +33,15 @@ final class SourceSizes {
 
     long guess(FeedSpec spec) {
         long storedRows = database.storedRows(spec.source());
-        Size known = counted.getIfPresent(spec.source().query());
+        Size known = counted.getIfPresent(new Key(spec));
         if (known == null || storedRows == spec.encoding().storedRows()) {
-            known = new Size(spec.encoding().rows(), spec.encoding().storedRows());
+            known = new Size(spec.encoding().trainingRows(), spec.encoding().storedRows());
         }
         double growth = known.storedRows() == 0 ? 1 : (double) storedRows / known.storedRows();
         return Math.max(1, Math.round(known.rows() * growth));
     }
 
     void remember(FeedSpec spec, long rows) {
-        counted.put(spec.source().query(), new Size(rows, database.storedRows(spec.source())));
+        counted.put(new Key(spec), new Size(rows, database.storedRows(spec.source())));
     }
 }

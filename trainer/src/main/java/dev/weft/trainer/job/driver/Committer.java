@@ -11,12 +11,18 @@ import dev.weft.store.StoredFile;
 import dev.weft.trainer.job.ledger.Jobs;
 import dev.weft.trainer.job.protocol.RunId;
 import dev.weft.trainer.job.steering.Command.Commit;
+import dev.weft.trainer.model.ModelException;
+import dev.weft.trainer.model.Validation;
+import dev.weft.trainer.score.Validator;
 import dev.weft.trainer.version.Contents;
 import dev.weft.trainer.version.Coverage;
 import dev.weft.trainer.version.History;
+import dev.weft.trainer.version.Loss;
 import dev.weft.trainer.version.Part;
 import dev.weft.trainer.version.Tile;
+import dev.weft.trainer.version.Trend;
 import dev.weft.trainer.version.Version;
+import io.airlift.log.Logger;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
@@ -27,6 +33,8 @@ import java.util.stream.Stream;
 
 /** Commits an epoch's versions, one at a time, from parts that are already synced. */
 final class Committer {
+    private static final Logger LOG = Logger.get(Committer.class);
+
     /** The manifest and the history are small, and all of the version hangs on them. */
     private static final Placement SMALL_FILES = new Placement(3, Jobs.MACHINES_PER_BLOCK_MIN, OptionalLong.empty());
 
@@ -34,11 +42,16 @@ final class Committer {
 
     private final ClusterNode cluster;
     private final Store store;
+    private final Validator validator;
     private final RunId run;
     private final Footing footing;
     private volatile History history;
+    private volatile Optional<Trend> trend;
 
-    Committer(ClusterNode cluster, Store store, RunId run, Footing footing) {
+    Committer(
+            ClusterNode cluster, Store store, Validator validator, RunId run, Footing footing, Optional<Trend> trend) {
+        this.validator = validator;
+        this.trend = trend;
         this.cluster = cluster;
         this.store = store;
         this.run = run;
@@ -59,7 +72,13 @@ final class Committer {
         List<Tile> tiles =
                 commit.parts().stream().flatMap(part -> part.tiles().stream()).toList();
         Coverage.check(footing.recipe().model().program().step(commit.version()), tiles);
-        history = history.append(commit.losses(), store, lease, SMALL_FILES);
+        Optional<Float> heldOut = footing.restoring().isPresent()
+                ? footing.restoring().get().heldOutLoss()
+                : validate(commit, tiles, lease);
+        List<Loss> losses = commit.losses().stream()
+                .map(loss -> loss.iteration() == commit.version() ? loss.withHeldOut(heldOut) : loss)
+                .toList();
+        history = history.append(losses, store, lease, SMALL_FILES);
         StoredFile manifest = store.writeManifest(
                 lease, SMALL_FILES, Contents.of(tiles, history).toManifest());
 
@@ -67,7 +86,7 @@ final class Committer {
         Snapshot snapshot = cluster.catalog().latest();
         for (int attempt = 1; attempt <= ATTEMPTS_MAX; attempt++) {
             cluster.membership().probeMajority(snapshot);
-            Version version = record(commit, tiles, manifest);
+            Version version = record(commit, tiles, manifest).withTrend(trend);
             Transaction transaction = footing.restoring().isPresent()
                     ? Jobs.restore(snapshot, run, version, lease)
                     : Jobs.commit(snapshot, run, commit.parent(), version, lease);
@@ -78,6 +97,33 @@ final class Committer {
         }
         throw new ClusterException(
                 "The catalog kept changing while version %d was committed".formatted(commit.version()));
+    }
+
+    /** Whether the last commit was the one at which training stops early. */
+    boolean hasConverged() {
+        return trend.filter(Trend::stopped).isPresent();
+    }
+
+    /**
+     * A version is scored before it is committed, so that its record can hold the verdict. No fault can then leave a
+     * version unscored, or let a later one be committed after the one that should have been the last.
+     */
+    private Optional<Float> validate(Commit commit, List<Tile> tiles, Lease lease) {
+        Optional<Validation> rules =
+                footing.recipe().model().options().validation().filter(checks -> checks.isDueAt(commit.version()));
+        if (rules.isEmpty()) {
+            return Optional.empty();
+        }
+        StoredFile draft = store.writeManifest(
+                lease, SMALL_FILES, Contents.of(tiles, History.EMPTY).toManifest());
+        float loss = validator.heldOutLoss(footing.recipe(), record(commit, tiles, draft));
+        if (!Float.isFinite(loss)) {
+            throw ModelException.invalid(
+                    "Training diverged: the held-out loss is NaN or infinite at iteration %d", commit.version());
+        }
+        trend = Optional.of(Trend.after(trend, commit.version(), loss, rules.get()));
+        LOG.info("Job %d has a held-out loss of %s at version %d", run.job(), loss, commit.version());
+        return Optional.of(loss);
     }
 
     private Version record(Commit commit, List<Tile> tiles, StoredFile manifest) {

@@ -25,6 +25,8 @@ import dev.weft.trainer.job.steering.Steering;
 import dev.weft.trainer.job.steering.Worker;
 import dev.weft.trainer.model.Model;
 import dev.weft.trainer.model.ModelException;
+import dev.weft.trainer.score.Validator;
+import dev.weft.trainer.version.Trend;
 import dev.weft.trainer.version.Version;
 import io.airlift.log.Logger;
 import java.time.Duration;
@@ -56,6 +58,7 @@ final class Driver implements AutoCloseable {
 
     private final ClusterNode cluster;
     private final Store store;
+    private final Validator validator;
     private final Layouts layouts;
     private final Job job;
     private final Sampler sampler;
@@ -73,7 +76,8 @@ final class Driver implements AutoCloseable {
     private volatile long epoch;
     private volatile boolean closed;
 
-    Driver(ClusterNode cluster, Store store, Feeds feeds, Layouts layouts, Job job) {
+    Driver(ClusterNode cluster, Store store, Feeds feeds, Validator validator, Layouts layouts, Job job) {
+        this.validator = validator;
         this.cluster = cluster;
         this.store = store;
         this.layouts = layouts;
@@ -90,7 +94,11 @@ final class Driver implements AutoCloseable {
                 new Goal(
                         job.terms().target().orElse(Goal.NONE),
                         deadline,
-                        job.terms().commitEvery()),
+                        job.terms().commitEvery(),
+                        job.recipe()
+                                .flatMap(recipe -> recipe.model().options().validation())
+                                .map(checks -> (long) checks.every())
+                                .orElse(Goal.NONE)),
                 job.epoch() > 0);
     }
 
@@ -170,11 +178,15 @@ final class Driver implements AutoCloseable {
                 .orElseThrow(() -> new ClusterException("The job has ended"));
         cluster.membership().probeMajority(snapshot);
         Footing footing = Footing.find(snapshot, recorded.recipe().orElseThrow(), store);
+        Optional<Trend> trend = footing.trend(snapshot);
+        if (trend.filter(Trend::stopped).isPresent()) {
+            return new Event.Converged();
+        }
         Model model = footing.recipe().model();
         Seating seating = takeRebalanced(open.trusted())
                 .orElseGet(() -> layouts.seat(job, model, open.trusted(), open.suspects(), speedsFor(model)));
         RunId run = new RunId(job.id(), recorded.epoch() + 1);
-        Committer committer = new Committer(cluster, store, run, footing);
+        Committer committer = new Committer(cluster, store, validator, run, footing, trend);
         if (!cluster.catalog().commit(Jobs.openNextEpoch(snapshot, recorded)).committed()) {
             throw new ClusterException("The job's record changed while an epoch was being opened");
         }
@@ -214,6 +226,12 @@ final class Driver implements AutoCloseable {
     private Event commit(Attempt current, Command.Commit commit) {
         current.committer.commit(commit, current.leases.of(commit.version()));
         current.leases.release(commit.version());
+        if (current.committer.hasConverged()) {
+            LOG.info(
+                    "Job %d stops early at version %d: the held-out loss no longer improves",
+                    job.id(), commit.version());
+            return new Event.Converged();
+        }
         return new Event.Committed(commit.epoch(), commit.version());
     }
 

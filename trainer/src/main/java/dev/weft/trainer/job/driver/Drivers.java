@@ -15,6 +15,7 @@ import dev.weft.trainer.job.protocol.Calls;
 import dev.weft.trainer.job.protocol.Report;
 import dev.weft.trainer.job.steering.Event;
 import dev.weft.trainer.job.steering.Status;
+import dev.weft.trainer.score.Validator;
 import io.airlift.log.Logger;
 import java.time.Duration;
 import java.util.HashMap;
@@ -46,6 +47,7 @@ public final class Drivers implements AutoCloseable {
     private final ClusterNode cluster;
     private final Store store;
     private final Feeds feeds;
+    private final Validator validator;
     private final Layouts layouts;
     private final Map<Long, Driver> drivers = new ConcurrentHashMap<>();
     private final Cache<Long, List<NodeProfile>> retired =
@@ -54,7 +56,8 @@ public final class Drivers implements AutoCloseable {
     private final Registration listening;
     private final Thread ticker;
 
-    public Drivers(ClusterNode cluster, Store store, Feeds feeds, Layouts layouts) {
+    public Drivers(ClusterNode cluster, Store store, Feeds feeds, Validator validator, Layouts layouts) {
+        this.validator = validator;
         this.cluster = cluster;
         this.store = store;
         this.feeds = feeds;
@@ -137,7 +140,8 @@ public final class Drivers implements AutoCloseable {
         }
         Event tick = new Event.Tick(layouts.workers());
         for (Job job : active) {
-            Driver driver = drivers.computeIfAbsent(job.id(), _ -> new Driver(cluster, store, feeds, layouts, job));
+            Driver driver =
+                    drivers.computeIfAbsent(job.id(), _ -> new Driver(cluster, store, feeds, validator, layouts, job));
             if (job.stopping()) {
                 driver.handle(new Event.StopRequested());
             }

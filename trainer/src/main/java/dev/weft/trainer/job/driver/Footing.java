@@ -7,6 +7,7 @@ import dev.weft.trainer.model.Model;
 import dev.weft.trainer.model.ModelException;
 import dev.weft.trainer.version.Damage;
 import dev.weft.trainer.version.Recipe;
+import dev.weft.trainer.version.Trend;
 import dev.weft.trainer.version.Version;
 import dev.weft.trainer.version.Versions;
 import java.util.Optional;
@@ -43,6 +44,13 @@ record Footing(Recipe recipe, Optional<Version> from, Optional<Version> restorin
                     "%s, and no earlier version is left to compute it from".formatted(firstLoss.orElseThrow()));
         }
         return new Footing(recipe, Optional.empty(), lost);
+    }
+
+    /** Held-out losses so far. They count on from run to run, until the tables or the options change. */
+    Optional<Trend> trend(Snapshot snapshot) {
+        return from.filter(version -> version.trend().isPresent() && restoring.isEmpty())
+                .filter(version -> recipeOf(snapshot, recipe.model(), version).isSameCourseAs(recipe))
+                .flatMap(Version::trend);
     }
 
     private static Recipe recipeOf(Snapshot snapshot, Model model, Version version) {

@@ -59,6 +59,7 @@ public final class Definitions {
     public static Transaction.Builder drop(Snapshot snapshot, Model model) {
         Transaction.Builder transaction = Jobs.requireIdle(Transaction.on(snapshot), model);
         Versions.deleteAll(transaction, model);
+        Schedule.drop(transaction, model);
         return transaction.delete(Models.key(model.name()));
     }
 }

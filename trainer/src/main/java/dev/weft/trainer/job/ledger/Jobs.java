@@ -68,12 +68,7 @@ public final class Jobs {
                 order.queryId(),
                 order.receivedAt());
         return new Job(
-                snapshot.revision() + 1,
-                terms,
-                0,
-                false,
-                Optional.of(new Recipe(start, model, source)),
-                Optional.empty());
+                nextId(snapshot), terms, 0, false, Optional.of(new Recipe(start, model, source)), Optional.empty());
     }
 
     /**
@@ -168,6 +163,10 @@ public final class Jobs {
                 .limit(Math.max(0, ended.size() + 1 - ENDED_JOBS_KEPT))
                 .forEach(old -> transaction.delete(key(old.id())));
         return transaction.build();
+    }
+
+    static long nextId(Snapshot snapshot) {
+        return snapshot.revision() + 1;
     }
 
     private static Job current(Snapshot snapshot, RunId run) {

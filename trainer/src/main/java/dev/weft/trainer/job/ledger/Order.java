@@ -1,5 +1,8 @@
 package dev.weft.trainer.job.ledger;
 
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.time.Duration;
 import java.time.Instant;
 
@@ -10,6 +13,8 @@ import java.time.Instant;
  * @param nodes 0 to leave it to the geometry
  */
 public record Order(Extent extent, int commitEvery, int nodes, String user, String queryId, Instant receivedAt) {
+    @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "kind")
+    @JsonSubTypes({@Type(Iterations.class), @Type(ToVersion.class), @Type(For.class)})
     public sealed interface Extent {}
 
     public record Iterations(long count) implements Extent {}

@@ -10,8 +10,8 @@ import java.util.Optional;
 /** What a driver does. */
 public sealed interface Command {
     /**
-     * Record a new epoch, which fences all older ones, and lay it out. Answered by {@code Opened}, {@code NotOpened} or
-     * {@code Doomed}.
+     * Record a new epoch, which fences all older ones, and lay it out. Answered by {@code Opened}, {@code NotOpened},
+     * {@code Converged} or {@code Doomed}.
      *
      * @param suspects to be used only if the model does not fit without them
      */
@@ -28,7 +28,7 @@ public sealed interface Command {
 
     record DiscardSpools(List<Spool> spools) implements Command {}
 
-    /** Answered by {@code Committed} or {@code NotCommitted}. */
+    /** Answered by {@code Committed}, {@code Converged} or {@code NotCommitted}. */
     record Commit(long epoch, long parent, long version, List<Part> parts, List<Loss> losses) implements Command {}
 
     /** Ask the planner whether these workers would be better used, and send {@code LayoutOutdated} if so. */

@@ -75,13 +75,7 @@ final class Epoch {
         this.goal = opening.restoring().isPresent()
                 ? new Goal(opening.restoring().getAsLong(), Goal.NONE, Goal.NONE)
                 : goal;
-        this.pace = new Pace(
-                opening.from(),
-                this.goal.version(),
-                this.goal.deadline(),
-                this.goal.commitEvery(),
-                opening.bytesPerNode(),
-                now);
+        this.pace = new Pace(opening.from(), this.goal, opening.bytesPerNode(), now);
         this.supply = new Supply(opening.from());
         // If the nodes were merely slow, or faults come faster than commits, the same again would never get anywhere.
         this.patience = 1 << Math.min(failuresBefore, PATIENCE_DOUBLINGS_MAX);
@@ -174,7 +168,9 @@ final class Epoch {
                 lose(node, "has fallen silent", now);
             }
         }
-        if (!isWaitingForSpool() && now - progressAt > patience * Math.max(PATIENCE_MILLIS, 20 * iterationMillis())) {
+        if (!isWaitingForSpool()
+                && !isValidating()
+                && now - progressAt > patience * Math.max(PATIENCE_MILLIS, 20 * iterationMillis())) {
             fail(Failure.of(Kind.CLUSTER, waitingFor()), now);
         }
     }
@@ -292,6 +288,11 @@ final class Epoch {
         return pace.finished() >= supply.fed() && pace.finished() < pace.end();
     }
 
+    /** It takes a scan of the source, which may be long, and fails by itself if a node does. */
+    private boolean isValidating() {
+        return committingSince.isPresent() && goal.validates(nextToCommit().orElse(0));
+    }
+
     boolean isRestoring() {
         return opening.restoring().isPresent();
     }
@@ -327,6 +328,8 @@ final class Epoch {
         if (isWaitingForSpool()) {
             activity = Optional.of("sampling the source");
             stall = stall.or(() -> supply.trouble().map(reason -> "Cannot sample the source: " + reason));
+        } else if (isValidating()) {
+            activity = Optional.of("scoring the held-out rows");
         } else if (now - progressAt
                 > Math.max(
                         NOTICEABLE_MILLIS, 3 * Math.min(iterationMillis(), SLOWDOWN_MAX * opening.iterationMillis()))) {

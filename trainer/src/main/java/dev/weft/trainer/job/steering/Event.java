@@ -19,6 +19,9 @@ public sealed interface Event {
     /** Opening an epoch may work later. */
     record NotOpened(String reason) implements Event {}
 
+    /** The latest committed version is where early stopping ends the job. */
+    record Converged() implements Event {}
+
     /** The job can never finish. */
     record Doomed(String reason) implements Event {}
 

@@ -6,7 +6,16 @@ package dev.weft.trainer.job.steering;
  * @param version {@link #NONE} for a job that runs for a time
  * @param deadline on the clock that events are timed by, or {@link #NONE}
  * @param commitEvery 0 to commit as often as is cheap
+ * @param validateEvery whose multiples are committed too, and scored first; {@link #NONE} without a holdout
  */
-public record Goal(long version, long deadline, long commitEvery) {
+public record Goal(long version, long deadline, long commitEvery, long validateEvery) {
     public static final long NONE = Long.MAX_VALUE;
+
+    public Goal(long version, long deadline, long commitEvery) {
+        this(version, deadline, commitEvery, NONE);
+    }
+
+    boolean validates(long iteration) {
+        return iteration > 0 && iteration % validateEvery == 0;
+    }
 }

@@ -26,6 +26,7 @@ final class Pace {
     private static final long BYTES_SAVED_PER_MILLI_GUESS = 50_000;
 
     private final long commitEvery;
+    private final long validateEvery;
     private final long deadline;
     private final int uncommittedMax;
     private final NavigableSet<Long> uncommitted = new TreeSet<>();
@@ -42,11 +43,11 @@ final class Pace {
     private double iterationMillis;
     private boolean commitAtOnce;
 
-    /** @param commitEvery 0 to commit as often as is cheap */
-    Pace(long from, long end, long deadline, long commitEvery, long bytesPerNode, long now) {
-        this.end = end;
-        this.deadline = deadline;
-        this.commitEvery = commitEvery;
+    Pace(long from, Goal goal, long bytesPerNode, long now) {
+        this.end = goal.version();
+        this.deadline = goal.deadline();
+        this.commitEvery = goal.commitEvery();
+        this.validateEvery = goal.validateEvery();
         this.uncommittedMax =
                 Math.clamp(UNCOMMITTED_BYTES_MAX / Math.max(1, bytesPerNode), UNCOMMITTED_MIN, UNCOMMITTED_MAX);
         this.commitCost = bytesPerNode / BYTES_SAVED_PER_MILLI_GUESS;
@@ -64,7 +65,7 @@ final class Pace {
             if (next > 0 && expectedEndOf(next, now) >= deadline) {
                 end = next;
             }
-            if (next == 0 || next == end || isCommitDue(next, fed, now)) {
+            if (next == 0 || next == end || next % validateEvery == 0 || isCommitDue(next, fed, now)) {
                 if (uncommitted.size() == uncommittedMax) {
                     break;
                 }

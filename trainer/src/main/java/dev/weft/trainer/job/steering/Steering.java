@@ -97,6 +97,7 @@ public final class Steering {
                 setback = Optional.of(reason);
                 phase = new Resting(now + RETRY_MILLIS);
             }
+            case Event.Converged _ -> end(Optional.empty(), commands);
             case Event.Doomed(var reason) -> end(Optional.of(reason), commands);
             case Event.InEpoch news -> {
                 if (phase instanceof Running(var epoch) && epoch.number() == news.epoch()) {

@@ -121,6 +121,11 @@ public final class ClassifierMetrics implements Metrics {
         return (double) Arrays.stream(correct).sum() / rows();
     }
 
+    @Override
+    public double loss() {
+        return logLoss();
+    }
+
     public double logLoss() {
         return rows() == unknownLabels ? Double.NaN : losses.dividedBy(rows() - unknownLabels);
     }

@@ -27,4 +27,7 @@ public sealed interface Metrics permits ClassifierMetrics, RegressionMetrics {
     long rows();
 
     long skippedRows();
+
+    /** The log loss of a classifier, or the mean squared error of a regression. */
+    double loss();
 }

@@ -48,6 +48,11 @@ public final class RegressionMetrics implements Metrics {
         return skippedRows;
     }
 
+    @Override
+    public double loss() {
+        return meanSquaredError();
+    }
+
     public double meanSquaredError() {
         return rows() == 0 ? Double.NaN : absoluteErrors.squares().dividedBy(rows());
     }

@@ -18,6 +18,7 @@ import dev.weft.trainer.feed.Source;
 import dev.weft.trainer.feed.SourceQuery;
 import dev.weft.trainer.feed.Spool;
 import dev.weft.trainer.feed.encoding.EncodingOptions;
+import dev.weft.trainer.score.Scorers;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -157,7 +158,8 @@ final class ClusterFeedsTest {
         for (ClusterNode node : nodes) {
             Path home = directory.resolve(node.self().id());
             stores.add(StoreNode.start(node, home));
-            feeds.add(new ClusterFeeds(node, stores.getLast(), home.resolve("feed"), table));
+            feeds.add(new ClusterFeeds(
+                    node, stores.getLast(), new Scorers(node, stores.getLast(), 1, 0), home.resolve("feed"), table));
             table.scanners.put(node.self().id(), feeds.getLast().scanner());
         }
         fit();
