@@ -18,7 +18,9 @@ import java.util.HexFormat;
 
 /** Which node a disk is, and of which cluster. Holding it locks the directory against a second process. */
 final class Identity implements AutoCloseable {
+    /** Stands for the whole directory. It is read before anything else, and must rise with any format that is stored. */
     private static final int FORMAT = 1;
+
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private final Path file;
@@ -80,9 +82,12 @@ final class Identity implements AutoCloseable {
         } catch (IllegalArgumentException _) {
             stored = null;
         }
+        if (stored != null && stored.format() > 0 && stored.format() != FORMAT) {
+            throw new IOException("it has format %d, and this release reads format %d; nothing in it was changed"
+                    .formatted(stored.format(), FORMAT));
+        }
         if (stored == null || !stored.equals(Stored.of(stored.nodeId(), stored.clusterId()))) {
-            throw new IOException(
-                    file.getFileName() + " is damaged, or from another version; delete it to join as a new node");
+            throw new IOException(file.getFileName() + " is damaged; delete it to join as a new node");
         }
     }
 

@@ -5,6 +5,8 @@ import dev.weft.server.admin.DrainCommand;
 import dev.weft.server.admin.RecoverCommand;
 import dev.weft.server.admin.SecretCommand;
 import dev.weft.server.admin.StatusCommand;
+import dev.weft.server.backup.BackupCommand;
+import dev.weft.server.backup.RestoreCommand;
 import dev.weft.server.cli.CommandException;
 import dev.weft.server.cli.Size;
 import dev.weft.server.demo.DemoCommand;
@@ -36,6 +38,8 @@ import picocli.CommandLine.ScopeType;
             ImportCommand.class,
             StatusCommand.class,
             DrainCommand.class,
+            BackupCommand.class,
+            RestoreCommand.class,
             RecoverCommand.class,
             SecretCommand.class,
             CredentialsCommand.class

@@ -96,6 +96,34 @@ final class GuardedClusterTest {
     }
 
     @Test
+    void monitorsNeedNoPasswordButBackupsAndSchedulesNeedRights() throws Exception {
+        for (String path : List.of("/health", "/ready", "/metrics")) {
+            assertThat(cluster.http("https", cluster.port(0), "GET", path).statusCode())
+                    .isEqualTo(200);
+            assertThat(cluster.http("http", cluster.port(3), "GET", path).statusCode())
+                    .isEqualTo(200);
+        }
+        admin.execute(
+                "CREATE MODEL scheduled WITH (label = 'y') AS SELECT * FROM (VALUES (1, true), (2, false)) t(x, y)");
+        admin.execute("ALTER MODEL scheduled SET SCHEDULE '0 0 29 2 *' FOR 1 ITERATIONS");
+        Sql copier = user("copier", 0);
+        assertThat(copier.rows("SHOW SCHEDULES")).isEmpty();
+        assertThatThrownBy(() -> copier.execute("ALTER MODEL scheduled DROP SCHEDULE"))
+                .hasMessageContaining("Access Denied");
+        admin.execute("DROP MODEL scheduled");
+
+        String folder = cluster.dir.resolve("backup").toString();
+        assertThat(cluster.weft("copier", passwordOf("copier"), "backup", folder)
+                        .err())
+                .contains("Access Denied");
+        admin.execute("GRANT administrators TO copier");
+        cluster.weft("copier", passwordOf("copier"), "backup", folder).orThrow();
+        assertThat(cluster.http("https", cluster.port(0), "POST", "/weft/backups/v9", signedInAs("copier"))
+                        .body())
+                .startsWith("This gateway speaks v1 of the backup protocol");
+    }
+
+    @Test
     void clientsNeedTlsAndTheirOwnPassword() throws Exception {
         user("carol", 1);
         int port = cluster.port(0);

@@ -73,6 +73,10 @@ public final class Json {
         return packed.toByteArray();
     }
 
+    public static boolean isPacked(byte[] bytes) {
+        return bytes.length > 2 && ((bytes[0] & 0xFF) | (bytes[1] & 0xFF) << 8) == GZIPInputStream.GZIP_MAGIC;
+    }
+
     public static <T> T unpack(byte[] packed, Class<T> type) {
         try (var in = new GZIPInputStream(new ByteArrayInputStream(packed))) {
             return MAPPER.readValue(in, type);

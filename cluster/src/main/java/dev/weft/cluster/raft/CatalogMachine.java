@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.base.DurableFiles;
 import dev.weft.cluster.base.Json;
+import dev.weft.cluster.base.UnknownFormat;
 import dev.weft.cluster.catalog.CatalogState;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
@@ -16,6 +17,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -40,7 +42,7 @@ import org.apache.ratis.util.MD5FileUtil;
 
 /** Feeds Raft's log to the pure state machine, and saves and loads its image. */
 final class CatalogMachine extends BaseStateMachine {
-    /** The first byte of every log entry and saved image. */
+    /** The first byte of every log entry and saved image. It covers the JSON of every kind of record too. */
     private static final byte FORMAT = 1;
 
     private final CatalogState state = new CatalogState();
@@ -131,8 +133,9 @@ final class CatalogMachine extends BaseStateMachine {
         Path file = saved.getFile().getPath();
         // Reading to the end checks gzip's CRC.
         try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(Files.readAllBytes(file)))) {
-            checkFormat(in.read());
-            state.restore(Json.read(in.readAllBytes(), CatalogState.Image.class));
+            byte[] image = in.readAllBytes();
+            checkFormat(image[0]);
+            state.restore(Json.read(Arrays.copyOfRange(image, 1, image.length), CatalogState.Image.class));
         }
         DurableFiles.sync(file);
         DurableFiles.sync(file.getParent());
@@ -157,9 +160,6 @@ final class CatalogMachine extends BaseStateMachine {
     }
 
     private static void checkFormat(int format) {
-        if (format != FORMAT) {
-            throw new IllegalStateException(
-                    "The catalog is stored in format " + format + ", which this version cannot read");
-        }
+        UnknownFormat.check("The catalog", format, FORMAT);
     }
 }

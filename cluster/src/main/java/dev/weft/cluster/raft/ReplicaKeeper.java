@@ -4,6 +4,7 @@ import com.google.common.base.Throwables;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.base.Loop;
+import dev.weft.cluster.base.UnknownFormat;
 import dev.weft.cluster.catalog.Publisher;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Rpc;
@@ -115,6 +116,7 @@ final class ReplicaKeeper implements AutoCloseable {
         try {
             // With no other copy, or with another explanation at hand, it is not for us to give this one up.
             if (gateways.size() == 1
+                    || Throwables.getRootCause(damage) instanceof UnknownFormat
                     || Thread.currentThread().isInterrupted()
                     || Files.getFileStore(directory).getUsableSpace() < ROOM_BYTES_MIN) {
                 throw new ClusterException(problem, damage);

@@ -5,8 +5,11 @@ import dev.weft.cluster.Settings;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.server.cli.Size;
 import dev.weft.server.console.Console;
+import dev.weft.server.monitor.Monitor;
+import dev.weft.server.monitor.Readings;
 import dev.weft.sql.access.Access;
 import dev.weft.sql.access.AccessExtension;
+import dev.weft.sql.backup.BackupExtension;
 import dev.weft.sql.engine.Engine;
 import dev.weft.sql.engine.EngineSettings;
 import dev.weft.sql.engine.guard.Exposure;
@@ -59,10 +62,17 @@ final class Node implements AutoCloseable {
         extensions.add(new ModelFiles(cluster, store, feed.feeds(), access));
         extensions.add(new MatrixExtension());
         extensions.add(new Console());
-        own(Engine.start(cluster, store, access, EngineSettings.of(settings.directory(), exposure), extensions));
+        extensions.add(own(new BackupExtension(cluster, store, access)));
+        var monitor = new Monitor(cluster);
+        extensions.add(monitor);
+        Engine engine = own(
+                Engine.start(cluster, store, access, EngineSettings.of(settings.directory(), exposure), extensions));
         if (cluster.self().gateway()) {
             own(new Scheduler(cluster.catalog(), training));
         }
+        monitor.serving(
+                new Readings(cluster, settings.directory(), resources.trainingBytes(), store, training, engine));
+        services.push(monitor::stopping);
     }
 
     /** Returns when the node serves. If it cannot, the process is expected to end. */

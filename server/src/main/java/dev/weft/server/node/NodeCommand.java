@@ -7,11 +7,14 @@ import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Secret;
 import dev.weft.server.cli.Gateway;
 import dev.weft.server.cli.Size;
+import io.airlift.log.Level;
 import io.airlift.log.Logger;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
@@ -24,6 +27,10 @@ import picocli.CommandLine.Option;
         description = "Runs one node of a cluster. The same line works on every machine.")
 public final class NodeCommand implements Callable<Integer> {
     private static final int PATIENCE_SECONDS = 30;
+
+    /** The launcher has already turned it into options. */
+    @Option(names = "--config", paramLabel = "FILE", description = "Any of these options, as in etc/node.conf.")
+    private Path config;
 
     @Option(names = "--dir", required = true, paramLabel = "D", description = "Where the node keeps its files and log.")
     private Path dir;
@@ -70,13 +77,20 @@ public final class NodeCommand implements Callable<Integer> {
     @Option(names = "--threads", paramLabel = "T", description = "How many cores to keep busy. Default: all.")
     private int threads = Runtime.getRuntime().availableProcessors();
 
+    @Option(
+            names = "--log-levels",
+            split = ",",
+            paramLabel = "LOGGER=LEVEL",
+            description = "Such as dev.weft=DEBUG,io.trino=INFO.")
+    private Map<String, Level> logLevels = new HashMap<>();
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         var resources =
                 new Resources(threads, memory.bytes(), Runtime.getRuntime().maxMemory());
         Settings settings = settings(resources);
         PrintStream terminal = System.err;
-        Path log = NodeLog.start(settings.directory());
+        Path log = NodeLog.start(settings.directory(), logLevels);
 
         var hint = CompletableFuture.runAsync(
                 () -> terminal.println("weft: not serving yet; are the gateways " + settings.gateways()

@@ -10,6 +10,7 @@ import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 
 /** Sends every library's logging, and the standard streams, to one bounded file. */
 final class NodeLog {
@@ -19,20 +20,19 @@ final class NodeLog {
 
     private NodeLog() {}
 
-    /** Levels can be changed in {@code log.properties} in the node's folder, as in {@code io.trino=INFO}. */
-    static Path start(Path nodeDirectory) throws IOException {
+    static Path start(Path nodeDirectory, Map<String, Level> levels) throws IOException {
         Path file = Files.createDirectories(nodeDirectory.resolve("logs")).resolve("node.log");
-        Path levels = nodeDirectory.resolve("log.properties");
+
         // The library announces itself on the terminal before it can be told not to.
         System.setErr(new PrintStream(OutputStream.nullOutputStream()));
         Logging logging = Logging.initialize();
         TALKATIVE.forEach(name -> logging.setLevel(name, Level.WARN));
         // It repeats, for every task, what membership says once: that a node is down.
         logging.setLevel("io.trino.server.remotetask.RequestErrorTracker", Level.ERROR);
+        levels.forEach(logging::setLevel);
         logging.configure(new LoggingConfiguration()
                 .setConsoleEnabled(false)
                 .setLogPath(file.toString())
-                .setLevelsFile(Files.exists(levels) ? levels.toString() : null)
                 .setMaxSize(DataSize.valueOf("20MB"))
                 .setMaxTotalSize(DataSize.valueOf("200MB")));
         return file;

@@ -20,6 +20,7 @@ import io.trino.connector.CatalogStoreManager;
 import io.trino.connector.ConnectorServicesProvider;
 import io.trino.dispatcher.DispatchManager;
 import io.trino.eventlistener.EventListenerManager;
+import io.trino.execution.QueryManagerStats;
 import io.trino.metadata.CatalogManager;
 import io.trino.security.AccessControlManager;
 import io.trino.server.PluginInstaller;
@@ -44,6 +45,9 @@ public final class Engine implements AutoCloseable {
     private final Injector trino;
     private final ScheduledExecutorService watcher = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("sql-nodes").factory());
+
+    /** Those that a gateway runs for the database itself count too. */
+    public record StatementCounts(long running, long queued, long ended, long failed) {}
 
     private Engine(Injector trino) {
         this.trino = trino;
@@ -105,6 +109,17 @@ public final class Engine implements AutoCloseable {
     /** Only a gateway has them. */
     public Queries queries() {
         return part(GatewayQueries.class);
+    }
+
+    /** Only a gateway has them. */
+    public StatementCounts statementCounts() {
+        DispatchManager dispatcher = part(DispatchManager.class);
+        QueryManagerStats totals = dispatcher.getStats();
+        return new StatementCounts(
+                dispatcher.getRunningQueries(),
+                dispatcher.getQueuedQueries(),
+                totals.getCompletedQueries().getTotalCount(),
+                totals.getFailedQueries().getTotalCount());
     }
 
     @Override

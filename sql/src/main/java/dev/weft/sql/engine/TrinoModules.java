@@ -64,6 +64,7 @@ final class TrinoModules {
             Multibinder.newSetBinder(binder, SystemSessionPropertiesProvider.class)
                     .addBinding()
                     .to(RepeatableProperty.class);
+            jaxrsBinder(binder).bindInstance(new Probes(extensions));
             if (exposure.passwords()) {
                 binder.install(Doorman.at(node));
             }

@@ -46,6 +46,10 @@ public interface Extension {
         return Optional.empty();
     }
 
+    default List<Probe> probes() {
+        return List.of();
+    }
+
     /** Called once on each gateway, before it accepts clients. */
     default void gatewayStarted(Queries queries) {}
 }

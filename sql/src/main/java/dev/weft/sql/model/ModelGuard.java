@@ -39,9 +39,9 @@ record ModelGuard(Access access) {
                 checkTrainer(viewer, explain.train().model());
             case Statement.ShowCreateModel show -> checkReader(viewer, show.model());
             case Statement.SetSchedule set -> check(viewer, set.train().model(), "schedule", viewer::manages);
-case Statement.DropSchedule drop -> check(viewer, drop.model(), "schedule", viewer::manages);
-case Statement.ShowSchedules _ -> {}
-case Statement.ShowModels _ -> {}
+            case Statement.DropSchedule drop -> check(viewer, drop.model(), "schedule", viewer::manages);
+            case Statement.ShowSchedules _ -> {}
+            case Statement.ShowModels _ -> {}
         }
     }
 

@@ -1,8 +1,5 @@
 package dev.weft.sql.model;
 
-import dev.weft.sql.access.Access;
-import dev.weft.sql.access.Viewer;
-import dev.weft.sql.access.syntax.Securable;
 import static dev.weft.trainer.job.ledger.Decisions.decide;
 import static io.trino.spi.type.BigintType.BIGINT;
 import static io.trino.spi.type.TimestampWithTimeZoneType.TIMESTAMP_TZ_MILLIS;
@@ -10,6 +7,9 @@ import static io.trino.spi.type.VarcharType.VARCHAR;
 
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.Transaction;
+import dev.weft.sql.access.Access;
+import dev.weft.sql.access.Viewer;
+import dev.weft.sql.access.syntax.Securable;
 import dev.weft.sql.extension.Command.Context;
 import dev.weft.sql.model.syntax.Statement;
 import dev.weft.trainer.job.ledger.Order;
@@ -56,7 +56,8 @@ record ScheduleStatements(Catalog catalog, Access access) {
 
     List<List<Object>> show(Context context) {
         Viewer viewer = access.viewer(context.scope());
-return Schedule.all(context.scope().snapshot()).stream().filter(schedule -> viewer.manages(new Securable.Model(schedule.model())))
+        return Schedule.all(context.scope().snapshot()).stream()
+                .filter(schedule -> viewer.manages(new Securable.Model(schedule.model())))
                 .map(ScheduleStatements::describe)
                 .toList();
     }

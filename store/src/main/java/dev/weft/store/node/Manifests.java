@@ -2,7 +2,7 @@ package dev.weft.store.node;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.base.UnknownFormat;
 import dev.weft.store.FileRef;
 import dev.weft.store.Manifest;
 import dev.weft.store.transfer.FileRefs;
@@ -49,11 +49,7 @@ final class Manifests {
     }
 
     private static Manifest decode(FileRef file, ByteBuffer bytes) {
-        int version = bytes.getInt();
-        if (version != VERSION) {
-            throw new ClusterException(
-                    "Manifest %s has format %d, which this release cannot read".formatted(file, version));
-        }
+        UnknownFormat.check("Manifest " + file, bytes.getInt(), VERSION);
         List<FileRef> children = FileRefs.read(bytes);
         byte[] payload = new byte[bytes.remaining()];
         bytes.get(payload);

@@ -1,10 +1,10 @@
 package dev.weft.trainer.version;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.weft.algebra.Slot;
 import dev.weft.cluster.base.Json;
+import dev.weft.cluster.base.UnknownFormat;
 import dev.weft.store.FileRef;
 import dev.weft.store.Manifest;
 import dev.weft.store.Store;
@@ -18,7 +18,7 @@ public record Contents(int format, List<Tile> tiles, History history) {
     private static final int FORMAT = 2;
 
     public Contents {
-        checkArgument(format == FORMAT, "This version is stored in format %s, which this release cannot read", format);
+
         tiles = List.copyOf(tiles);
     }
 
@@ -27,7 +27,9 @@ public record Contents(int format, List<Tile> tiles, History history) {
     }
 
     public static Contents read(Store store, FileRef manifest) {
-        return Json.unpack(store.readManifest(manifest).payload(), Contents.class);
+        Contents contents = Json.unpack(store.readManifest(manifest).payload(), Contents.class);
+        UnknownFormat.check("This version of the model", contents.format, FORMAT);
+        return contents;
     }
 
     public Manifest toManifest() {

@@ -60,6 +60,14 @@ final class VersionFilesTest {
     }
 
     @Test
+    void manifestsOfAnotherFormatAreRefused() {
+        var contents =
+                store.writeManifest(lease, Placement.scratch(), new Contents(9, List.of(), History.EMPTY).toManifest());
+        assertThatThrownBy(() -> Contents.read(store, contents.ref()))
+                .hasMessageStartingWith("This version of the model has format 9, and this release reads");
+    }
+
+    @Test
     void anyRectangleReadsBackWhateverTheTiles() {
         List<Tile> tiles = Stream.of(
                         write(BLOCK, rect(0, 128, 0, COLS), rect(128, ROWS, 0, 256)),

@@ -1,5 +1,6 @@
 package dev.weft.sql.access.ledger;
 
+import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
@@ -82,6 +83,16 @@ public record Rights(int format, Optional<String> owner, long since, Map<String,
                 .put(
                         PREFIX + to,
                         new Rights(FORMAT, old.owner, change.snapshot().revision(), old.grants));
+    }
+
+    /** A record of a backup, fit for another cluster: its revision keeps its rank, but comes before all of that cluster's. */
+    public static Transaction.Put restored(Transaction.Put record, long backupRevision) {
+        if (!record.key().startsWith(PREFIX)) {
+            return record;
+        }
+        Rights old = Json.read(record.json(), Rights.class);
+        var rebased = new Rights(FORMAT, old.owner, old.since - backupRevision, old.grants);
+        return new Transaction.Put(record.key(), Json.write(rebased), record.roots());
     }
 
     public static Transaction.Builder end(Transaction.Builder change, String object) {

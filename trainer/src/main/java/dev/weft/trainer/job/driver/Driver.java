@@ -202,8 +202,9 @@ final class Driver implements AutoCloseable {
                     run, footing, seating, leases, new Crew(cluster, assignment, leases, this::handle), committer);
         }
         LOG.info(
-                "Job %d opens epoch %d from version %d, as a %s layout; nodes: %d",
+                "Job %d of model '%s' opens epoch %d from version %d, as a %s layout; nodes: %d",
                 job.id(),
+                job.terms().model(),
                 run.epoch(),
                 assignment.fromVersion(),
                 assignment.layout().strategy(),
@@ -302,7 +303,11 @@ final class Driver implements AutoCloseable {
     }
 
     private void end(Optional<String> error) {
-        error.ifPresent(reason -> LOG.info("Job %d fails: %s", job.id(), reason));
+        error.ifPresentOrElse(
+                reason -> LOG.warn(
+                        "Job %d of model '%s' fails: %s", job.id(), job.terms().model(), reason),
+                () -> LOG.info(
+                        "Job %d of model '%s' ends", job.id(), job.terms().model()));
         calibrate();
         try {
             while (!closed && !recordEnd(error)) {

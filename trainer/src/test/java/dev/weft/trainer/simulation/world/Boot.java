@@ -71,7 +71,13 @@ public final class Boot implements ClusterNode {
         store = new StoreNode(this, server.disk, threads, world.random);
         store.chores().forEach(chore -> repeat(chore.pause(), chore.step()));
         training = new Training(
-                this, store, new ToyFeeds(world, store), () -> new ToyEngine(world, this), 1, TRAINING_BYTES);
+                this,
+                store,
+                new ToyFeeds(world, store),
+                (_, _) -> 0,
+                () -> new ToyEngine(world, this),
+                1,
+                TRAINING_BYTES);
     }
 
     private void joinCluster() {

@@ -1,0 +1,134 @@
+package dev.weft.acceptance.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.harness.Await;
+import dev.weft.harness.LocalCluster;
+import dev.weft.harness.Sql;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Backs up the shared cluster, with whatever other tests have left in it, while it is being written to. */
+final class BackupTest {
+    private static final List<String> QUERIES = List.of(
+            "SELECT count(*), to_hex(checksum((id, signal, label))) FROM examples",
+            "SELECT count(*) FROM examples FOR VERSION AS OF 1",
+            "SELECT * FROM labels ORDER BY 1",
+            "SELECT * FROM saved.versions ORDER BY 1",
+            "SELECT * FROM saved.history ORDER BY 1",
+            "SELECT to_hex(checksum((layer, row_offset, col_offset, to_array(block)))) FROM saved.weights",
+            "SELECT id FROM TABLE(training_batch(model => 'saved', iteration => 200)) ORDER BY position",
+            "SELECT log_loss FROM TABLE(evaluate(model => 'saved', input => TABLE(examples)))");
+
+    @TempDir
+    private Path folder;
+
+    private final LocalCluster old = LocalCluster.shared();
+    private final AtomicLong written = new AtomicLong();
+    private volatile boolean writing = true;
+
+    @Test
+    void aFreshClusterGoesOnFromABackup() throws Exception {
+        var starting = CompletableFuture.supplyAsync(() -> LocalCluster.start(2), Thread::startVirtualThread);
+        try (Sql before = old.connectToNewSchema("backed_up");
+                AutoCloseable _ = () -> starting.join().close()) {
+            fill(before);
+            assertThat(old.weft("backup", folder.toString()).orThrow().out()).startsWith("Backed up to " + folder);
+            long confirmed = backUpAgainWhileWriting();
+
+            LocalCluster fresh = starting.join();
+            refusesDamage(fresh);
+            assertThat(fresh.weft("restore", folder.toString()).orThrow().out()).startsWith("Restored the backup of ");
+            assertThat(fresh.weft("restore", folder.toString()).err())
+                    .isEqualTo(
+                            "weft: A backup can be restored only into a cluster with no schemas, tables or models\n");
+            assertThat(Pages.metric(fresh.node(1), "weft_training_budget_bytes"))
+                    .as("a worker's metrics")
+                    .singleElement()
+                    .matches(bytes -> bytes > 0);
+
+            try (Sql after = fresh.connect()) {
+                after.execute("USE backed_up");
+                long first = after.longValue("SELECT count(*) FROM first");
+                assertThat(first)
+                        .isGreaterThanOrEqualTo(confirmed)
+                        .isEqualTo(after.longValue("SELECT max(n) FROM first"));
+                assertThat(after.longValue("SELECT count(*) FROM second"))
+                        .as("of the same moment")
+                        .isBetween(first - 1, first);
+                QUERIES.forEach(query -> assertThat(after.rows(query)).as(query).isEqualTo(before.rows(query)));
+                assertThat(after.column("SHOW SCHEDULES")).contains("saved");
+
+                String training = "TRAIN MODEL saved FOR 100 ITERATIONS";
+                String outcome =
+                        "SELECT version, fingerprint, best_version FROM saved.versions ORDER BY 1 DESC LIMIT 1";
+                before.execute(training);
+                after.execute(training);
+                assertThat(after.rows(outcome)).isEqualTo(before.rows(outcome));
+            }
+            before.execute("DROP MODEL saved");
+        }
+    }
+
+    private static void fill(Sql sql) {
+        String examples =
+                "SELECT id, signal, label FROM TABLE(generate_examples(rows => %d, inputs => 16, classes => 3, first_id => %d))";
+        sql.execute("CREATE TABLE examples AS " + examples.formatted(500, 1));
+        sql.execute("INSERT INTO examples " + examples.formatted(500, 501));
+        sql.execute("CREATE VIEW labels AS SELECT DISTINCT label FROM examples");
+        sql.execute("CREATE TABLE first (n bigint)");
+        sql.execute("CREATE TABLE second (n bigint)");
+        sql.execute(
+                "CREATE MODEL saved WITH (label = 'label', id = 'id', batch_size = 32, holdout = 0.2) AS SELECT * FROM examples");
+        sql.execute("TRAIN MODEL saved TO VERSION 200 WITH (nodes = 3)");
+        sql.execute("ALTER MODEL saved SET SCHEDULE '0 0 29 2 *' FOR 1 ITERATIONS");
+    }
+
+    /** Returns how many rows were confirmed before it began. */
+    private long backUpAgainWhileWriting() {
+        var writer = CompletableFuture.runAsync(this::write, Thread::startVirtualThread);
+        try {
+            Await.until("rows arrive", () -> written.get() > 1);
+            long confirmed = written.get();
+            old.weft("backup", folder.toString()).orThrow();
+            return confirmed;
+        } finally {
+            writing = false;
+            writer.join();
+        }
+    }
+
+    private void write() {
+        try (Sql sql = old.connect()) {
+            for (long n = 1; writing; n++) {
+                sql.execute("INSERT INTO backed_up.first VALUES " + n);
+                sql.execute("INSERT INTO backed_up.second VALUES " + n);
+                written.set(n);
+            }
+        }
+    }
+
+    private void refusesDamage(LocalCluster fresh) throws IOException {
+        Path file;
+        try (Stream<Path> files = Files.list(folder.resolve("files"))) {
+            file = files.filter(path -> path.toFile().length() > 0)
+                    .sorted()
+                    .findFirst()
+                    .orElseThrow();
+        }
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[0] ^= 1;
+        Files.write(file, bytes);
+        assertThat(fresh.weft("restore", folder.toString()).err())
+                .isEqualTo("weft: " + file + " is missing or damaged; nothing was restored\n");
+        bytes[0] ^= 1;
+        Files.write(file, bytes);
+    }
+}

@@ -1,0 +1,94 @@
+package dev.weft.server.backup;
+
+import com.google.common.hash.Hashing;
+import com.google.common.hash.HashingOutputStream;
+import dev.weft.cluster.base.DurableFiles;
+import dev.weft.cluster.base.Json;
+import dev.weft.server.backup.BackupFolder.Index;
+import dev.weft.server.cli.GatewayOptions;
+import dev.weft.server.cli.Size;
+import dev.weft.sql.backup.Listing;
+import dev.weft.store.FileRef;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "backup", description = "Copies all tables, models and users, as they are at one moment, to a folder.")
+public final class BackupCommand implements Callable<Integer> {
+    @Mixin
+    private GatewayOptions server;
+
+    @Parameters(paramLabel = "FOLDER", description = "New, or an earlier backup, which is brought up to date.")
+    private Path root;
+
+    private final Map<String, Integer> checksums = new ConcurrentHashMap<>();
+    private final AtomicLong fetchedBytes = new AtomicLong();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        var folder = new BackupFolder(root);
+        try (var transfer = new Transfer(server.gateway(), "backups", "");
+                var _ = folder.claim()) {
+            Optional<Index> earlier = folder.index();
+            Listing listing = Json.read(transfer.get("listing"), Listing.class);
+            for (List<FileRef> level = listing.roots(); !level.isEmpty(); level = unseenChildren(folder, level)) {
+                transfer.forEach(
+                        level, file -> checksums.put(file.toString(), obtain(file, transfer, folder, earlier)));
+            }
+            System.out.printf(
+                    "Backed up to %s (%s; fetched: %s).%n",
+                    root, folder.commit(listing, checksums).summary(), Size.readable(fetchedBytes.get()));
+            return 0;
+        }
+    }
+
+    private List<FileRef> unseenChildren(BackupFolder folder, List<FileRef> files) throws IOException {
+        Set<FileRef> children = new HashSet<>();
+        for (FileRef file : files) {
+            if (file.manifest()) {
+                children.addAll(folder.manifest(file).children());
+            }
+        }
+        return children.stream()
+                .filter(child -> !checksums.containsKey(child.toString()))
+                .toList();
+    }
+
+    /** Files never change, so one that the earlier backup has intact is kept. Returns its checksum. */
+    private int obtain(FileRef file, Transfer transfer, BackupFolder folder, Optional<Index> earlier)
+            throws IOException {
+        if (earlier.isPresent() && folder.isIntact(file, earlier.get())) {
+            return earlier.get().checksums().get(file.toString());
+        }
+        try (var out = new HashingOutputStream(Hashing.crc32c(), Files.newOutputStream(folder.pathOf(file)))) {
+            fetch(file, transfer, out);
+            DurableFiles.sync(folder.pathOf(file));
+            fetchedBytes.addAndGet(file.size());
+            return out.hash().asInt();
+        }
+    }
+
+    private static void fetch(FileRef file, Transfer transfer, OutputStream out) throws IOException {
+        if (file.manifest()) {
+            out.write(transfer.get("manifest?ref=" + file));
+            return;
+        }
+        for (long position = 0; position < file.size(); ) {
+            byte[] piece = transfer.get("piece?ref=" + file + "&position=" + position);
+            out.write(piece);
+            position += piece.length;
+        }
+    }
+}

@@ -1,0 +1,87 @@
+package dev.weft.server.backup;
+
+import dev.weft.cluster.base.Json;
+import dev.weft.server.backup.BackupFolder.Index;
+import dev.weft.server.cli.CommandException;
+import dev.weft.server.cli.GatewayOptions;
+import dev.weft.sql.backup.Renaming;
+import dev.weft.store.FileRef;
+import dev.weft.store.Manifest;
+import dev.weft.store.Placement;
+import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublisher;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.file.Path;
+import java.time.temporal.ChronoUnit;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "restore", description = "Puts a backup into a cluster, of any size, that has no tables or models.")
+public final class RestoreCommand implements Callable<Integer> {
+    @Mixin
+    private GatewayOptions server;
+
+    @Parameters(paramLabel = "FOLDER", description = "What weft backup wrote.")
+    private Path root;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        var folder = new BackupFolder(root);
+        Index index = folder.index().orElseThrow(() -> new CommandException(root + " holds no finished backup"));
+        try (var transfer = new Transfer(
+                server.gateway(), "restores", "?origin=" + index.listing().origin())) {
+            new Restoration(folder, index, transfer, new Renaming()).run();
+        }
+        System.out.printf(
+                "Restored the backup of %s (%s).%n",
+                index.listing().takenAt().truncatedTo(ChronoUnit.SECONDS), index.summary());
+        return 0;
+    }
+
+    /** A manifest is sent after its children, whose new references it must hold. */
+    private record Restoration(BackupFolder folder, Index index, Transfer transfer, Renaming renaming) {
+        void run() throws IOException, InterruptedException {
+            transfer.forEach(
+                    index.files().stream().filter(file -> !file.manifest()).toList(), this::sendFile);
+            for (FileRef root : index.listing().roots()) {
+                sendTree(root);
+            }
+            transfer.put("listing", json(index.listing().renamed(renaming)), String.class);
+        }
+
+        private void sendFile(FileRef file) throws IOException {
+            check(file);
+            send("file", file, BodyPublishers.ofFile(folder.pathOf(file)));
+        }
+
+        private void sendTree(FileRef file) throws IOException {
+            if (!renaming.has(file)) {
+                check(file);
+                Manifest manifest = folder.manifest(file);
+                for (FileRef child : manifest.children()) {
+                    sendTree(child);
+                }
+                send("manifest", file, json(renaming.of(manifest)));
+            }
+        }
+
+        private void send(String step, FileRef file, BodyPublisher body) {
+            int copies = index.listing()
+                    .copies()
+                    .getOrDefault(file.group(), Placement.table().copies());
+            renaming.add(file, transfer.put(step + "?copies=" + copies, body, FileRef.class));
+        }
+
+        private void check(FileRef file) throws IOException {
+            if (!folder.isIntact(file, index)) {
+                throw new CommandException(folder.pathOf(file) + " is missing or damaged; nothing was restored");
+            }
+        }
+
+        private static BodyPublisher json(Object value) {
+            return BodyPublishers.ofByteArray(Json.toBytes(value));
+        }
+    }
+}

@@ -1,0 +1,81 @@
+package dev.weft.server.monitor;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Suppliers;
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.membership.Member;
+import dev.weft.sql.extension.Extension;
+import dev.weft.sql.extension.Probe;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.instrumentation.jvm.JvmMetrics;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/** {@code /health}, {@code /ready} and {@code /metrics}. */
+public final class Monitor implements Extension {
+    /** Strangers can ask, so each answer serves all who ask within this time. */
+    private static final Duration FRESH_FOR = Duration.ofMillis(250);
+
+    private final ClusterNode cluster;
+    private final PrometheusRegistry registry = new PrometheusRegistry();
+    private volatile Optional<String> notServing = Optional.of("starting");
+
+    public Monitor(ClusterNode cluster) {
+        this.cluster = cluster;
+        JvmMetrics.builder().register(registry);
+    }
+
+    public void serving(Readings readings) {
+        registry.register(readings);
+        notServing = Optional.empty();
+    }
+
+    public void stopping() {
+        notServing = Optional.of("stopping");
+    }
+
+    @Override
+    public List<Probe> probes() {
+        return List.of(
+                new Probe("health", () -> text(true, "alive")),
+                new Probe("ready", Suppliers.memoizeWithExpiration(this::readiness, FRESH_FOR)),
+                new Probe("metrics", Suppliers.memoizeWithExpiration(this::metrics, FRESH_FOR)));
+    }
+
+    /** A gateway that has restarted reads the catalog only once it votes again, so the next may then be restarted. */
+    private Probe.Answer readiness() {
+        Optional<String> obstacle = notServing;
+        if (obstacle.isPresent()) {
+            return text(false, obstacle.get());
+        }
+        try {
+            String self = cluster.self().id();
+            boolean member = Member.in(cluster.catalog().snapshot(Member.key(self)), self)
+                    .isPresent();
+            return text(member, member ? "ready" : "no longer a member of the cluster");
+        } catch (ClusterException _) {
+            return text(false, "cannot reach a majority of the gateways");
+        }
+    }
+
+    private Probe.Answer metrics() {
+        var page = new ByteArrayOutputStream();
+        try {
+            PrometheusTextFormatWriter.create().write(page, registry.scrape());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return new Probe.Answer(true, PrometheusTextFormatWriter.CONTENT_TYPE, page.toByteArray());
+    }
+
+    private static Probe.Answer text(boolean ok, String line) {
+        return new Probe.Answer(ok, "text/plain", (line + "\n").getBytes(UTF_8));
+    }
+}
