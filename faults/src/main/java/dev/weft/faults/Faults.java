@@ -169,7 +169,7 @@ public final class Faults implements Callable<Integer> {
 
     private Workload workload(List<URI> urls, Recorder recorder) {
         List<Gateway> gateways = IntStream.range(0, urls.size())
-                .mapToObj(index -> new Gateway("node" + index, urls.get(index)))
+                .mapToObj(index -> new Gateway("node-" + index, urls.get(index)))
                 .toList();
         return new Workload(gateways, recorder, seed, new Shape(width, batchSize, iterations, commitEvery));
     }
@@ -177,7 +177,8 @@ public final class Faults implements Callable<Integer> {
     private int check(Path file) throws IOException {
         List<Event> events = new ArrayList<>(Recorder.read(file));
         if (faultLog != null) {
-            events.addAll(FaultLog.parse(Files.readAllLines(faultLog)));
+            events.addAll(FaultLog.parse(
+                    Files.readAllLines(faultLog), History.of(events).setup().gateways()));
         }
         return Report.print(History.of(events), System.out) ? 0 : 1;
     }

@@ -10,7 +10,7 @@ public final class FaultLog {
     private FaultLog() {}
 
     /** A line of the kind {@code end} closes the open faults of its nodes, or all if it names none. */
-    public static List<Fault> parse(List<String> lines) {
+    public static List<Fault> parse(List<String> lines, List<String> gateways) {
         List<Fault> closed = new ArrayList<>();
         List<Fault> open = new ArrayList<>();
         for (String line : lines) {
@@ -24,7 +24,7 @@ public final class FaultLog {
             long at = Math.round(Double.parseDouble(words[0]) * 1000);
             List<String> nodes = Arrays.stream(words)
                     .skip(2)
-                    .map(node -> node.matches("[0-9]+") ? "node" + node : node)
+                    .map(node -> nameOf(node, gateways))
                     .toList();
             if (List.of("end", "heal", "resume", "restart").contains(words[1])) {
                 List<Fault> ending = open.stream()
@@ -39,6 +39,15 @@ public final class FaultLog {
         }
         closed.addAll(open);
         return closed;
+    }
+
+    /** Only the number at the end of a name counts. The gateways have the first numbers. */
+    private static String nameOf(String node, List<String> gateways) {
+        if (!node.matches(".*[0-9]")) {
+            throw new IllegalArgumentException("A node's name in the fault log must end in its number: " + node);
+        }
+        int index = Integer.parseInt(node.replaceFirst("^.*[^0-9]", ""));
+        return index < gateways.size() ? gateways.get(index) : "node-" + index;
     }
 
     private static Effect effectOf(String kind) {

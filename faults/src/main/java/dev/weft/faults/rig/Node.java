@@ -39,7 +39,7 @@ public final class Node {
     }
 
     static String name(int index) {
-        return "node" + index;
+        return "node-" + index;
     }
 
     public String name() {

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 
 /** Each test adds a lie to an honest record. Exactly the promises that the lie breaks must notice. */
 final class PromiseTest {
-    private static final List<String> GATEWAYS = List.of("node0", "node1", "node2");
+    private static final List<String> GATEWAYS = List.of("node-0", "node-1", "node-2");
 
     private final List<Event> events = new ArrayList<>();
 
@@ -54,14 +54,14 @@ final class PromiseTest {
 
     @Test
     void rejectsACopyThatAPowerLossTook() {
-        events.add(new Fault("power-loss", Effect.DOWN, List.of("node4"), 103_000, 104_000));
+        events.add(new Fault("power-loss", Effect.DOWN, List.of("node-4"), 103_000, 104_000));
         read(110, Ask.DISKS, "20 1");
         assertBroken(Promise.TWO_COPIES);
     }
 
     @Test
     void letsAWipedDiskTakeOneCopyButNotTwo() {
-        events.add(new Fault("wipe", Effect.ERASED, List.of("node4"), 103_000, 104_000));
+        events.add(new Fault("wipe", Effect.ERASED, List.of("node-4"), 103_000, 104_000));
         read(110, Ask.DISKS, "20 1");
         assertBroken();
         read(111, Ask.DISKS, "20 0");
@@ -144,8 +144,8 @@ final class PromiseTest {
 
     @Test
     void acceptsACommitByGatewaysWithMostNodes() {
-        events.add(
-                new Fault("partition", Effect.CUT_OFF, List.of("node0", "node1", "node3", "node4"), 90_000, 110_000));
+        events.add(new Fault(
+                "partition", Effect.CUT_OFF, List.of("node-0", "node-1", "node-3", "node-4"), 90_000, 110_000));
         assertBroken();
     }
 
@@ -189,7 +189,7 @@ final class PromiseTest {
 
     @Test
     void rejectsALostFile() {
-        fail(50, Ask.BLOCKS, "m", NO_ARGUMENT, "File x is lost (machine node3 has no good copy)");
+        fail(50, Ask.BLOCKS, "m", NO_ARGUMENT, "File x is lost (machine node-3 has no good copy)");
         assertBroken(Promise.NOTHING_LOST);
     }
 
@@ -209,13 +209,13 @@ final class PromiseTest {
 
     @Test
     void rejectsANodeThatExits() {
-        events.add(new Trouble(50_000, "node3 exited by itself"));
+        events.add(new Trouble(50_000, "node-3 exited by itself"));
         assertBroken(Promise.RECOVERS);
     }
 
     @Test
     void timesRecoveryFromTheFaultToTheNextCommit() {
-        events.add(new Fault("kill", Effect.DOWN, List.of("node4"), 80_000, 82_000));
+        events.add(new Fault("kill", Effect.DOWN, List.of("node-4"), 80_000, 82_000));
         var recovery = Recoveries.in(History.of(events)).getFirst();
         assertThat(recovery.trainingMillis()).isEqualTo(20_000);
         assertThat(recovery.missesTarget()).isTrue();
@@ -244,12 +244,12 @@ final class PromiseTest {
                         .map(cell -> cell.equals("NULL") ? null : cell)
                         .toList())
                 .toList();
-        events.add(
-                new Call(client, "node0", ask, subject, argument, "", second * 1000, second * 1000 + 100, table, null));
+        events.add(new Call(
+                client, "node-0", ask, subject, argument, "", second * 1000, second * 1000 + 100, table, null));
     }
 
     private void fail(long second, Ask ask, String subject, long argument, String error) {
         events.add(new Call(
-                "unlucky", "node0", ask, subject, argument, "", second * 1000, second * 1000 + 100, List.of(), error));
+                "unlucky", "node-0", ask, subject, argument, "", second * 1000, second * 1000 + 100, List.of(), error));
     }
 }

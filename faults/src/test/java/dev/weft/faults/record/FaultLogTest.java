@@ -10,9 +10,10 @@ final class FaultLogTest {
     @Test
     void pairsEachFaultWithItsEnd() {
         assertThat(FaultLog.parse(
-                        List.of("# a comment", "10.5 partition 0,1 node2", "12 kill 7", "15 end node7", "30 end")))
+                        List.of("# a comment", "10.5 partition 0,1 host2", "12 kill 7", "15 end node-7", "30 end"),
+                        List.of("node-0", "node-1", "node-2")))
                 .containsExactly(
-                        new Fault("kill", Effect.DOWN, List.of("node7"), 12_000, 15_000),
-                        new Fault("partition", Effect.CUT_OFF, List.of("node0", "node1", "node2"), 10_500, 30_000));
+                        new Fault("kill", Effect.DOWN, List.of("node-7"), 12_000, 15_000),
+                        new Fault("partition", Effect.CUT_OFF, List.of("node-0", "node-1", "node-2"), 10_500, 30_000));
     }
 }
