@@ -35,7 +35,7 @@ public final class Layouts {
 
     private static final double GAIN_WORTH_A_CHANGE = 1.05;
 
-    /** A new layout costs a drained pipeline, and about this long to commit and to load. */
+    /** A new layout costs a drained pipeline, a third of an iteration or so, and about this long to commit and to load. */
     private static final double CHANGE_SECONDS = 3;
 
     /** Speeds drift, so a layout is not expected to suit for longer than this. */
@@ -150,7 +150,7 @@ public final class Layouts {
             return Optional.empty();
         }
         double gain = finding.slowestSeconds() / plan.estimate().busiestSeconds();
-        double cost = CHANGE_SECONDS + finding.slowestSeconds();
+        double cost = CHANGE_SECONDS + finding.slowestSeconds() / 3;
         if (gain < GAIN_WORTH_A_CHANGE || (1 - 1 / gain) * Math.min(secondsLeft, HORIZON_SECONDS) < patience * cost) {
             return Optional.empty();
         }

@@ -17,6 +17,7 @@ final class Observations {
     private static final int WARM_UP_ITERATIONS = 2;
 
     private static final double WINDOW_SECONDS_MIN = 6;
+    private static final int WINDOWS_TO_TRUST = 5;
     private static final int WINDOWS_REMEMBERED = 12;
     private static final double CHANGED = 1.2;
     private static final double LINK_FACTOR_MAX = 1.6;
@@ -85,11 +86,11 @@ final class Observations {
         double slowest = 0;
         for (int place = 0; place < latest.length; place++) {
             List<NodeProfile> history = history(place);
-            slowest = Math.max(
-                    slowest,
-                    Math.min(
-                            mean(history, NodeProfile::neededSeconds),
-                            history.getLast().neededSeconds()));
+            // A new plan is priced on every node's bad days, so the present one must be too, or it always looks better.
+            double needed = windows.size() < WINDOWS_TO_TRUST
+                    ? mean(history, NodeProfile::neededSeconds)
+                    : bad(history, NodeProfile::neededSeconds);
+            slowest = Math.max(slowest, Math.min(needed, history.getLast().neededSeconds()));
             machines.set(seating.plan().layout().machines().get(place), shown(history));
         }
         return new Finding(windows.size() < WINDOWS_REMEMBERED ? withoutLuck(machines) : machines, slowest);

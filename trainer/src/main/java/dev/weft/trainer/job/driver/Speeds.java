@@ -61,14 +61,14 @@ final class Speeds {
         byNode = learned;
     }
 
-    /** One reading is partly luck. Good luck does not last, and about half of what looks like bad luck does. */
+    /** One reading is partly luck. Good luck does not last, and believing in bad luck costs little. */
     private static Map<String, Double> cautious(Map<String, Double> readings) {
         double[] sorted = readings.values().stream()
                 .mapToDouble(Double::doubleValue)
                 .sorted()
                 .toArray();
         double median = sorted.length == 0 ? 0 : sorted[sorted.length / 2];
-        return Map.copyOf(Maps.transformValues(readings, flops -> median * Math.sqrt(Math.min(1, flops / median))));
+        return Map.copyOf(Maps.transformValues(readings, flops -> Math.min(median, flops)));
     }
 
     private Map<String, Double> measure() {
