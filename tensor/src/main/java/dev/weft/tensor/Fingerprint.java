@@ -35,23 +35,23 @@ public final class Fingerprint {
     private static long ofRow(long from, long bytes, long counter) {
         LongVector sums = LongVector.zero(LONGS);
         long at = 0;
-        for (; at + VECTOR_BYTES <= bytes; at += VECTOR_BYTES, counter += Raw.LANES * Mixer.STEP) {
+        for (; at + VECTOR_BYTES <= bytes; at += VECTOR_BYTES, counter += Raw.LANES * SplitMix.STEP) {
             LongVector steps = LongVector.fromArray(LONGS, Mixer.EVEN_LANE_STEPS, 0);
             FloatVector x = FloatVector.fromMemorySegment(FLOATS, ALL, from + at, ORDER);
             LongVector pairs = x.blend(Float.NaN, x.eq(x).not()).reinterpretAsLongs();
             LongVector even = steps.add(counter).lanewise(XOR, pairs.and(0xffffffffL));
-            even = even.lanewise(XOR, even.lanewise(LSHR, 30)).mul(Mixer.FIRST);
-            even = even.lanewise(XOR, even.lanewise(LSHR, 27)).mul(Mixer.SECOND);
-            LongVector odd = steps.add(counter + Mixer.STEP).lanewise(XOR, pairs.lanewise(LSHR, 32));
-            odd = odd.lanewise(XOR, odd.lanewise(LSHR, 30)).mul(Mixer.FIRST);
-            odd = odd.lanewise(XOR, odd.lanewise(LSHR, 27)).mul(Mixer.SECOND);
+            even = even.lanewise(XOR, even.lanewise(LSHR, 30)).mul(SplitMix.FIRST);
+            even = even.lanewise(XOR, even.lanewise(LSHR, 27)).mul(SplitMix.SECOND);
+            LongVector odd = steps.add(counter + SplitMix.STEP).lanewise(XOR, pairs.lanewise(LSHR, 32));
+            odd = odd.lanewise(XOR, odd.lanewise(LSHR, 30)).mul(SplitMix.FIRST);
+            odd = odd.lanewise(XOR, odd.lanewise(LSHR, 27)).mul(SplitMix.SECOND);
             sums = even.lanewise(XOR, even.lanewise(LSHR, 31))
                     .add(odd.lanewise(XOR, odd.lanewise(LSHR, 31)))
                     .add(sums);
         }
         long sum = LongVector.zero(LONGS).add(sums).reduceLanes(ADD);
-        for (; at < bytes; at += Float.BYTES, counter += Mixer.STEP) {
-            sum += Mixer.mix(counter ^ Integer.toUnsignedLong(Float.floatToIntBits(Raw.getFloat(from + at))));
+        for (; at < bytes; at += Float.BYTES, counter += SplitMix.STEP) {
+            sum += SplitMix.mix(counter ^ Integer.toUnsignedLong(Float.floatToIntBits(Raw.getFloat(from + at))));
         }
         return sum;
     }

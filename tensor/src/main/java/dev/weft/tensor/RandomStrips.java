@@ -43,15 +43,15 @@ final class RandomStrips {
 
     /** The top 32 bits of each hash after it is shifted left. */
     private static void hash(long counter, int shift, long to, int bytes) {
-        for (long at = 0; at < bytes; at += VECTOR_BYTES, counter += Raw.LANES * Mixer.STEP) {
+        for (long at = 0; at < bytes; at += VECTOR_BYTES, counter += Raw.LANES * SplitMix.STEP) {
             LongVector steps = LongVector.fromArray(LONGS, Mixer.EVEN_LANE_STEPS, 0);
             LongVector even = steps.add(counter);
-            even = even.lanewise(XOR, even.lanewise(LSHR, 30)).mul(Mixer.FIRST);
-            even = even.lanewise(XOR, even.lanewise(LSHR, 27)).mul(Mixer.SECOND);
+            even = even.lanewise(XOR, even.lanewise(LSHR, 30)).mul(SplitMix.FIRST);
+            even = even.lanewise(XOR, even.lanewise(LSHR, 27)).mul(SplitMix.SECOND);
             even = even.lanewise(XOR, even.lanewise(LSHR, 31)).lanewise(LSHL, shift);
-            LongVector odd = steps.add(counter + Mixer.STEP);
-            odd = odd.lanewise(XOR, odd.lanewise(LSHR, 30)).mul(Mixer.FIRST);
-            odd = odd.lanewise(XOR, odd.lanewise(LSHR, 27)).mul(Mixer.SECOND);
+            LongVector odd = steps.add(counter + SplitMix.STEP);
+            odd = odd.lanewise(XOR, odd.lanewise(LSHR, 30)).mul(SplitMix.FIRST);
+            odd = odd.lanewise(XOR, odd.lanewise(LSHR, 27)).mul(SplitMix.SECOND);
             odd = odd.lanewise(XOR, odd.lanewise(LSHR, 31)).lanewise(LSHL, shift);
             even.lanewise(LSHR, Integer.SIZE).or(odd.and(~LOW)).intoMemorySegment(ALL, to + at, ORDER);
         }

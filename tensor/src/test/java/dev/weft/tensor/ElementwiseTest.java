@@ -124,7 +124,7 @@ final class ElementwiseTest {
             assertBits(
                     whole,
                     (row, col) ->
-                            (Mixer.mix(Mixer.counter(7, 2_000_000_000 + row, 1_000_000 + col)) >>> 40) * 0x1p-24f);
+                            (SplitMix.mix(Mixer.counter(7, 2_000_000_000 + row, 1_000_000 + col)) >>> 40) * 0x1p-24f);
         }
     }
 

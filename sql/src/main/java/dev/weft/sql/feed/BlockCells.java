@@ -1,5 +1,6 @@
 package dev.weft.sql.feed;
 
+import dev.weft.tensor.SplitMix;
 import dev.weft.trainer.feed.encoding.Cells;
 import dev.weft.trainer.feed.order.Hashes;
 import io.airlift.slice.Slices;
@@ -165,7 +166,7 @@ final class BlockCells implements Cells {
             } else if (form == ScalarForm.SINGLE) {
                 bits[element] = (int) scalar.getLong(elements, start + element);
             } else {
-                bits[element] = (int) Hashes.mix(form.hash(scalar, elements, start + element));
+                bits[element] = (int) SplitMix.mix(form.hash(scalar, elements, start + element));
             }
         }
         return bits;

@@ -1,17 +1,18 @@
 package dev.weft.sql.generate;
 
+import static dev.weft.tensor.SplitMix.STEP;
+import static dev.weft.tensor.SplitMix.mix;
+
 /** The random numbers of one row: a SplitMix64 sequence. It uses StrictMath, so every processor rolls alike. */
 final class Dice {
-    private static final long GOLDEN_GAMMA = 0x9E3779B97F4A7C15L;
-
     private long state;
 
     Dice(long seed, String table, long row) {
-        state = mix(mix(mix(seed) + table.hashCode()) + row * GOLDEN_GAMMA);
+        state = mix(mix(mix(seed) + table.hashCode()) + row * STEP);
     }
 
     long bits() {
-        state += GOLDEN_GAMMA;
+        state += STEP;
         return mix(state);
     }
 
@@ -36,11 +37,5 @@ final class Dice {
     /** From 1 to {@code keys}, key k about 1/k as often as key 1. */
     long zipf(long keys) {
         return Math.min(keys, (long) StrictMath.exp(uniform() * StrictMath.log(keys + 1.0)));
-    }
-
-    private static long mix(long value) {
-        value = (value ^ (value >>> 30)) * 0xBF58476D1CE4E5B9L;
-        value = (value ^ (value >>> 27)) * 0x94D049BB133111EBL;
-        return value ^ (value >>> 31);
     }
 }

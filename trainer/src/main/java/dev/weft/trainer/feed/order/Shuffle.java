@@ -1,5 +1,7 @@
 package dev.weft.trainer.feed.order;
 
+import dev.weft.tensor.SplitMix;
+
 /**
  * The endless order of a source's rows. Batch i is positions {@code (i - 1) * size} up to {@code i * size} of it.
  *
@@ -60,8 +62,8 @@ public record Shuffle(long seed, int segmentBits, long groupSize) {
     public void permute(long pass, int segment, int[] rows) {
         long state = Hashes.combine(Hashes.combine(~seed, pass), segment);
         for (int last = rows.length - 1; last > 0; last--) {
-            state += Hashes.GOLDEN_RATIO;
-            int chosen = (int) Math.unsignedMultiplyHigh(Hashes.mix(state), last + 1);
+            state += SplitMix.STEP;
+            int chosen = (int) Math.unsignedMultiplyHigh(SplitMix.mix(state), last + 1);
             int row = rows[chosen];
             rows[chosen] = rows[last];
             rows[last] = row;
