@@ -16,6 +16,11 @@ enum Harm {
     FILL(Effect.DEGRADED, true),
     FAIL_DISK(Effect.CORRUPTED, true),
     CUT(Effect.CUT_OFF, true),
+    /**
+     * A cut in two steps. After a plain cut the minority nearly always lacks some block, and stalls whether it is fenced
+     * or not. So it first commits a version with just one more node, and then has all that it needs to go on.
+     */
+    SQUEEZE(Effect.CUT_OFF, true),
     CUT_ONE_WAY(Effect.CUT_OFF, true),
     CUT_ONE_LINK(Effect.DEGRADED, true),
     FLAP(Effect.DEGRADED, true),
@@ -31,7 +36,7 @@ enum Harm {
 
     boolean isInNetwork() {
         return switch (this) {
-            case CUT, CUT_ONE_WAY, CUT_ONE_LINK, FLAP, LOSE_PACKETS -> true;
+            case CUT, SQUEEZE, CUT_ONE_WAY, CUT_ONE_LINK, FLAP, LOSE_PACKETS -> true;
             default -> false;
         };
     }

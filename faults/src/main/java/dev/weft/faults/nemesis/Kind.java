@@ -26,6 +26,7 @@ public enum Kind {
     CUT_LEADER(Harm.CUT, Victims.LEADER, 2, 12, 6),
     CUT_MINORITY(Harm.CUT, Victims.MINORITY, 4, 12, 4),
     CUT_GATEWAYS(Harm.CUT, Victims.GATEWAYS_IN_MINORITY, 14, 20, 3),
+    SQUEEZE_GATEWAYS(Harm.SQUEEZE, Victims.GATEWAYS_IN_MINORITY, 22, 26, 2),
     ONE_WAY(Harm.CUT_ONE_WAY, Victims.ANY, 2, 12, 6),
     ONE_LINK(Harm.CUT_ONE_LINK, Victims.ANY, 4, 14, 5),
     FLAPPING(Harm.FLAP, Victims.ANY, 6, 14, 5),

@@ -80,7 +80,7 @@ public final class Nemesis {
             threads.add(Thread.ofPlatform()
                     .uncaughtExceptionHandler(
                             (_, failure) -> recorder.trouble("Could not inject " + strike.kind() + ": " + failure))
-                    .start(strike::run));
+                    .start(() -> strike.run(workload)));
         }
         for (Thread thread : threads) {
             thread.join();

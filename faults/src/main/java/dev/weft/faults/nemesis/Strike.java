@@ -5,15 +5,20 @@ import dev.weft.faults.record.Recorder;
 import dev.weft.faults.rig.Disk;
 import dev.weft.faults.rig.Network;
 import dev.weft.faults.rig.Node;
+import dev.weft.faults.workload.Workload;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** One fault, from the harm to its undoing. The recorded span is the time in which it was fully in force. */
 final class Strike {
     private static final List<Long> JUMP_SECONDS = List.of(-86_400L, -3600L, -40L, 40L, 3600L, 86_400L);
+
+    private static final long SETTLING_MILLIS = 2_000;
+    private static final long SQUEEZE_MILLIS_MAX = 25_000;
 
     private final Kind kind;
     private final List<Node> victims;
@@ -47,7 +52,7 @@ final class Strike {
                 && victims.stream().anyMatch(other.victims::contains);
     }
 
-    void run() {
+    void run(Workload workload) {
         switch (kind.harm) {
             case KILL -> whileDead(_ -> {});
             case WIPE -> whileDead(Disk::wipe);
@@ -92,6 +97,7 @@ final class Strike {
                     Node.resume(victims);
                 });
             case CUT -> holdUntilHealed(cut(others, 100));
+            case SQUEEZE -> squeeze(workload);
             case CUT_ONE_WAY ->
                 holdUntilHealed(
                         random.nextBoolean() ? Network.drop(victims, others, 100) : Network.drop(others, victims, 100));
@@ -107,6 +113,19 @@ final class Strike {
         }
     }
 
+    private void squeeze(Workload workload) {
+        List<Node> early = others.subList(1, others.size());
+        List<Node> late =
+                Stream.concat(victims.stream(), Stream.of(others.getFirst())).toList();
+        Runnable healEarly = early.isEmpty() ? () -> {} : cut(late, early, 100);
+        long cutAt = recorder.now();
+        while (!workload.hasCommittedSince(cutAt + SETTLING_MILLIS) && recorder.now() < cutAt + SQUEEZE_MILLIS_MAX) {
+            sleep(400);
+        }
+        holdUntilHealed(cut(others, 100));
+        healEarly.run();
+    }
+
     private void whileDead(Consumer<Disk> harm) {
         Node.kill(victims);
         long start = recorder.now();
@@ -120,8 +139,12 @@ final class Strike {
     }
 
     private Runnable cut(List<Node> from, int percent) {
-        Runnable outward = Network.drop(victims, from, percent);
-        Runnable inward = Network.drop(from, victims, percent);
+        return cut(victims, from, percent);
+    }
+
+    private static Runnable cut(List<Node> one, List<Node> other, int percent) {
+        Runnable outward = Network.drop(one, other, percent);
+        Runnable inward = Network.drop(other, one, percent);
         return () -> {
             outward.run();
             inward.run();
