@@ -50,6 +50,11 @@ public record Command(List<String> words, int exitCode, String out, String err) 
         }
     }
 
+    /** Standard error without the progress bar, which a command prints only if it happens to take a while. */
+    public String messages() {
+        return err.replaceAll("(?m)^\\[[#.]+] .*\n", "");
+    }
+
     public Command orThrow() {
         if (exitCode != 0) {
             throw new IllegalStateException(

@@ -59,11 +59,11 @@ final class LoadTest {
         Path file = manyRows("0,lots,last,2026-01-01,");
         Command load = load("strict", file);
         assertThat(load.exitCode()).isOne();
-        assertThat(load.err().lines().filter(line -> !line.startsWith("[")))
+        assertThat(load.messages().lines())
                 .containsExactly("weft: " + file + ", line 600002, column 2 (amount): 'lots' is not a valid integer");
         assertThat(sql.longValue("SELECT count(*) FROM strict")).isZero();
 
-        assertThat(load("unborn", write("short.csv", "a,b\n1,2\n3\n")).err())
+        assertThat(load("unborn", write("short.csv", "a,b\n1,2\n3\n")).messages())
                 .contains("short.csv, line 3, column 2 (b)");
         assertThat(sql.column("SHOW TABLES")).doesNotContain("unborn");
     }
@@ -80,7 +80,7 @@ final class LoadTest {
                 .orThrow();
         assertThat(sql.rows("SELECT id, CAST(tag AS varchar), CAST(price AS varchar), note FROM parcels ORDER BY id"))
                 .containsExactly(Arrays.asList(1, tag, "1.50", null), Arrays.asList(2, null, null, null));
-        assertThat(load("parcels", write("odd.csv", "id,colour\n1,red\n")).err())
+        assertThat(load("parcels", write("odd.csv", "id,colour\n1,red\n")).messages())
                 .isEqualTo("weft: the table parcels has no column named colour\n");
     }
 
@@ -103,7 +103,7 @@ final class LoadTest {
     @Test
     void refusesADamagedParquetFile() throws IOException {
         Path cut = Files.write(dir.resolve("cut.parquet"), Arrays.copyOf(Files.readAllBytes(PYARROW_SAMPLE), 500));
-        assertThat(load("cut", cut).err()).startsWith("weft: " + cut).hasLineCount(1);
+        assertThat(load("cut", cut).messages()).startsWith("weft: " + cut).hasLineCount(1);
     }
 
     @Test

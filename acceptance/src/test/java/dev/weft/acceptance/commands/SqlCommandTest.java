@@ -56,7 +56,7 @@ final class SqlCommandTest {
         Command run = cluster.weft("sql", "--format=csv", "-f", script.toString());
         assertThat(run.exitCode()).isOne();
         assertThat(run.out()).isEqualTo("first\n;\n");
-        assertThat(run.err())
+        assertThat(run.messages())
                 .isEqualTo("Error: " + script + ", line 4:3: Column 'nope' cannot be resolved\n      nope\n      ^\n");
     }
 
@@ -64,7 +64,8 @@ final class SqlCommandTest {
     void anUnreachableGatewayIsOneLine() {
         Command run = Distribution.weft("sql", "--server", "127.0.0.1:1", "-e", "SELECT 1");
         assertThat(run.exitCode()).isOne();
-        assertThat(run.err()).isEqualTo("weft: cannot reach a gateway at http://127.0.0.1:1 (Connection refused)\n");
+        assertThat(run.messages())
+                .isEqualTo("weft: cannot reach a gateway at http://127.0.0.1:1 (Connection refused)\n");
     }
 
     /** The program {@code script} lends the shell a terminal. */

@@ -244,6 +244,6 @@ final class ExchangeTest {
 
     private static void assertRefused(Command command, String reason) {
         assertThat(command.exitCode()).isNotZero();
-        assertThat(command.err()).contains(reason).hasLineCount(1);
+        assertThat(command.messages()).contains(reason).hasLineCount(1);
     }
 }

@@ -46,7 +46,7 @@ final class BackupTest {
             LocalCluster fresh = starting.join();
             refusesDamage(fresh);
             assertThat(fresh.weft("restore", folder.toString()).orThrow().out()).startsWith("Restored the backup of ");
-            assertThat(fresh.weft("restore", folder.toString()).err())
+            assertThat(fresh.weft("restore", folder.toString()).messages())
                     .isEqualTo(
                             "weft: A backup can be restored only into a cluster with no schemas, tables or models\n");
             assertThat(Pages.metric(fresh.node(1), "weft_training_budget_bytes"))
@@ -126,7 +126,7 @@ final class BackupTest {
         byte[] bytes = Files.readAllBytes(file);
         bytes[0] ^= 1;
         Files.write(file, bytes);
-        assertThat(fresh.weft("restore", folder.toString()).err())
+        assertThat(fresh.weft("restore", folder.toString()).messages())
                 .isEqualTo("weft: " + file + " is missing or damaged; nothing was restored\n");
         bytes[0] ^= 1;
         Files.write(file, bytes);
