@@ -33,10 +33,12 @@ the signal until another worker knew: 0.25 to 0.26 s for kill -9, and 4.3 to 4.6
 ## A thousand nodes
 
 Workers follow the member list through the replies to their heartbeats. A reply has the entries written since the
-worker's revision and a count of all; a count that does not match reveals a deletion, and the worker fetches the list
-again. Nobody keeps a history, and removals are rare.
+worker's revision, the deletions that the gateway recalls, and a count of all; a count that does not match reveals another
+deletion, and the worker fetches the list again. At first no deletion was listed, since we thought them rare; see
+[simulation.md](simulation.md).
 
 We ran 1,000 real members in one process against one gateway on one core, on a machine that was otherwise overloaded.
 Started all at once they joined in 8.1 s, and in 3.8 s once a joiner read only its own two records rather than the list.
-Many (177 and 453 in the two runs) were marked down between joining and their first heartbeat. In the last 10 s of each
+Many (177 and 453 in the two runs) were marked down between joining and their first heartbeat, so a newcomer now
+gets 10 s more (we have not repeated this run since). In the last 10 s of each
 run none was, and the gateway used a tenth of its core. A probe of a majority took 36 to 68 ms, and 260 to 270 ms the first time.

@@ -41,6 +41,13 @@ final class FailureDetectorTest {
     }
 
     @Test
+    void aNewcomerHasTimeToFetchTheMembers() {
+        detector.track(Set.of("a", "new"));
+        assertThat(passSeconds(14)).containsExactly(DOWN);
+        assertThat(passSeconds(1)).containsExactly(new Change("new", false));
+    }
+
+    @Test
     void aRemovedNodeCannotTalkItsWayBack() {
         assertThat(detector.track(Set.of())).containsExactly(DOWN);
         assertThat(detector.heard(pulse("first boot"))).isEmpty();

@@ -1,0 +1,150 @@
+# Simulating whole clusters
+
+Faults on real processes come a few to the minute, and cannot be replayed. We also had no thousand machines. So we
+wanted the code that commits, recovers and collects to run on a fake clock, disk and network, from a seed.
+
+    mvn -pl trainer -am test -Dtest='dev.weft.trainer.simulation.SimulationTest' -Dsimulation.schedules=10000
+    mvn -pl trainer -am test -Dtest='dev.weft.trainer.simulation.SimulationTest#keeps*' -Dsimulation.replay=SEED
+    mvn -pl trainer -am test -Dtest=GrowthTest -Dsimulation.workers=100,400,1000
+
+## Getting threaded code into simulated time
+
+The decisions are pure (`Steering`, `Jobs`), but a race would hide in the threads around them: couriers, savers,
+reporters, leases, heartbeats.
+
+| Option | For | Against |
+|---|---|---|
+| Simulate only the pure cores | No machinery. `SteeringTest` does it | The glue is rewritten for the test, and so is not tested |
+| Pass a clock and an executor everywhere, as the store does | Plain Java | Every `wait`, semaphore and lock in two modules needs a seam, and stays harder to read for good |
+| Virtual threads on a scheduler of ours | Untimed waits work as they are | Timed waits and monitors wake from the JDK's own threads, in real time |
+| **Rewrite the classes as a test loads them** | The code under test is the code that ships | A rewriter to maintain, and the JDK's internal continuations |
+
+We built only the last. `Rewriter` uses the JDK's class-file API to send calls such as `Thread.sleep`, and every monitor,
+to stand-ins; a blocking call that it knows and has no stand-in for fails by name. All threads are continuations on one
+real thread. A killed one never runs again, not even its `finally` blocks, and any may lose the processor before it takes
+a lock. The system needed one new seam, `Engine`.
+
+At first 14 of 40 seeds ran differently in a second JVM. We suspected the order of `Set.of`. It was
+`Continuation.isPinned`, which we asked before each preemption and whose answer varied from run to run. Now we try to
+yield and go on if that fails, and 100 of 100 seeds took the same steps in two JVMs. A seed holds for one build only.
+
+| Real | Modelled |
+|---|---|
+| All of `trainer.job`: ledger, steering, driver, committer, leases, agents, saver, reporter | The executor: the planner's own tiles, a toy update that shows any skipped or doubled iteration, links in a ring |
+| Version files, manifests, history, recomputing a lost version | The feed: one number in a table's file, and a spool of it |
+| The planner | SQL: clients call what the statements call |
+| All of the store: groups, copies, pins, leases, collection, repair | Disks, which lose what was not synced |
+| The catalog's state machine, a worker's view of it, resending | Raft: one true log, elections, stale replicas, deposed leaders that do not know. **The rejoin rule is not in it** |
+| Heartbeats, the failure detector, the majority probe; messages as JSON | Sockets, joining, and the measurement of speed |
+
+## A schedule
+
+Four to nine nodes, three of them gateways. Clients read, train, resend `TRAIN`, stop, replace and drop one model, and
+rewrite its source. For 45 s, faults of up to six kinds strike, half of them just as a version is being committed. Then
+every job must end, a new one must train, its version must read back, and all garbage must go.
+
+`Referee` judges by what the disks and the network did, not by what the system says: each file of a commit was synced on
+two machines; a majority answered the committer after that; the bits are those of a run without faults; no version is
+committed twice; a read is whole and no older than its start; no file in use is deleted. A job may fail only by naming a
+file whose every copy we destroyed, and only if no kept version is whole. Any stack trace in a log fails the schedule.
+
+**Seeds 0 to 9,999 all pass** (at d6f3812, in 65 minutes of processor time); the suite runs the first 40. In 261 simulated
+hours they committed 866,457 versions, recomputed 3,001 lost ones, and checked 227,574 reads. 68,736 jobs finished,
+10,017 were stopped, and 4,554 failed because we had destroyed every copy of something. The 83,365 faults were:
+
+| Fault | Times | Fault | Times |
+|---|---|---|---|
+| Kill of any node | 4,633 | Partition at random | 4,270 |
+| Kill of the leader | 4,331 | All gateways with a minority | 4,329 |
+| Pause of any node, up to 100 s | 4,215 | One-way cut | 4,304 |
+| Pause of the leader | 4,450 | One broken link | 4,488 |
+| A new leader while the old one drives on | 4,615 | Lost, late and repeated messages | 4,457 |
+| Commits decided after their sender gave up | 4,462 | Lost disk | 4,267 |
+| Power loss on one node | 4,490 | Two lost disks | 4,101 |
+| Power loss everywhere | 4,111 | Loss of the disks with a part of the latest version | 4,286 |
+| Jump of both clocks | 4,545 | Old disk | 4,474 |
+| Full disk | 4,537 | | |
+
+| Planted bug | Caught by seed | As |
+|---|---|---|
+| One copy, reported as two | 0 | Promise 1 |
+| Reads from the local replica, without the leader | 3 | Promise 2 |
+| The steward ignores pins | 0 | Promise 2 |
+| The first update after a recovery is doubled | 0 | Promise 3 |
+| A commit without its conditions | 6 | Promise 3 |
+| No probe of a majority | 0 | Promise 4 |
+| The feed deletes a source file | 0 | Promise 5 |
+
+The missing conditions first took 50 schedules to catch, so we added a fault that holds commits up until their sender
+has given up.
+
+**The schedules found no bug in the system.** They found two in the referee. It took a resent transaction for a second
+commit (12 of 600 schedules). And it expected a history of losses to read after all three copies of a segment had been
+destroyed, where the error that it got is the right answer.
+
+They did show two limits. Such a segment stays lost, and every later version names it. And a node's part goes to the
+same pair of machines in every version, so two lost disks usually take all kept versions at once; recomputing then works
+only while the model's first job can be replayed from nothing.
+
+## A thousand nodes
+
+`Growth` runs the same code with three dedicated gateways and a 12-layer model of 15 million parameters a worker, whose
+tiles have shapes but no values. Iterations take 8 s and every fourth is committed. Then a worker is killed. At each
+size the job took one epoch until the kill, and one more after it. Processor time is real thread time, on a busy
+machine; it includes JSON and planning, but not sockets, Raft, Trino or garbage collection.
+
+| The leading gateway | 100 workers | 400 | 1,000 |
+|---|---|---|---|
+| Calls a second, while training | 233 | 909 | 2,263 |
+| Bytes a second | 72 kB | 283 kB | 711 kB |
+| Connections, if none ever expires | 364 | 1,470 | 3,700 |
+| Heap | 0.8 MB | 1.8 MB | 4.2 MB |
+| Share of a core: idle | 0.3% | 0.8% | 1.7% |
+| while training | 5% | 6% | 14% |
+| from `TRAIN` to the first commit, 49 s | 6% | 6% | 14% |
+| from a kill to the next commit, 37 s | 3% | 4% | 11% |
+| in its busiest second of training | 48% | 49% | 69% |
+
+| The busiest worker | 100 workers | 400 | 1,000 |
+|---|---|---|---|
+| Calls a second, while training | 4.4 | 4.4 | 4.4 |
+| Connections, without the executor's links: while training | 9 | 9 | 9 |
+| after a kill, if it holds the manifest | 43 | 148 | 346 |
+| Heap, the mean of all | 0.5 MB | 1.2 MB | 2.2 MB |
+
+Heap is what a collection frees once a node is killed, and is rough: another run gave a worker 0.7 MB at 400. While
+training, the gateway also searches for a better layout from time to time.
+For sockets we have one real figure: 1,000 heartbeats a
+second took a tenth of a core ([calls-and-heartbeats.md](calls-and-heartbeats.md)). At that price for every call, a gateway of
+1,000 would use about 36% of a core. That is an estimate.
+
+**Calls, connections and memory grow no faster than the cluster. Bytes do, at three moments**, when each node is sent a
+list of all nodes:
+
+| | 100 workers | 400 | 1,000 |
+|---|---|---|---|
+| All join within 5 s: from the leading gateway | 2.2 MB | 32 MB | 194 MB |
+| An epoch opens: assignments from the driver | 0.6 MB | 5.6 MB | 31 MB |
+| It loads a version: from a holder of the manifest, in all | 0.3 MB | 3.0 MB | 17 MB |
+
+The last two were 28 MB and 15 MB at 400 until we compressed them. Beyond a thousand nodes they would need a tree.
+We also mended three things that we saw while reading for this:
+
+- Any deleted key, such as a retired copy group, made every worker fetch all members and groups again. Replies now list
+  recent deletions (`Digest`), and no longer scan the list for each heartbeat.
+- A store's refresh began from nothing although the worker held the same keys.
+- A node that had joined was marked down if fetching the members took it 4.5 s.
+
+## What reading found
+
+We also read the rejoin rule, the read barrier, collection against pins and commits, the commit path and the feed,
+looking for a way to break each. The first four held. Three sources could give other batches after a failure:
+
+- **`approx_distinct`** was allowed. Its sketch turns from exact to dense sooner or later according to how the rows were
+  split: the same 252 values count as 254 in one sketch, and as 252 when two are merged. It is now refused.
+- **`histogram`** lists its keys as they arrived, and `map_values` shows that. They are now sorted.
+- **Vectors of `REAL`** were hashed by their raw bits, so the order of rows depended on which zero or NaN a `GROUP BY` kept.
+
+One hole is open. After `weft recover` has lost changes, a worker that kept running remembers a later catalog than the
+gateways have, and could write to a copy group that no longer exists; those files would be collected. We have not
+reproduced it. The command and [its documentation](../docs/cluster.md) now say to stop the workers first.
