@@ -78,7 +78,10 @@ final class GuardedCluster implements AutoCloseable {
             words.addAll(List.of("--dir=" + dir.resolve("node-" + node), "--host=" + host, "--port=" + port(node)));
             words.addAll(List.of("--machine=m" + node, "--secret-file=" + secret, "--memory=2500M", "--threads=2"));
             words.addAll(List.of(options));
-            nodes.add(new ProcessBuilder(words)
+            var builder = new ProcessBuilder(words);
+            // A catalog besides weft that can be written to, so that there is something to deny.
+            builder.environment().put("WEFT_JAVA_OPTS", "-Dweft.memory-catalog-size=10MB");
+            nodes.add(builder
                     .redirectErrorStream(true)
                     .redirectOutput(dir.resolve("node-" + node + ".out").toFile())
                     .start());
