@@ -9,8 +9,9 @@
 
 logs=$build/test-logs
 
-# Longest first. Each of these is a part by itself; the other acceptance tests share a few clusters.
-long_tests=(TrainingPromisesTest PromisesTest DurabilityTest)
+# These start clusters of their own, and each is a part by itself, longest first. The others share a few clusters.
+long_tests=(PromisesTest TrainingPromisesTest DurabilityTest GuardedClusterTest NodeOptionsTest WorkerLossTest
+    MillionFilesTest FeedFaultsTest)
 
 # The tests train on Fashion-MNIST, open the console in Chromium, and run Trino's npm client.
 install_test_tools() {
@@ -67,10 +68,10 @@ start_tests() {
 
 start_all_parts() {
     local test tests module
+    start_tests acceptance $(((width + 1) / 2)) "dev/weft/acceptance/**/*Test$(printf ',!%s' "${long_tests[@]}")"
     for test in "${long_tests[@]}"; do
         start_tests "$test" 1 "dev/weft/acceptance/**/$test"
     done
-    start_tests acceptance $(((width + 1) / 2)) "dev/weft/acceptance/**/*Test$(printf ',!%s' "${long_tests[@]}")"
     for tests in "$root"/*/src/test/java; do
         module=$(basename "${tests%/src/test/java}")
         [ "$module" = acceptance ] || start_tests "$module" 1 "dev/weft/$module/**/*Test" -pl "$module" -am

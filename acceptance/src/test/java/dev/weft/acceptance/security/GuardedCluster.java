@@ -81,8 +81,7 @@ final class GuardedCluster implements AutoCloseable {
             var builder = new ProcessBuilder(words);
             // A catalog besides weft that can be written to, so that there is something to deny.
             builder.environment().put("WEFT_JAVA_OPTS", "-Dweft.memory-catalog-size=10MB");
-            nodes.add(builder
-                    .redirectErrorStream(true)
+            nodes.add(builder.redirectErrorStream(true)
                     .redirectOutput(dir.resolve("node-" + node + ".out").toFile())
                     .start());
         }
