@@ -84,9 +84,9 @@ async function refreshModel() {
     chooser.replaceChildren(...names.map(name => html('option', {value: name}, name)));
   }
   ['#model', '#loss', '#map', '#versions', '#plan'].forEach(panel => find(panel).hidden = !model);
-  if (view?.name !== model?.model) {
+  if (view?.name !== model?.model || view?.createdAt !== model?.created_at) {
     view?.close();
-    view = model && new ModelView(client, model.model);
+    view = model && new ModelView(client, model.model, model.created_at);
   }
   if (model) {
     chooser.value = model.model;

@@ -111,9 +111,9 @@ function drawMatrices(matrices, area, drawn, held) {
 }
 
 function drawModel(matrices, held) {
-  const pitch = Math.min(130, WIDTH / matrices.length);
+  const pitch = Math.min(160, WIDTH / matrices.length);
   const area = box((WIDTH - pitch * matrices.length) / 2, 0, pitch * matrices.length, MODEL_HEIGHT);
-  const label = matrix => pitch > 110 ? `${matrix.name} ${matrix.rows}×${matrix.cols}`
+  const label = matrix => pitch > 145 ? `${matrix.name} ${matrix.rows}×${matrix.cols}`
     : pitch > 70 ? matrix.name : String(matrix.tiles[0].layer ?? matrix.name);
   const labels = matrices.map((matrix, index) =>
     svg('text', {x: area.x + (index + 0.5) * pitch, y: MODEL_HEIGHT + 14}, label(matrix)));

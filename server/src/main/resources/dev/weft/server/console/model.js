@@ -12,8 +12,9 @@ export class ModelView {
   #plannedFor;
   #jobNodes = 0;
 
-  constructor(client, name) {
+  constructor(client, name, createdAt) {
     this.name = name;
+    this.createdAt = createdAt;
     this.#client = client;
     this.#loss = new LossCurve(name);
     showVersions([]);
