@@ -3,12 +3,12 @@ package dev.weft.acceptance.console;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Locale;
 import com.google.common.io.Resources;
 import dev.weft.harness.Await;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
 import java.io.IOException;
+import java.util.Locale;
 import org.junit.jupiter.api.Test;
 
 final class ConsoleTest {
@@ -38,9 +38,14 @@ final class ConsoleTest {
             }
             page.await("#jobs tr:nth-child(2)", "watched stopped");
             page.await("#versions", (String) sql.value("SELECT max_by(fingerprint, version) FROM watched.versions"));
-            page.await("#map small", String.format(Locale.ROOT, "version %,d:", sql.longValue("SELECT max(version) FROM watched.versions")));
+            page.await(
+                    "#map small",
+                    String.format(
+                            Locale.ROOT, "version %,d:", sql.longValue("SELECT max(version) FROM watched.versions")));
             assertThat(page.count("#map .node")).isEqualTo(4);
-            Await.until("each tile is drawn on two nodes", () -> page.count("#map .node .tile") == 2 * page.count("#map .model .tile"));
+            Await.until(
+                    "each tile is drawn on two nodes",
+                    () -> page.count("#map .node .tile") == 2 * page.count("#map .model .tile"));
             // In a pipeline, activations or their errors leave every node.
             assertThat(
                             sql.column(
