@@ -19,6 +19,7 @@
     <module>harness</module>
     <module>bench</module>
     <module>faults</module>
+    <module>fuzz</module>
     <module>acceptance</module>
   </modules>
 
