@@ -10,7 +10,7 @@
   <description>Feeds damaged input to every parser and reader. Each test sits in the package of what it attacks</description>
 
   <properties>
-    <test.jvm.flags>-Xmx2g -XX:-OmitStackTraceInFastThrow -XX:MaxJavaStackTraceDepth=16</test.jvm.flags>
+    <test.jvm.flags>-Xmx512m -XX:-OmitStackTraceInFastThrow -XX:MaxJavaStackTraceDepth=16</test.jvm.flags>
   </properties>
 
   <dependencies>

@@ -30,7 +30,7 @@ final class SpoolFuzzTest {
                 .refusingWith(List.of(RuntimeException.class))
                 .run(input -> {
                     Records records = new Records(MemorySegment.ofArray(input));
-                    for (int record : records.sortedByContent()) {
+                    for (int record : records.sortedByContent(ROWS)) {
                         copy(records, record, into);
                     }
                 });

@@ -30,7 +30,10 @@ public final class ForeignParquet {
     /** Everything that opening a file reads lies within so many bytes of its end. */
     public static final long FOOTER_BYTES_MAX = 15 << 20;
 
+    static final int BATCH_ROWS_MAX = 8192;
+
     private static final ParquetReaderOptions OPTIONS = ParquetReaderOptions.builder()
+            .withMaxReadBlockRowCount(BATCH_ROWS_MAX)
             .withSmallFileThreshold(DataSize.ofBytes(0))
             .withMaxFooterReadSize(DataSize.ofBytes(FOOTER_BYTES_MAX))
             .withMaxReadBlockSize(DataSize.valueOf("2MB"))
@@ -46,6 +49,7 @@ public final class ForeignParquet {
     /** Where a row group's bytes lie; {@code end} is exclusive. */
     public record Extent(long start, long end) {}
 
+    private final Inspection inspection;
     private final ParquetDataSource source;
     private final ParquetMetadata footer;
     private final MessageType schema;
@@ -58,6 +62,8 @@ public final class ForeignParquet {
                 bytes.read(position, ByteBuffer.wrap(buffer, offset, length));
             }
         };
+        inspection = new Inspection(source.getId(), size, bytes);
+        inspection.checkFooter();
         footer = MetadataReader.readFooter(source, OPTIONS, Optional.empty(), Optional.empty());
         schema = footer.getFileMetaData().getSchema();
         root = ParquetTypeUtils.getColumnIO(schema, schema);
@@ -78,6 +84,7 @@ public final class ForeignParquet {
     /** Reads all of {@link #columns}. */
     public ParquetReader read(int rowGroup) throws IOException {
         BlockMetadata group = footer.getBlocks().get(rowGroup);
+        inspection.checkPages(group, schema);
         List<Column> fields = new ArrayList<>();
         for (ColumnMetadata column : columns()) {
             var field = ParquetTypeUtils.constructField(column.getType(), root.getChild(fields.size()));

@@ -32,14 +32,24 @@ public final class Tokens {
     }
 
     private final String sql;
+    private final Matcher words;
+    private final Matcher numbers;
     private int position;
+    private int peekedAt = -1;
+    private Token peeked;
 
     public Tokens(String sql) {
         this.sql = sql;
+        this.words = WORD.matcher(sql);
+        this.numbers = NUMBER.matcher(sql);
     }
 
     public Token peek() {
-        return scan(position);
+        if (peekedAt != position) {
+            peeked = scan(position);
+            peekedAt = position;
+        }
+        return peeked;
     }
 
     Token next() {
@@ -137,14 +147,13 @@ public final class Tokens {
         if (first == '\'' || first == '"') {
             return quoted(first == '\'' ? Kind.STRING : Kind.QUOTED_NAME, start);
         }
-        return match(WORD, Kind.WORD, start)
-                .or(() -> match(NUMBER, Kind.NUMBER, start))
+        return match(words, Kind.WORD, start)
+                .or(() -> match(numbers, Kind.NUMBER, start))
                 .orElseGet(() -> new Token(Kind.SYMBOL, String.valueOf(first), start, start + 1));
     }
 
-    private Optional<Token> match(Pattern pattern, Kind kind, int start) {
-        Matcher matcher = pattern.matcher(sql).region(start, sql.length());
-        return matcher.lookingAt()
+    private Optional<Token> match(Matcher matcher, Kind kind, int start) {
+        return matcher.region(start, sql.length()).lookingAt()
                 ? Optional.of(new Token(kind, matcher.group(), start, matcher.end()))
                 : Optional.empty();
     }

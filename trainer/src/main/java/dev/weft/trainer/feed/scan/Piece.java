@@ -17,6 +17,14 @@ public record Piece(FileRef file, long[] offsets) {
     public static final int LENGTH_OFFSET = 12;
     public static final int HEADER_BYTES = 16;
 
+    public Piece {
+        for (int slot = 0; slot < offsets.length; slot++) {
+            if (offsets[slot] < (slot == 0 ? 0 : offsets[slot - 1]) || offsets[slot] > file.size()) {
+                throw new IllegalArgumentException("A spooled segment lies outside its file");
+            }
+        }
+    }
+
     public long bytes(int slot) {
         return offsets[slot + 1] - offsets[slot];
     }

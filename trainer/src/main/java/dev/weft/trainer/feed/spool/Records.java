@@ -23,12 +23,19 @@ record Records(MemorySegment memory) {
         return memory.asSlice(payloadOffset(record), length(record));
     }
 
-    /** One entry for each row, in an order that does not show which node spooled what, or when. */
-    int[] sortedByContent() {
+    /**
+     * One entry for each row, in an order that does not show which node spooled what, or when.
+     *
+     * @param expected how many rows the index says that there are
+     */
+    int[] sortedByContent(long expected) {
         // Half of the hash and the offset fit in one long, and longs sort fast. Ties are then put right.
         LongStream.Builder builder = LongStream.builder();
         int end = Math.toIntExact(memory.byteSize());
         for (int record = 0; record < end; record += Piece.HEADER_BYTES + length(record)) {
+            if (length(record) < 0 || length(record) > end - record || copies(record) > expected) {
+                throw new IllegalStateException("A spooled record is damaged");
+            }
             builder.add(content(record) & UPPER_HALF | record);
         }
         long[] keys = builder.build().toArray();

@@ -40,11 +40,11 @@ final class Segment implements AutoCloseable {
     private final int[] sorted;
     private final SequencedMap<Long, int[]> orders = new LinkedHashMap<>();
 
-    private Segment(Arena arena, Records records, Shuffle shuffle) {
+    private Segment(Arena arena, Records records, Shuffle shuffle, long rows) {
         this.arena = arena;
         this.records = records;
         this.shuffle = shuffle;
-        sorted = records.sortedByContent();
+        sorted = records.sortedByContent(rows);
     }
 
     static Segment load(Store store, Path scratch, SpoolIndex index, int slot) {
@@ -60,8 +60,8 @@ final class Segment implements AutoCloseable {
                             transfer.piece().file(),
                             transfer.position(),
                             transfer.into().asByteBuffer()));
-            Segment segment = new Segment(arena, new Records(memory), index.shuffle());
             long expected = index.starts()[slot + 1] - index.starts()[slot];
+            Segment segment = new Segment(arena, new Records(memory), index.shuffle(), expected);
             if (segment.sorted.length != expected) {
                 throw new IllegalStateException(
                         "A spooled segment has %d rows instead of %d".formatted(segment.sorted.length, expected));
