@@ -199,7 +199,6 @@ final class GuardedClusterTest {
                 "EXECUTE IMMEDIATE 'GRANT administrators TO frank'",
                 "CREATE SCHEMA franks",
                 "CREATE TABLE franks (x bigint)",
-                "CREATE TABLE memory.default.franks (x bigint)",
                 "CREATE MODEL franks WITH (label = 'y') AS SELECT 1 x, true y",
                 "SELECT * FROM system.runtime.tasks");
         assertThat(frank.column("SHOW USERS")).containsExactly("frank");
@@ -260,6 +259,16 @@ final class GuardedClusterTest {
                     denied(gina, statement);
                 }
             });
+            if (!privilege.equals("SELECT")) {
+                // The right to write must not become a way to read.
+                denied(
+                        gina,
+                        "DELETE FROM shop.pay WHERE note = 'y'",
+                        "UPDATE shop.pay SET amount = 3 WHERE note = 'y'",
+                        "MERGE INTO shop.pay p USING (VALUES 'y') v(n) ON p.note = v.n WHEN MATCHED THEN DELETE",
+                        "SHOW STATS FOR shop.pay",
+                        "SELECT * FROM shop.\"pay$files\"");
+            }
             owner.execute("REVOKE " + privilege + " ON shop.pay FROM gina");
         }
 

@@ -232,7 +232,7 @@ record Inspection(ParquetDataSourceId name, long size, ForeignParquet.Bytes byte
     private ByteBuffer read(long position, int length) throws IOException {
         ByteBuffer buffer = ByteBuffer.allocate(length);
         bytes.read(position, buffer);
-        return buffer.flip().order(LITTLE_ENDIAN);
+        return buffer.clear().order(LITTLE_ENDIAN);
     }
 
     private static void requireFit(long needed, long limit) throws IOException {
