@@ -70,7 +70,7 @@ minute without progress, or too much allocation. It is not guided by coverage.
 
 | Found | Fix |
 |---|---|
-| **A small uploaded Parquet file could end a node.** Trino's reader allocates what a file claims: 2 GB of heap ran out, and other inputs took 0.2 to 1 GB | `Inspection` checks the footer, the page headers and the lengths of texts first. The worst input now takes 16 MB |
+| **A small uploaded Parquet file could end a node.** Trino's reader allocates what a file claims: 2 GB of heap ran out, and other inputs took 0.2 to 1 GB | `Inspection` checks the footer, the page headers and the lengths of texts first. The worst of 300,000 inputs now takes 33 MB |
 | A spool's lengths, counts and offsets were believed, and its fuzzers had not finished after nine minutes | They are checked against the segment, the index and the file |
 | The statement parser made 18 MB of garbage from a 20 kB statement | One matcher for each statement, not two for each look at a token: 5.5 MB at worst |
 
