@@ -1,0 +1,46 @@
+# Slow nodes
+
+## The problem
+
+Updates are synchronous, so an iteration lasts as long as its slowest node. Our virtual machines differ far more than the
+figures that we designed with (mean 193 GFLOP/s, fifth percentile 165). With all of them busy, OpenBLAS gave a mean of 136
+to 142, from 66 to 206, and most machines moved between about 120 and about 170 within minutes: they share a core with a
+neighbour. A few stayed near 85 all day.
+
+Since [the bits do not depend on the cuts](chained-sums.md), shares can follow speed. The question is which speed.
+
+## What we tried
+
+All on the same 25 machines, one run each, in seconds an iteration. The mean node was busy for 9.2 to 9.7 s throughout.
+
+| Shares follow | Iteration | What went wrong |
+|---|---|---|
+| Each node's best idle reading | 14.8 | It says 237 GFLOP/s of a node that then does 122 |
+| A reading of all nodes at the same moment | 14.7 | Lucky nodes get too much |
+| Then the speed shown in two iterations | 14.4 | One node had a bad moment, and was left a third busy |
+| Then arithmetic and links judged apart | 14.2 | A node at 195 GFLOP/s got twice the typical share, and was the slowest whenever its luck ended |
+| Then no node counted as better than the median, and each judged by its bad iterations (the upper quartile) | 13.4 | Kept. This run also had the [executor's changes](executor.md) |
+
+The errors are not symmetric. Too little work for one node costs its share, a few percent of one part in 25. Too much costs
+everyone the whole excess. So a node counts as faster than typical only after twelve windows in one epoch.
+
+## How it works
+
+- A large job on several machines begins by measuring all of them at once, for 0.6 s.
+- Each node reports where its time went. `Observations` turns that into the machine for which the cost model would have
+  been right, and the planner evens out the shares with every node keeping its place.
+- If the gain will pay for the change twice over, the job commits and opens a new epoch. That cost about 6 s on 25 and on
+  100 machines. Each further change must pay better, so that noise is not chased.
+- A node below 0.3 of the median is left out altogether.
+
+## What is left
+
+Bursts. In a trace of 100 machines, one node needs 18 s in one iteration and 14 s in the next, against a mean of 9.4, and
+it is busy the whole time. Among 100 or 400 nodes there is always such a one, and it is a different one a minute later, so
+no choice of shares removes it. That is why the share of peak falls with the size of the cluster although the mean node's
+time does not. It would take moving work within an iteration:
+
+- A late node could stop passing messages on for others: about 5% of its time.
+- An idle neighbour could compute its gradient: about a quarter of its time, of which half is hidden already.
+
+Neither is built. On machines that own their cores, the estimate in `EXPLAIN` is the figure to expect.
