@@ -52,7 +52,7 @@ the busy core for each byte, about 2 of which are lost on an idle machine too:
 
 | As we do it (BBR, 500 kB) | CUBIC | and `SO_RCVLOWAT` | 2 MB messages | 100 kB messages | `SCHED_BATCH` |
 |---|---|---|---|---|---|
-| 13.7 | 13.7 | 13.6 | 12.5 | 16.1 | 13.7 |
+| 13.7 | 13.7 | 13.6 | 12.7 | 16.4 | 13.8 |
 
 Only the size of a message matters, at about 0.35 ms each. Nor does the compute thread's priority change a hop's latency:
 400 kB took 6 to 12 ms, depending on the pair, at every setting from normal to `SCHED_IDLE`. The cost lies below the

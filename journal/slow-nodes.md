@@ -16,7 +16,7 @@ All on the same 25 machines, one run each, in seconds an iteration. The mean nod
 | Shares follow | Iteration | What went wrong |
 |---|---|---|
 | Each node's best idle reading | 14.8 | It says 237 GFLOP/s of a node that then does 122 |
-| A reading of all nodes at the same moment | 14.7 | Lucky nodes get too much |
+| A reading of all nodes at the same moment | 14.8 | Lucky nodes get too much |
 | Then the speed shown in two iterations | 14.4 | One node had a bad moment, and was left a third busy |
 | Then arithmetic and links judged apart | 14.2 | A node at 195 GFLOP/s got twice the typical share, and was the slowest whenever its luck ended |
 | Then no node counted as better than the median, and each judged by its bad iterations (the upper quartile) | 13.4 | Kept. This run also had the [executor's changes](executor.md) |
