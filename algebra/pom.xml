@@ -18,5 +18,9 @@
       <groupId>io.trino</groupId>
       <artifactId>trino-parser</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.apache.commons</groupId>
+      <artifactId>commons-text</artifactId>
+    </dependency>
   </dependencies>
 </project>

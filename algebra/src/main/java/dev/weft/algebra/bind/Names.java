@@ -12,6 +12,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.apache.commons.text.similarity.LevenshteinDistance;
 
 /** The constants and index variables that an expression can see. */
 record Names(Map<String, Numeric> numbers) {
@@ -61,22 +62,7 @@ record Names(Map<String, Numeric> numbers) {
                 .orElse("");
     }
 
-    /** Levenshtein's distance. */
     private static int distance(String from, String to) {
-        int[] costs = new int[to.length() + 1];
-        for (int row = 0; row <= from.length(); row++) {
-            int diagonal = costs[0];
-            costs[0] = row;
-            for (int col = 1; col <= to.length(); col++) {
-                int above = costs[col];
-                costs[col] = row == 0
-                        ? col
-                        : Math.min(
-                                Math.min(above, costs[col - 1]) + 1,
-                                diagonal + (from.charAt(row - 1) == to.charAt(col - 1) ? 0 : 1));
-                diagonal = above;
-            }
-        }
-        return costs[to.length()];
+        return LevenshteinDistance.getDefaultInstance().apply(from, to);
     }
 }

@@ -12,6 +12,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.DoublePredicate;
 import java.util.stream.Collectors;
+import org.apache.commons.text.similarity.LevenshteinDistance;
 
 /**
  * The values of a {@code WITH (...)} clause, checked as they are read. Each is a {@link String}, {@link Long}, {@link
@@ -126,16 +127,6 @@ public final class OptionValues {
     }
 
     private static int editDistance(String from, String to) {
-        int[] row = new int[to.length() + 1];
-        Arrays.setAll(row, column -> column);
-        for (char letter : from.toCharArray()) {
-            int diagonal = row[0]++;
-            for (int column = 1; column < row.length; column++) {
-                int replaced = diagonal + (letter == to.charAt(column - 1) ? 0 : 1);
-                diagonal = row[column];
-                row[column] = Math.min(replaced, Math.min(row[column], row[column - 1]) + 1);
-            }
-        }
-        return row[to.length()];
+        return LevenshteinDistance.getDefaultInstance().apply(from, to);
     }
 }
