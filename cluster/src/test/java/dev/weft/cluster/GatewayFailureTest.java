@@ -1,5 +1,6 @@
 package dev.weft.cluster;
 
+import java.util.zip.GZIPOutputStream;
 import static dev.weft.cluster.TestCluster.await;
 import static dev.weft.cluster.TestCluster.succeeds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -205,6 +206,15 @@ final class GatewayFailureTest {
     }
 
     @Test
+void aCatalogOfAnotherFormatIsRefusedAndNotSetAside() throws IOException {
+ cluster.stop(second);
+ Path image = files(second, "log_inprogress").getFirst().getParent().resolveSibling("sm/snapshot.99_9999");
+ try (var out = new GZIPOutputStream(Files.newOutputStream(image))) { out.write(9); }
+ assertThatThrownBy(() -> cluster.start(second)).hasMessageContaining("The catalog has format 9, and this release reads format 1");
+ assertThat(image).exists();
+}
+
+@Test
     void aRemovedGatewayIsReplacedAtANewAddress() {
         cluster.start(4);
         String dead = cluster.node(leader).self().id();

@@ -41,7 +41,7 @@ public final class StatusCommand implements Callable<Integer> {
         int up = 0;
         long missingCopies = 0;
         while (nodes.next()) {
-            up += nodes.getBoolean("alive") ? 1 : 0;
+            up += nodes.getBoolean("serving") ? 1 : 0;
             missingCopies += nodes.getLong("missing_copies");
             rows.add(describe(nodes));
         }
@@ -63,7 +63,7 @@ public final class StatusCommand implements Callable<Integer> {
     }
 
     private static List<Object> describe(ResultSet node) throws SQLException {
-        String state = node.getBoolean("alive") ? "up" : "DOWN";
+        String state = node.getBoolean("serving") ? "up" : node.getBoolean("alive") ? "starting" : "DOWN";
         return List.of(
                 node.getString("address"),
                 node.getString("machine"),

@@ -1,5 +1,6 @@
 package dev.weft.sql.engine;
 
+import dev.weft.cluster.membership.Membership;
 import com.google.inject.Injector;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
@@ -106,7 +107,10 @@ public final class Engine implements AutoCloseable {
         return engine;
     }
 
-    /** Only a gateway has them. */
+    /** On a gateway: whether a member is alive and has finished starting, so that statements use it. */
+public static boolean isServing(Membership membership, String nodeId) { return LiveNodes.isServing(membership, nodeId); }
+
+/** Only a gateway has them. */
     public Queries queries() {
         return part(GatewayQueries.class);
     }

@@ -1,5 +1,6 @@
 package dev.weft.sql.operate;
 
+import dev.weft.sql.engine.Engine;
 import static io.trino.spi.type.BigintType.BIGINT;
 import static io.trino.spi.type.BooleanType.BOOLEAN;
 import static io.trino.spi.type.VarcharType.VARCHAR;
@@ -33,7 +34,7 @@ record NodesTable(Membership membership, Store store) implements TableProvider {
             new ColumnMetadata("gateway", BOOLEAN),
             new ColumnMetadata("leader", BOOLEAN),
             new ColumnMetadata("computes", BOOLEAN),
-            new ColumnMetadata("alive", BOOLEAN),
+            new ColumnMetadata("alive", BOOLEAN), new ColumnMetadata("serving", BOOLEAN),
             new ColumnMetadata("state", VARCHAR),
             new ColumnMetadata("cores", BIGINT),
             new ColumnMetadata("memory_bytes", BIGINT),
@@ -83,7 +84,7 @@ record NodesTable(Membership membership, Store store) implements TableProvider {
                 member.gateway(),
                 membership.leader().map(Member::id).equals(Optional.of(member.id())),
                 member.computes(),
-                membership.isAlive(member.id()),
+                membership.isAlive(member.id()), Engine.isServing(membership, member.id()),
                 member.state().name().toLowerCase(Locale.ROOT),
                 (long) member.cores(),
                 member.memoryBytes(),
