@@ -1,6 +1,5 @@
 package dev.weft.cluster;
 
-import java.util.zip.GZIPOutputStream;
 import static dev.weft.cluster.TestCluster.await;
 import static dev.weft.cluster.TestCluster.succeeds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -206,15 +206,18 @@ final class GatewayFailureTest {
     }
 
     @Test
-void aCatalogOfAnotherFormatIsRefusedAndNotSetAside() throws IOException {
- cluster.stop(second);
- Path image = files(second, "log_inprogress").getFirst().getParent().resolveSibling("sm/snapshot.99_9999");
- try (var out = new GZIPOutputStream(Files.newOutputStream(image))) { out.write(9); }
- assertThatThrownBy(() -> cluster.start(second)).hasMessageContaining("The catalog has format 9, and this release reads format 1");
- assertThat(image).exists();
-}
+    void aCatalogOfAnotherFormatIsRefusedAndNotSetAside() throws IOException {
+        cluster.stop(second);
+        Path image = files(second, "log_inprogress").getFirst().getParent().resolveSibling("sm/snapshot.99_9999");
+        try (var out = new GZIPOutputStream(Files.newOutputStream(image))) {
+            out.write(9);
+        }
+        assertThatThrownBy(() -> cluster.start(second))
+                .hasMessageContaining("The catalog has format 9, and this release reads format 1");
+        assertThat(image).exists();
+    }
 
-@Test
+    @Test
     void aRemovedGatewayIsReplacedAtANewAddress() {
         cluster.start(4);
         String dead = cluster.node(leader).self().id();

@@ -62,6 +62,14 @@ final class WireTest {
     }
 
     @Test
+    void refusesAnotherVersion() {
+        MemorySegment message = encode(Samples.of(5, 70, kinds.get(1)), null, Wire.Effort.values()[0]);
+        message.set(JAVA_BYTE, 0, (byte) 9);
+        assertThatThrownBy(() -> Wire.decode(message, Samples.rubbish(5, 70)))
+                .hasMessageContaining("its version is unknown");
+    }
+
+    @Test
     void tightActivationsTakeLittleMoreThanTheirEntropy() {
         // Half are zeros: 1 bit for that, and for the others 23 bits of mantissa and 2.5 of exponent.
         MemorySegment message = encode(Samples.of(16, 1000, kinds.get(1)), null, Wire.Effort.TIGHT);

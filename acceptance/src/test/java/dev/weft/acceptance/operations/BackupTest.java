@@ -20,7 +20,8 @@ final class BackupTest {
     private static final List<String> QUERIES = List.of(
             "SELECT count(*), to_hex(checksum((id, signal, label))) FROM examples",
             "SELECT count(*) FROM examples FOR VERSION AS OF 1",
-            "SELECT * FROM labels ORDER BY 1", "SELECT to_hex(checksum((id, signal))) FROM in_several_pieces",
+            "SELECT * FROM labels ORDER BY 1",
+            "SELECT to_hex(checksum((id, signal))) FROM in_several_pieces",
             "SELECT * FROM saved.versions ORDER BY 1",
             "SELECT * FROM saved.history ORDER BY 1",
             "SELECT to_hex(checksum((layer, row_offset, col_offset, to_array(block)))) FROM saved.weights",
@@ -82,8 +83,9 @@ final class BackupTest {
                 "SELECT id, signal, label FROM TABLE(generate_examples(rows => %d, inputs => 16, classes => 3, first_id => %d))";
         sql.execute("CREATE TABLE examples AS " + examples.formatted(500, 1));
         sql.execute("INSERT INTO examples " + examples.formatted(500, 501));
-        sql.execute("CREATE TABLE in_several_pieces AS SELECT * FROM TABLE(generate_examples(rows => 12000)) LIMIT 11000");
-sql.execute("CREATE VIEW labels AS SELECT DISTINCT label FROM examples");
+        sql.execute(
+                "CREATE TABLE in_several_pieces AS SELECT * FROM TABLE(generate_examples(rows => 12000)) LIMIT 11000");
+        sql.execute("CREATE VIEW labels AS SELECT DISTINCT label FROM examples");
         sql.execute("CREATE TABLE first (n bigint)");
         sql.execute("CREATE TABLE second (n bigint)");
         sql.execute(

@@ -105,7 +105,7 @@ final class UnattendedTest {
         // With one setback behind it, so that the next leader must go on counting.
         sql.execute("TRAIN MODEL shaken TO VERSION " + (best + 50));
         sql.execute("TRAIN MODEL shaken TO VERSION 100000 WITH (wait = false, nodes = 3, commit_every = 1)");
-Await.until("it is under way", () -> committed("shaken") > best + 50);
+        Await.until("it is under way", () -> committed("shaken") > best + 50);
         leader.kill();
         leader.start();
         Await.until("it has stopped", () -> jobs("shaken", "state").getLast().equals("finished"));
@@ -128,13 +128,15 @@ Await.until("it is under way", () -> committed("shaken") > best + 50);
             node.stop();
             long before = committed("rolled");
             node.start();
-            Await.until("it is seen to be starting", () -> sql.longValue("SELECT count_if(alive AND NOT serving) FROM system.nodes") > 0);
-Await.until("training goes on", () -> committed("rolled") > before);
+            Await.until(
+                    "it is seen to be starting",
+                    () -> sql.longValue("SELECT count_if(alive AND NOT serving) FROM system.nodes") > 0);
+            Await.until("training goes on", () -> committed("rolled") > before);
             Pages.awaitReady(node);
         }
 
         Await.until("all serve", () -> sql.longValue("SELECT count_if(serving) FROM system.nodes") == 3);
-sql.execute("STOP TRAINING rolled");
+        sql.execute("STOP TRAINING rolled");
         assertThat((Long) jobs("rolled", "epoch").getLast()).isGreaterThan(1);
         sql.execute(MODEL.formatted("steady", ""));
         sql.execute("TRAIN MODEL steady TO VERSION " + committed("rolled"));

@@ -1,9 +1,9 @@
 package dev.weft.sql.engine;
 
-import dev.weft.cluster.membership.Membership;
 import com.google.inject.Injector;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.membership.Membership;
 import dev.weft.sql.access.Access;
 import dev.weft.sql.connector.Scopes;
 import dev.weft.sql.connector.WeftConnector;
@@ -108,9 +108,11 @@ public final class Engine implements AutoCloseable {
     }
 
     /** On a gateway: whether a member is alive and has finished starting, so that statements use it. */
-public static boolean isServing(Membership membership, String nodeId) { return LiveNodes.isServing(membership, nodeId); }
+    public static boolean isServing(Membership membership, String nodeId) {
+        return LiveNodes.isServing(membership, nodeId);
+    }
 
-/** Only a gateway has them. */
+    /** Only a gateway has them. */
     public Queries queries() {
         return part(GatewayQueries.class);
     }

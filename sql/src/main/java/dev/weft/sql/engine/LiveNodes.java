@@ -46,9 +46,12 @@ final class LiveNodes implements InternalNodeManager {
         membership.publish(REPORT, () -> true);
     }
 
-static boolean isServing(Membership membership, String nodeId) {
- return membership.pulse(nodeId).filter(pulse -> pulse.reports().containsKey(REPORT)).isPresent();
-}
+    static boolean isServing(Membership membership, String nodeId) {
+        return membership
+                .pulse(nodeId)
+                .filter(pulse -> pulse.reports().containsKey(REPORT))
+                .isPresent();
+    }
 
     /** Tells one run of a node's process from the next. Empty while the node takes no tasks. */
     Optional<String> bootId(String nodeId) {

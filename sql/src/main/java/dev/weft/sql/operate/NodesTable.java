@@ -1,6 +1,5 @@
 package dev.weft.sql.operate;
 
-import dev.weft.sql.engine.Engine;
 import static io.trino.spi.type.BigintType.BIGINT;
 import static io.trino.spi.type.BooleanType.BOOLEAN;
 import static io.trino.spi.type.VarcharType.VARCHAR;
@@ -9,6 +8,7 @@ import static java.util.stream.Collectors.toMap;
 
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.Membership;
+import dev.weft.sql.engine.Engine;
 import dev.weft.sql.extension.ProvidedTable;
 import dev.weft.sql.extension.StatementScope;
 import dev.weft.sql.extension.TableProvider;
@@ -34,7 +34,8 @@ record NodesTable(Membership membership, Store store) implements TableProvider {
             new ColumnMetadata("gateway", BOOLEAN),
             new ColumnMetadata("leader", BOOLEAN),
             new ColumnMetadata("computes", BOOLEAN),
-            new ColumnMetadata("alive", BOOLEAN), new ColumnMetadata("serving", BOOLEAN),
+            new ColumnMetadata("alive", BOOLEAN),
+            new ColumnMetadata("serving", BOOLEAN),
             new ColumnMetadata("state", VARCHAR),
             new ColumnMetadata("cores", BIGINT),
             new ColumnMetadata("memory_bytes", BIGINT),
@@ -84,7 +85,8 @@ record NodesTable(Membership membership, Store store) implements TableProvider {
                 member.gateway(),
                 membership.leader().map(Member::id).equals(Optional.of(member.id())),
                 member.computes(),
-                membership.isAlive(member.id()), Engine.isServing(membership, member.id()),
+                membership.isAlive(member.id()),
+                Engine.isServing(membership, member.id()),
                 member.state().name().toLowerCase(Locale.ROOT),
                 (long) member.cores(),
                 member.memoryBytes(),
