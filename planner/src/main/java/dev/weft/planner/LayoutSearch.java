@@ -7,6 +7,7 @@ import dev.weft.planner.layout.Costs;
 import dev.weft.planner.layout.Geometry;
 import dev.weft.planner.layout.Geometry.Strategy;
 import dev.weft.planner.layout.Layout;
+import dev.weft.planner.layout.Lineup;
 import dev.weft.planner.layout.Machine;
 import dev.weft.planner.layout.Stages;
 import dev.weft.planner.layout.Tiler;
@@ -48,19 +49,19 @@ final class LayoutSearch {
     private final Geometry geometry;
     private final List<Machine> machines;
     private final Costs costs;
-    private final Optional<Layout> previous;
+    private final Optional<Lineup> previous;
     private final List<Integer> fastestFirst;
     private long effort;
     private long neededBytes;
 
-    /** @param previous a layout whose nodes are to keep their places in line, and change only their shares */
+    /** @param previous nodes that are to keep their places in line, and change only their shares */
     LayoutSearch(
             Workload workload,
             List<Frame> iteration,
             Geometry geometry,
             List<Machine> machines,
             Costs costs,
-            Optional<Layout> previous) {
+            Optional<Lineup> previous) {
         this.workload = workload;
         this.iteration = iteration;
         this.geometry = geometry;
@@ -117,7 +118,7 @@ final class LayoutSearch {
 
     private Set<Arrangement> arrangements() {
         Set<Arrangement> arrangements = new LinkedHashSet<>();
-        Strategy asked = previous.map(Layout::strategy).orElse(geometry.layout());
+        Strategy asked = previous.map(Lineup::strategy).orElse(geometry.layout());
         for (int nodes : nodeCounts()) {
             if (asked == Strategy.AUTO || asked == Strategy.PIPELINE) {
                 boolean wholeNodes = nodes >= 20 * workload.heavy().size();
@@ -125,7 +126,7 @@ final class LayoutSearch {
                     arrangements.add(new Arrangement(
                             Strategy.PIPELINE,
                             nodes,
-                            previous.map(Layout::replicas).orElse(1),
+                            previous.map(Lineup::replicas).orElse(1),
                             snap));
                 }
             }
@@ -153,7 +154,7 @@ final class LayoutSearch {
     private List<Integer> nodeCounts() {
         int all = machines.size();
         if (previous.isPresent()) {
-            return List.of(previous.get().nodeCount());
+            return List.of(previous.get().machines().size());
         }
         if (geometry.nodes() > 0) {
             return List.of(Math.min(geometry.nodes(), all));

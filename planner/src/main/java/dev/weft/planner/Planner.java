@@ -5,7 +5,7 @@ import dev.weft.planner.frame.Frame;
 import dev.weft.planner.frame.Frames;
 import dev.weft.planner.layout.Costs;
 import dev.weft.planner.layout.Geometry;
-import dev.weft.planner.layout.Layout;
+import dev.weft.planner.layout.Lineup;
 import dev.weft.planner.layout.Machine;
 import dev.weft.planner.layout.Workload;
 import java.util.ArrayList;
@@ -32,12 +32,12 @@ public final class Planner {
      * @param machines the same as before, with the speeds that they have shown
      */
     public static Plan rebalance(
-            Program program, Geometry geometry, List<Machine> machines, Costs costs, Layout layout) {
-        return search(program, geometry, machines, costs, Optional.of(layout));
+            Program program, Geometry geometry, List<Machine> machines, Costs costs, Lineup lineup) {
+        return search(program, geometry, machines, costs, Optional.of(lineup));
     }
 
     private static Plan search(
-            Program program, Geometry geometry, List<Machine> machines, Costs costs, Optional<Layout> previous) {
+            Program program, Geometry geometry, List<Machine> machines, Costs costs, Optional<Lineup> previous) {
         Workload workload = Workload.of(program.step(program.steadyFrom()));
         return new LayoutSearch(workload, steadyIteration(program), geometry, machines, costs, previous).best();
     }

@@ -17,6 +17,7 @@ import dev.weft.planner.explain.Explanation;
 import dev.weft.planner.layout.Costs;
 import dev.weft.planner.layout.Geometry;
 import dev.weft.planner.layout.Layout;
+import dev.weft.planner.layout.Lineup;
 import dev.weft.planner.layout.Machine;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -86,7 +87,8 @@ final class PlannerTest {
 
         List<Machine> slowed = new ArrayList<>(workers(25));
         slowed.set(11, new Machine(WORKER.flops() / 2, 1, WORKER.memoryBytes()));
-        Plan evened = Planner.rebalance(RACK, Geometry.DEFAULT, slowed, Costs.NETWORK, whole.layout());
+        Lineup lineup = new Lineup(whole.layout().strategy(), 1, whole.layout().machines());
+        Plan evened = Planner.rebalance(RACK, Geometry.DEFAULT, slowed, Costs.NETWORK, lineup);
         assertThat(evened.layout().machines()).isEqualTo(whole.layout().machines());
         assertThat(evened.seconds()).isLessThan(1.09 * whole.seconds());
     }

@@ -11,6 +11,8 @@ import dev.weft.planner.Plan;
 import dev.weft.planner.Planner;
 import dev.weft.planner.layout.Costs;
 import dev.weft.planner.layout.Geometry;
+import dev.weft.planner.layout.Layout;
+import dev.weft.planner.layout.Lineup;
 import dev.weft.planner.layout.Machine;
 import dev.weft.trainer.job.ledger.Job;
 import dev.weft.trainer.job.ledger.Jobs;
@@ -21,9 +23,13 @@ import dev.weft.trainer.model.Model;
 import dev.weft.trainer.model.ModelException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -42,6 +48,8 @@ public final class Layouts {
     private static final double HORIZON_SECONDS = 600;
 
     private static final double LAGGARD = 0.3;
+    private static final double SPARE = 0.75;
+    private static final double SPARE_SHARE_MAX = 0.02;
 
     private record Candidate(Worker worker, Member member, Capacity capacity) {}
 
@@ -112,7 +120,7 @@ public final class Layouts {
             throw new ClusterException("Waiting for a second machine: every version is stored on two");
         }
         List<Worker> all = Stream.concat(trusted.stream(), suspects.stream()).toList();
-        List<Worker> able = withoutLaggards(trusted, speeds);
+        List<Worker> able = withoutSpares(job, model, trusted, speeds);
         return seat(job, model, able, speeds)
                 .or(() -> able.size() == trusted.size() ? Optional.empty() : seat(job, model, trusted, speeds))
                 .or(() -> suspects.isEmpty() ? Optional.empty() : seat(job, model, all, speeds))
@@ -123,7 +131,7 @@ public final class Layouts {
 
     boolean isWorthChanging(Job job, Model model, Seating present, List<Worker> trusted, Map<String, Double> speeds) {
         int asked = geometryOf(model, job.terms().nodes()).nodes();
-        return seat(job, model, withoutLaggards(trusted, speeds), speeds)
+        return seat(job, model, withoutSpares(job, model, trusted, speeds), speeds)
                 .filter(other -> other.workers().size() > present.workers().size())
                 .filter(other -> asked > 0
                         || other.plan().seconds() * GAIN_WORTH_A_CHANGE
@@ -138,6 +146,19 @@ public final class Layouts {
      */
     static Optional<Seating> rebalance(
             Job job, Model model, Seating present, Observations.Finding finding, double secondsLeft, int patience) {
+        Layout layout = present.plan().layout();
+        Map<String, Double> speeds = new HashMap<>();
+        for (int place = 0; place < layout.nodeCount(); place++) {
+            speeds.put(
+                    present.workers().get(place).id(),
+                    finding.machines().get(layout.machines().get(place)).flops());
+        }
+        Set<Worker> staying = Set.copyOf(
+                layout.replicas() > 1 ? present.workers() : withoutSpares(job, model, present.workers(), speeds));
+        List<Integer> places = IntStream.range(0, layout.nodeCount())
+                .filter(place -> staying.contains(present.workers().get(place)))
+                .boxed()
+                .toList();
         Plan plan;
         try {
             plan = Planner.rebalance(
@@ -145,7 +166,10 @@ public final class Layouts {
                     geometryOf(model, job.terms().nodes()),
                     finding.machines(),
                     present.costs(),
-                    present.plan().layout());
+                    new Lineup(
+                            layout.strategy(),
+                            layout.replicas(),
+                            places.stream().map(layout.machines()::get).toList()));
         } catch (ModelTooLargeException _) {
             return Optional.empty();
         }
@@ -154,13 +178,37 @@ public final class Layouts {
         if (gain < GAIN_WORTH_A_CHANGE || (1 - 1 / gain) * Math.min(secondsLeft, HORIZON_SECONDS) < patience * cost) {
             return Optional.empty();
         }
-        List<Seat> seats = IntStream.range(0, present.seats().size())
-                .mapToObj(place -> new Seat(
-                        present.seats().get(place).node(),
-                        plan.estimate().nodes().get(place).memoryBytes()))
+        List<Seat> seats = IntStream.range(0, places.size())
+                .mapToObj(index -> new Seat(
+                        present.seats().get(places.get(index)).node(),
+                        plan.estimate().nodes().get(index).memoryBytes()))
                 .toList();
+        List<Worker> workers = places.stream().map(present.workers()::get).toList();
         return Optional.of(
-                new Seating(plan, finding.machines(), present.costs(), present.workers(), seats, present.stateBytes()));
+                new Seating(plan, finding.machines(), present.costs(), workers, seats, present.stateBytes()));
+    }
+
+    /**
+     * A large cluster does without its slowest few. A smaller tile does not help them enough, since a tile's traffic
+     * shrinks only with its edges, and they are the ones that now and then hold up everyone.
+     */
+    private static List<Worker> withoutSpares(Job job, Model model, List<Worker> workers, Map<String, Double> speeds) {
+        List<Worker> able = new ArrayList<>(withoutLaggards(workers, speeds));
+        if (geometryOf(model, job.terms().nodes()).nodes() > 0) {
+            return able;
+        }
+        double usual = medianFlops(speeds.values().stream());
+        ToDoubleFunction<Worker> speed = worker -> speeds.getOrDefault(worker.id(), usual);
+        double budget = SPARE_SHARE_MAX * able.stream().mapToDouble(speed).sum();
+        for (Worker worker :
+                able.stream().sorted(Comparator.comparingDouble(speed)).toList()) {
+            budget -= speed.applyAsDouble(worker);
+            if (budget < 0 || speed.applyAsDouble(worker) >= SPARE * usual) {
+                break;
+            }
+            able.remove(worker);
+        }
+        return able;
     }
 
     /** A node far slower than the rest adds little, and whatever ails it may get worse. It is left as a spare. */
