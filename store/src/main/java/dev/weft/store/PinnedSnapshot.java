@@ -1,5 +1,6 @@
 package dev.weft.store;
 
+import java.util.Set;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 
@@ -15,6 +16,9 @@ public interface PinnedSnapshot extends AutoCloseable {
      * unless the transaction requires that the entry they came from is unchanged. Close the pin after the commit.
      */
     Transaction.Builder guard(Transaction.Builder transaction);
+
+    /** From now on, keeps only the files of these entries. The snapshot itself stays whole. */
+    void keepOnly(Set<String> keys);
 
     /** Never blocks or fails. */
     @Override

@@ -66,7 +66,7 @@ final class Node implements AutoCloseable {
         var monitor = new Monitor(cluster);
         extensions.add(monitor);
         Engine engine = own(
-                Engine.start(cluster, store, access, EngineSettings.of(settings.directory(), exposure), extensions));
+                Engine.start(cluster, store, access, EngineSettings.of(settings.directory(), exposure, training::isComputing), extensions));
         if (cluster.self().gateway()) {
             own(new Scheduler(cluster.catalog(), training));
         }

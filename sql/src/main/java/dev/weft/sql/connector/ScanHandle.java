@@ -47,7 +47,7 @@ public record ScanHandle(
     }
 
     /** Whether it asks for rows by their keys. */
-    boolean isLookup() {
+    public boolean isLookup() {
         return predicate.getDomains().orElse(Map.of()).values().stream()
                 .anyMatch(domain -> domain.getValues().isDiscreteSet());
     }

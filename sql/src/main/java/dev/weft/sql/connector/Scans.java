@@ -82,7 +82,7 @@ final class Scans implements ConnectorSplitManager, ConnectorPageSourceProvider 
                         stored.version(),
                         manifests,
                         file -> store.holders(file).stream().map(hosts).toList(),
-                        new SplitPlacer(lookupHost(scan)),
+                        new SplitPlacer(smallScanHost(connector.scope(transaction, session))),
                         executor);
             case Source.Provided(var _, ProvidedTable.Distributed provided) ->
                 splits(
@@ -139,9 +139,9 @@ final class Scans implements ConnectorSplitManager, ConnectorPageSourceProvider 
     }
 
     /** A dedicated gateway is warm, and is not training. Handing it a small file costs a worker far less than a task. */
-    private Optional<HostAddress> lookupHost(ScanHandle scan) {
+    private Optional<HostAddress> smallScanHost(Scope scope) {
         Member self = membership.self();
-        return scan.isLookup() && !self.computes() ? Optional.of(hosts.apply(self)) : Optional.empty();
+        return !scope.isInternal() && !self.computes() ? Optional.of(hosts.apply(self)) : Optional.empty();
     }
 
     private static Page compute(ProvidedTable.Computed table, List<WeftColumn> columns, TupleDomain<String> predicate) {

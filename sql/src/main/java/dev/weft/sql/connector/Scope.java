@@ -41,6 +41,8 @@ public final class Scope implements ConnectorTransactionHandle, StatementScope, 
     private final List<Runnable> releases = new ArrayList<>();
     private Optional<Query> internal = Optional.empty();
     private Snapshot snapshot;
+    private Optional<PinnedSnapshot> pin = Optional.empty();
+    private boolean oneStatement;
     private String user;
     private boolean closed;
 
@@ -114,11 +116,27 @@ public final class Scope implements ConnectorTransactionHandle, StatementScope, 
         return new FrozenTables(records, versions, rows, List.copyOf(roots));
     }
 
+    /** Lets the files of all other tables and versions be collected, unless more statements may follow in this scope. */
+    public synchronized void keepOnlyWhatWasRead() {
+        if (oneStatement) {
+            pin.ifPresent(pinned -> pinned.keepOnly(keysRead));
+        }
+    }
+
+    synchronized void limitToOneStatement() {
+        oneStatement = true;
+    }
+
+    synchronized boolean isInternal() {
+        return internal.isPresent();
+    }
+
     synchronized void serve(Query query) {
         internal = Optional.of(query);
     }
 
-    synchronized void noteRead(String key) {
+    @Override
+    public synchronized void noteRead(String key) {
         keysRead.add(key);
     }
 
@@ -146,9 +164,10 @@ public final class Scope implements ConnectorTransactionHandle, StatementScope, 
     }
 
     private Snapshot pin() {
-        PinnedSnapshot pin = reachingCatalog(store::pin);
-        hold(pin::close);
-        return pin.snapshot();
+        PinnedSnapshot pinned = reachingCatalog(store::pin);
+        hold(pinned::close);
+        pin = Optional.of(pinned);
+        return pinned.snapshot();
     }
 
     /** A statement can be cancelled while it is being planned. */

@@ -38,8 +38,11 @@ public final class Scopes {
         return token.map(internalQueries::get).filter(query -> query.user().equals(user));
     }
 
-    Scope begin() {
+    Scope begin(boolean oneStatement) {
         Scope scope = new Scope(store);
+        if (oneStatement) {
+            scope.limitToOneStatement();
+        }
         open.put(scope.id(), scope);
         return scope;
     }

@@ -11,7 +11,7 @@ import dev.weft.store.Store;
 import java.nio.ByteBuffer;
 
 /**
- * The small files that a gateway has fetched for lookups. A hundred lookups of one key cost its holder one read. Files
+ * The small files that a gateway has fetched to scan by itself. A hundred lookups of one key cost its holder one read. Files
  * never change, and each statement finds its files under its own snapshot and rights, so nothing here can go stale.
  */
 final class SmallFiles implements DataFileReader.Bytes {

@@ -1,5 +1,7 @@
 package dev.weft.sql.connector;
 
+import java.util.concurrent.ThreadLocalRandom;
+import io.airlift.slice.XxHash64;
 import io.trino.spi.HostAddress;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -13,26 +15,27 @@ import java.util.Optional;
  */
 final class SplitPlacer {
     private static final long SMALL_SCAN_BYTES = 8 << 20;
-    private static final long LOOKUP_BYTES = 2 << 20;
+    private static final long TINY_SCAN_BYTES = 2 << 20;
     private static final int FEW_NODES = 16;
 
-    private final Optional<HostAddress> lookupHost;
+    private final Optional<HostAddress> tinyScanHost;
     private final Map<HostAddress, Long> workByNode = new HashMap<>();
     private boolean started;
     private boolean packs;
+    private int order;
 
-    /** @param lookupHost where to run the whole scan if it is tiny, fetching its files */
-    SplitPlacer(Optional<HostAddress> lookupHost) {
-        this.lookupHost = lookupHost;
+    /** @param tinyScanHost where to run the whole scan if it is tiny, fetching its files */
+    SplitPlacer(Optional<HostAddress> tinyScanHost) {
+        this.tinyScanHost = tinyScanHost;
     }
 
     List<FileSplit> place(List<FileSplit> batch, boolean last) {
         if (!started) {
             started = true;
             if (last
-                    && lookupHost.isPresent()
-                    && batch.stream().mapToLong(FileSplit::length).sum() <= LOOKUP_BYTES) {
-                return batch.stream().map(split -> split.on(lookupHost.get())).toList();
+                    && tinyScanHost.isPresent()
+                    && batch.stream().mapToLong(FileSplit::length).sum() <= TINY_SCAN_BYTES) {
+                return batch.stream().map(split -> split.on(tinyScanHost.get())).toList();
             }
             boolean small = last && batch.stream().mapToLong(FileSplit::work).sum() <= SMALL_SCAN_BYTES;
             boolean wide = batch.stream()
@@ -41,16 +44,18 @@ final class SplitPlacer {
                             .count()
                     > FEW_NODES;
             packs = small || wide;
+            // Small scans take turns among the copies. Wide ones use the same nodes each time, which keeps those warm.
+            order = wide ? 0 : ThreadLocalRandom.current().nextInt();
         }
         return packs ? batch.stream().map(this::pack).toList() : batch;
     }
 
-    /** Fills one holder up to a split's worth before starting on the next. Always in one order, so that they stay warm. */
+    /** Fills one holder up to a split's worth before starting on the next. */
     private FileSplit pack(FileSplit split) {
         Optional<HostAddress> chosen = split.holders().stream()
                 .filter(node -> workByNode.getOrDefault(node, 0L) + split.work() <= FileSplit.WORK_MAX)
                 .min(Comparator.comparing((HostAddress node) -> !workByNode.containsKey(node))
-                        .thenComparing(HostAddress::toString));
+                        .thenComparingLong(node -> XxHash64.hash((long) node.toString().hashCode() << 32 ^ order)));
         chosen.ifPresent(node -> workByNode.merge(node, split.work(), Long::sum));
         return chosen.map(split::on).orElse(split);
     }

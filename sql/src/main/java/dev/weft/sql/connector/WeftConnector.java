@@ -88,7 +88,7 @@ public final class WeftConnector implements Connector {
 
     @Override
     public ConnectorTransactionHandle beginTransaction(IsolationLevel isolation, boolean readOnly, boolean autoCommit) {
-        return scopes.begin();
+        return scopes.begin(autoCommit);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.weft.sql.engine;
 
+import dev.weft.sql.engine.admission.CpuRation;
 import com.google.inject.Injector;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
@@ -65,8 +66,9 @@ public final class Engine implements AutoCloseable {
         prepare(node, settings);
         Scopes scopes = new Scopes(store);
         Commands commands = new Commands(extensions, store);
+        CpuRation ration = new CpuRation(node.self().cores(), settings.training(), System::nanoTime);
         Engine engine =
-                new Engine(new Bootstrap(TrinoModules.of(node, settings.exposure(), commands, scopes, extensions))
+                new Engine(new Bootstrap(TrinoModules.of(node, settings.exposure(), commands, scopes, ration, extensions))
                         .doNotInitializeLogging()
                         .setRequiredConfigurationProperties(TrinoConfig.of(
                                 node, settings, Runtime.getRuntime().maxMemory()))

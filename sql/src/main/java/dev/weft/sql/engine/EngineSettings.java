@@ -1,5 +1,6 @@
 package dev.weft.sql.engine;
 
+import java.util.function.BooleanSupplier;
 import dev.weft.sql.engine.guard.Exposure;
 import java.nio.file.Path;
 import java.util.Map;
@@ -7,9 +8,10 @@ import java.util.stream.Collectors;
 
 /**
  * @param directory the node's directory, of which the engine uses {@code sql/}, for scratch files only
+ * @param training whether the node is training just now
  * @param overrides Trino's configuration properties, which replace those that the engine would choose
  */
-public record EngineSettings(Path directory, Exposure exposure, Map<String, String> overrides) {
+public record EngineSettings(Path directory, Exposure exposure, BooleanSupplier training, Map<String, String> overrides) {
     private static final String OVERRIDE_PREFIX = "weft.trino.";
 
     public EngineSettings {
@@ -17,10 +19,11 @@ public record EngineSettings(Path directory, Exposure exposure, Map<String, Stri
     }
 
     /** Takes overrides from the JVM's properties, as in {@code -Dweft.trino.query.max-memory=10GB}. */
-    public static EngineSettings of(Path directory, Exposure exposure) {
+    public static EngineSettings of(Path directory, Exposure exposure, BooleanSupplier training) {
         return new EngineSettings(
                 directory,
                 exposure,
+                training,
                 System.getProperties().stringPropertyNames().stream()
                         .filter(name -> name.startsWith(OVERRIDE_PREFIX))
                         .collect(Collectors.toMap(

@@ -1,5 +1,6 @@
 package dev.weft.sql.engine;
 
+import dev.weft.sql.engine.admission.Origin;
 import com.google.inject.Inject;
 import dev.weft.sql.connector.Scopes;
 import io.opentelemetry.api.trace.Span;
@@ -9,7 +10,7 @@ import io.trino.server.SessionContext;
 import io.trino.server.SessionSupplier;
 import io.trino.spi.QueryId;
 
-/** Gives an internal query the start time that it asked for. */
+/** Marks an internal query as such, and gives it the start time that it asked for. */
 record InternalSessions(QuerySessionSupplier ordinary, Scopes scopes) implements SessionSupplier {
     @Inject
     InternalSessions {}
@@ -18,7 +19,7 @@ record InternalSessions(QuerySessionSupplier ordinary, Scopes scopes) implements
     public Session createSession(QueryId id, Span span, SessionContext context) {
         Session session = ordinary.createSession(id, span, context);
         return scopes.internalQuery(context.getTraceToken(), session.getUser())
-                .map(query -> Session.builder(session).setStart(query.start()).build())
-                .orElse(session);
+                .map(query -> Origin.ofSystem(session).setStart(query.start()).build())
+                .orElseGet(() -> Origin.ofClient(session));
     }
 }

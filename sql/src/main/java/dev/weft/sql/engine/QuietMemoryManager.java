@@ -1,5 +1,6 @@
 package dev.weft.sql.engine;
 
+import dev.weft.sql.engine.admission.YoungestYields;
 import com.google.inject.Inject;
 import io.airlift.http.client.HttpClient;
 import io.airlift.json.JsonCodec;
@@ -8,7 +9,6 @@ import io.trino.execution.scheduler.NodeSchedulerConfig;
 import io.trino.memory.ClusterMemoryManager;
 import io.trino.memory.ForMemoryManager;
 import io.trino.memory.LowMemoryKiller;
-import io.trino.memory.LowMemoryKiller.ForQueryLowMemoryKiller;
 import io.trino.memory.LowMemoryKiller.ForTaskLowMemoryKiller;
 import io.trino.memory.MemoryInfo;
 import io.trino.memory.MemoryManagerConfig;
@@ -34,7 +34,7 @@ public final class QuietMemoryManager extends ClusterMemoryManager {
             MBeanExporter exporter,
             JsonCodec<MemoryInfo> codec,
             @ForTaskLowMemoryKiller LowMemoryKiller taskKiller,
-            @ForQueryLowMemoryKiller LowMemoryKiller queryKiller,
+            YoungestYields queryKiller,
             ServerConfig server,
             MemoryManagerConfig memory,
             NodeSchedulerConfig scheduler) {

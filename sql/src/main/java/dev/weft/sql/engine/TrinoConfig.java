@@ -1,5 +1,6 @@
 package dev.weft.sql.engine;
 
+import dev.weft.sql.engine.admission.Admission;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.membership.Member;
 import dev.weft.sql.connector.WeftConnector;
@@ -61,7 +62,8 @@ final class TrinoConfig {
         set("task.task-notification-threads", 2 + cores / 4);
         set("exchange.client-threads", 2 + cores);
         set("exchange.page-buffer-client.max-callback-threads", 2 + cores);
-        set("http-server.threads.max", 64 + 16 * cores);
+        // Each runnable thread gets as much of a core as training does.
+        set("http-server.threads.max", 12 + 4 * cores);
     }
 
     private void memory(long heapBytes, Path scratch) {
@@ -112,6 +114,7 @@ final class TrinoConfig {
         set("catalog.prune.enabled", false);
         set("query.max-history", 100);
         set("query.min-expire-age", "10s");
+        set("query.max-planning-time", Admission.WAIT_MINUTES_MAX + 10 + "m");
         set("query.client.timeout", "2m");
         set("http-server.threads.max", 200 + 16 * cores);
     }

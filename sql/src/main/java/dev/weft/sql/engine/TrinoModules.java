@@ -2,6 +2,13 @@ package dev.weft.sql.engine;
 
 import static io.airlift.jaxrs.JaxrsBinder.jaxrsBinder;
 
+import dev.weft.sql.engine.admission.CpuRation;
+import dev.weft.sql.engine.admission.RationedExecutor;
+import dev.weft.sql.engine.admission.RequestMeter;
+import dev.weft.sql.engine.admission.Admission;
+import dev.weft.sql.engine.admission.YoungestYields;
+import io.trino.execution.executor.TaskExecutor;
+import jakarta.servlet.Filter;
 import com.google.inject.Binder;
 import com.google.inject.Module;
 import com.google.inject.Singleton;
@@ -57,7 +64,7 @@ final class TrinoModules {
     private TrinoModules() {}
 
     static List<Module> of(
-            ClusterNode node, Exposure exposure, Commands commands, Scopes scopes, List<Extension> extensions) {
+            ClusterNode node, Exposure exposure, Commands commands, Scopes scopes, CpuRation ration, List<Extension> extensions) {
         Module replacements = binder -> {
             binder.bind(SqlParser.class).toInstance(new Dialect(extensions, commands));
             binder.bind(LocalExecutionPlanner.class).to(StreamingPlanner.class).in(Singleton.class);
@@ -65,6 +72,9 @@ final class TrinoModules {
                     .addBinding()
                     .to(RepeatableProperty.class);
             jaxrsBinder(binder).bindInstance(new Probes(extensions));
+            binder.bind(CpuRation.class).toInstance(ration);
+            binder.bind(TaskExecutor.class).to(RationedExecutor.class).in(Singleton.class);
+            Multibinder.newSetBinder(binder, Filter.class).addBinding().to(RequestMeter.class).in(Singleton.class);
             if (exposure.passwords()) {
                 binder.install(Doorman.at(node));
             }
@@ -118,6 +128,8 @@ final class TrinoModules {
                 .in(Singleton.class);
         binder.bind(PlanOptimizersFactory.class).to(Optimizers.class).in(Singleton.class);
         binder.bind(PlanOptimizers.class).in(Singleton.class);
+        binder.bind(Admission.class).in(Singleton.class);
+        binder.bind(YoungestYields.class).in(Singleton.class);
         binder.bind(GatewayQueries.class).in(Singleton.class);
     }
 

@@ -13,6 +13,9 @@ public interface StatementScope {
     /** The statement's one linearizable snapshot. The files that it names are kept until the statement ends. */
     Snapshot snapshot();
 
+    /** A provided table outside the schema {@code system} names each entry whose files it will read, or they may go. */
+    void noteRead(String key);
+
     /** Who sent the statement. */
     String user();
 

@@ -1,5 +1,8 @@
 package dev.weft.store.lease;
 
+import java.util.ArrayList;
+import java.util.Optional;
+import java.util.stream.Stream;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.catalog.Entry;
@@ -66,23 +69,22 @@ public final class Pins {
 
     private Claims answer(Claims.Request request) {
         Map<Long, Snapshot> pinned = new TreeMap<>();
+        List<Entry> kept = new ArrayList<>();
         synchronized (this) {
             if (request.revision() < answeredRevision) {
                 throw new ClusterException("A steward with a later snapshot has asked already");
             }
             answeredRevision = request.revision();
             pins.removeIf(pin -> pin.isSpentAt(request));
-            pins.forEach(pin -> pinned.put(pin.snapshot.revision(), pin.snapshot));
+            for (Pin pin : pins) {
+                pin.kept.ifPresentOrElse(kept::addAll, () -> pinned.put(pin.snapshot.revision(), pin.snapshot));
+            }
         }
         Snapshot latest = cluster.catalog().latest();
         Set<String> roots = new LinkedHashSet<>();
-        for (Snapshot snapshot : pinned.values()) {
-            for (Entry entry : snapshot.scan("")) {
-                if (!entry.roots().isEmpty() && !spans(entry, request.revision(), latest)) {
-                    roots.addAll(entry.roots());
-                }
-            }
-        }
+        Stream.concat(kept.stream(), pinned.values().stream().flatMap(snapshot -> snapshot.scan("").stream()))
+                .filter(entry -> !entry.roots().isEmpty() && !spans(entry, request.revision(), latest))
+                .forEach(entry -> roots.addAll(entry.roots()));
         return new Claims(leases.keys(), List.copyOf(roots));
     }
 
@@ -100,6 +102,9 @@ public final class Pins {
 
         /** Fences the transactions that bring this snapshot's files back into the catalog, if there are any. */
         private volatile OpenLease fence;
+
+        /** Absent while it keeps everything. */
+        private Optional<List<Entry>> kept = Optional.empty();
 
         private boolean closed;
 
@@ -127,6 +132,14 @@ public final class Pins {
                 }
             }
             return fence.lease().guard(announced.guard(transaction));
+        }
+
+        @Override
+        public void keepOnly(Set<String> keys) {
+            List<Entry> entries = keys.stream().flatMap(key -> snapshot.get(key).stream()).toList();
+            synchronized (Pins.this) {
+                kept = Optional.of(entries);
+            }
         }
 
         @Override

@@ -170,6 +170,11 @@ public final class Training implements AutoCloseable {
         return Timelines.gather(cluster);
     }
 
+    /** Whether this node has a part in a running job. */
+    public boolean isComputing() {
+        return agents.filter(Agents::isBusy).isPresent();
+    }
+
     public Layouts layouts() {
         return layouts;
     }

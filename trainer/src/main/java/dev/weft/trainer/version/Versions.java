@@ -131,7 +131,7 @@ public final class Versions {
         return "recipe/" + model.id() + "/";
     }
 
-    private static String key(Model model, long number) {
+    public static String key(Model model, long number) {
         return prefix(model) + digits(number);
     }
 

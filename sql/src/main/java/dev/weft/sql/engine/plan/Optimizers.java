@@ -1,5 +1,6 @@
 package dev.weft.sql.engine.plan;
 
+import dev.weft.sql.engine.admission.Admission;
 import com.google.inject.Inject;
 import dev.weft.sql.extension.Query;
 import io.trino.metadata.Metadata;
@@ -29,7 +30,7 @@ public final class Optimizers implements PlanOptimizersFactory {
     }
 
     @Inject
-    Optimizers(PlanOptimizers trinos, Metadata metadata) {
+    Optimizers(PlanOptimizers trinos, Metadata metadata, Admission admission) {
         this.trinos = trinos;
         List<PlanOptimizer> optimizers = new ArrayList<>(trinos.getPlanOptimizers());
         optimizers.add(CLEANING_OPTIMIZERS, new WhenRepeatable(new BreakTies()));
@@ -40,6 +41,7 @@ public final class Optimizers implements PlanOptimizersFactory {
                         new WhenRepeatable(new MakeAggregatesExact(metadata)),
                         new WhenRepeatable(new SortHistograms(metadata)),
                         new SplitTableFunctions()));
+        optimizers.add(admission);
         all = List.copyOf(optimizers);
     }
 

@@ -129,6 +129,7 @@ public final class ModelTables implements TableProvider {
         } catch (ModelException e) {
             throw Refusals.forClient(e);
         }
+        version.ifPresent(found -> scope.noteRead(Versions.key(model, found.number())));
         long number = version.map(Version::number).orElse(-1L);
         return Optional.of(
                 switch (name.getTableName()) {

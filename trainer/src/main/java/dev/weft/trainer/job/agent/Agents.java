@@ -78,6 +78,10 @@ public final class Agents implements AutoCloseable {
         }
     }
 
+    public boolean isBusy() {
+        return !byJob.isEmpty();
+    }
+
     private Timeline timeline() {
         return byJob.values().stream()
                 .map(Agent::timeline)
