@@ -1,8 +1,8 @@
 package dev.weft.store;
 
-import java.util.Set;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
+import java.util.Set;
 
 /**
  * A linearizable snapshot whose files stay readable, from every node, until it is closed. If this node is silent for a

@@ -65,8 +65,12 @@ final class Node implements AutoCloseable {
         extensions.add(own(new BackupExtension(cluster, store, access)));
         var monitor = new Monitor(cluster);
         extensions.add(monitor);
-        Engine engine = own(
-                Engine.start(cluster, store, access, EngineSettings.of(settings.directory(), exposure, training::isComputing), extensions));
+        Engine engine = own(Engine.start(
+                cluster,
+                store,
+                access,
+                EngineSettings.of(settings.directory(), exposure, training::isComputing),
+                extensions));
         if (cluster.self().gateway()) {
             own(new Scheduler(cluster.catalog(), training));
         }

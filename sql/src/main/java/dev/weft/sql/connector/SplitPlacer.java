@@ -1,6 +1,5 @@
 package dev.weft.sql.connector;
 
-import java.util.concurrent.ThreadLocalRandom;
 import io.airlift.slice.XxHash64;
 import io.trino.spi.HostAddress;
 import java.util.Comparator;
@@ -8,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * Keeps a light scan on few nodes. Starting a task costs about as much as reading several megabytes, on the node and
@@ -55,7 +55,8 @@ final class SplitPlacer {
         Optional<HostAddress> chosen = split.holders().stream()
                 .filter(node -> workByNode.getOrDefault(node, 0L) + split.work() <= FileSplit.WORK_MAX)
                 .min(Comparator.comparing((HostAddress node) -> !workByNode.containsKey(node))
-                        .thenComparingLong(node -> XxHash64.hash((long) node.toString().hashCode() << 32 ^ order)));
+                        .thenComparingLong(
+                                node -> XxHash64.hash((long) node.toString().hashCode() << 32 ^ order)));
         chosen.ifPresent(node -> workByNode.merge(node, split.work(), Long::sum));
         return chosen.map(split::on).orElse(split);
     }

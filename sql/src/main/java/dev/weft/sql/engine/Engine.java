@@ -1,6 +1,5 @@
 package dev.weft.sql.engine;
 
-import dev.weft.sql.engine.admission.CpuRation;
 import com.google.inject.Injector;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
@@ -8,6 +7,7 @@ import dev.weft.cluster.membership.Membership;
 import dev.weft.sql.access.Access;
 import dev.weft.sql.connector.Scopes;
 import dev.weft.sql.connector.WeftConnector;
+import dev.weft.sql.engine.admission.CpuRation;
 import dev.weft.sql.engine.guard.SystemGuard;
 import dev.weft.sql.extension.Extension;
 import dev.weft.sql.extension.Queries;
@@ -67,8 +67,8 @@ public final class Engine implements AutoCloseable {
         Scopes scopes = new Scopes(store);
         Commands commands = new Commands(extensions, store);
         CpuRation ration = new CpuRation(node.self().cores(), settings.training(), System::nanoTime);
-        Engine engine =
-                new Engine(new Bootstrap(TrinoModules.of(node, settings.exposure(), commands, scopes, ration, extensions))
+        Engine engine = new Engine(
+                new Bootstrap(TrinoModules.of(node, settings.exposure(), commands, scopes, ration, extensions))
                         .doNotInitializeLogging()
                         .setRequiredConfigurationProperties(TrinoConfig.of(
                                 node, settings, Runtime.getRuntime().maxMemory()))

@@ -1,9 +1,9 @@
 package dev.weft.sql.engine;
 
-import java.util.function.BooleanSupplier;
 import dev.weft.sql.engine.guard.Exposure;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 
 /**
@@ -11,7 +11,8 @@ import java.util.stream.Collectors;
  * @param training whether the node is training just now
  * @param overrides Trino's configuration properties, which replace those that the engine would choose
  */
-public record EngineSettings(Path directory, Exposure exposure, BooleanSupplier training, Map<String, String> overrides) {
+public record EngineSettings(
+        Path directory, Exposure exposure, BooleanSupplier training, Map<String, String> overrides) {
     private static final String OVERRIDE_PREFIX = "weft.trino.";
 
     public EngineSettings {

@@ -1,8 +1,8 @@
 package dev.weft.sql.engine;
 
-import dev.weft.sql.engine.admission.Origin;
 import com.google.inject.Inject;
 import dev.weft.sql.connector.Scopes;
+import dev.weft.sql.engine.admission.Origin;
 import io.opentelemetry.api.trace.Span;
 import io.trino.Session;
 import io.trino.server.QuerySessionSupplier;

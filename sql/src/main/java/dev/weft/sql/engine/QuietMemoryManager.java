@@ -1,7 +1,7 @@
 package dev.weft.sql.engine;
 
-import dev.weft.sql.engine.admission.YoungestYields;
 import com.google.inject.Inject;
+import dev.weft.sql.engine.admission.YoungestYields;
 import io.airlift.http.client.HttpClient;
 import io.airlift.json.JsonCodec;
 import io.trino.execution.LocationFactory;

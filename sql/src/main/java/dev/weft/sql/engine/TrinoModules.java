@@ -2,13 +2,6 @@ package dev.weft.sql.engine;
 
 import static io.airlift.jaxrs.JaxrsBinder.jaxrsBinder;
 
-import dev.weft.sql.engine.admission.CpuRation;
-import dev.weft.sql.engine.admission.RationedExecutor;
-import dev.weft.sql.engine.admission.RequestMeter;
-import dev.weft.sql.engine.admission.Admission;
-import dev.weft.sql.engine.admission.YoungestYields;
-import io.trino.execution.executor.TaskExecutor;
-import jakarta.servlet.Filter;
 import com.google.inject.Binder;
 import com.google.inject.Module;
 import com.google.inject.Singleton;
@@ -17,6 +10,11 @@ import com.google.inject.multibindings.OptionalBinder;
 import com.google.inject.util.Modules;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.sql.connector.Scopes;
+import dev.weft.sql.engine.admission.Admission;
+import dev.weft.sql.engine.admission.CpuRation;
+import dev.weft.sql.engine.admission.RationedExecutor;
+import dev.weft.sql.engine.admission.RequestMeter;
+import dev.weft.sql.engine.admission.YoungestYields;
 import dev.weft.sql.engine.guard.Doorman;
 import dev.weft.sql.engine.guard.Exposure;
 import dev.weft.sql.engine.plan.Optimizers;
@@ -36,6 +34,7 @@ import io.trino.connector.CatalogManagerModule;
 import io.trino.eventlistener.EventListenerModule;
 import io.trino.exchange.ExchangeManagerModule;
 import io.trino.execution.NodeTaskMap;
+import io.trino.execution.executor.TaskExecutor;
 import io.trino.execution.scheduler.NodeSelectorFactory;
 import io.trino.execution.scheduler.UniformNodeSelectorFactory;
 import io.trino.execution.warnings.WarningCollectorModule;
@@ -56,6 +55,7 @@ import io.trino.sql.planner.LocalExecutionPlanner;
 import io.trino.sql.planner.PlanOptimizers;
 import io.trino.sql.planner.PlanOptimizersFactory;
 import io.trino.transaction.TransactionManagerModule;
+import jakarta.servlet.Filter;
 import java.util.List;
 import org.weakref.jmx.guice.MBeanModule;
 
@@ -64,7 +64,12 @@ final class TrinoModules {
     private TrinoModules() {}
 
     static List<Module> of(
-            ClusterNode node, Exposure exposure, Commands commands, Scopes scopes, CpuRation ration, List<Extension> extensions) {
+            ClusterNode node,
+            Exposure exposure,
+            Commands commands,
+            Scopes scopes,
+            CpuRation ration,
+            List<Extension> extensions) {
         Module replacements = binder -> {
             binder.bind(SqlParser.class).toInstance(new Dialect(extensions, commands));
             binder.bind(LocalExecutionPlanner.class).to(StreamingPlanner.class).in(Singleton.class);
@@ -74,7 +79,10 @@ final class TrinoModules {
             jaxrsBinder(binder).bindInstance(new Probes(extensions));
             binder.bind(CpuRation.class).toInstance(ration);
             binder.bind(TaskExecutor.class).to(RationedExecutor.class).in(Singleton.class);
-            Multibinder.newSetBinder(binder, Filter.class).addBinding().to(RequestMeter.class).in(Singleton.class);
+            Multibinder.newSetBinder(binder, Filter.class)
+                    .addBinding()
+                    .to(RequestMeter.class)
+                    .in(Singleton.class);
             if (exposure.passwords()) {
                 binder.install(Doorman.at(node));
             }

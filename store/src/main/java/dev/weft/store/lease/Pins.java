@@ -1,8 +1,5 @@
 package dev.weft.store.lease;
 
-import java.util.ArrayList;
-import java.util.Optional;
-import java.util.stream.Stream;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.catalog.Entry;
@@ -11,12 +8,15 @@ import dev.weft.cluster.catalog.Transaction;
 import dev.weft.store.Lease;
 import dev.weft.store.OpenLease;
 import dev.weft.store.PinnedSnapshot;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 
 /**
  * This process's pinned snapshots. They live in memory; one lease in the catalog tells the steward to ask for them.
@@ -136,7 +136,8 @@ public final class Pins {
 
         @Override
         public void keepOnly(Set<String> keys) {
-            List<Entry> entries = keys.stream().flatMap(key -> snapshot.get(key).stream()).toList();
+            List<Entry> entries =
+                    keys.stream().flatMap(key -> snapshot.get(key).stream()).toList();
             synchronized (Pins.this) {
                 kept = Optional.of(entries);
             }

@@ -10,41 +10,66 @@ import java.util.function.LongSupplier;
  */
 public final class CpuRation {
     private static final double SHARE = 0.2;
+
+    /** What long work gets even when brief work has taken the whole share. */
+    private static final double RESERVED_SHARE = 0.05;
+
     private static final long SAVINGS_NANOS = 500_000_000;
     private static final long OVERDRAFT_NANOS = 1_000_000_000;
 
     /** Beyond this, debt is forgiven, so that one step that could not be interrupted does not stop all queries for long. */
     private static final long DEBT_NANOS_MAX = 2 * OVERDRAFT_NANOS;
 
-    private final double refillRate;
     private final BooleanSupplier training;
     private final LongSupplier clock;
-    private long balanceNanos = SAVINGS_NANOS;
+    private final Balance shared;
+    private final Balance reserved;
     private long refilledAt;
 
     public CpuRation(int cores, BooleanSupplier training, LongSupplier nanoClock) {
-        this.refillRate = SHARE * cores;
         this.training = training;
         this.clock = nanoClock;
+        this.shared = new Balance(SHARE * cores);
+        this.reserved = new Balance(RESERVED_SHARE * cores);
         this.refilledAt = nanoClock.getAsLong();
     }
 
-    synchronized void charge(long cpuNanos) {
+    synchronized void charge(long cpuNanos, boolean brief) {
         refill();
-        balanceNanos = Math.max(-DEBT_NANOS_MAX, balanceNanos - cpuNanos);
+        shared.add(-cpuNanos);
+        if (!brief) {
+            reserved.add(-cpuNanos);
+        }
     }
 
     /** How long until more work may be done. Zero means now. */
     synchronized long waitNanos(boolean brief) {
         refill();
-        return (long) (Math.max(0, (brief ? -OVERDRAFT_NANOS : 0) - balanceNanos) / refillRate);
+        return brief ? shared.nanosUntil(-OVERDRAFT_NANOS) : Math.min(shared.nanosUntil(0), reserved.nanosUntil(0));
     }
 
     private void refill() {
         long now = clock.getAsLong();
-        balanceNanos = training.getAsBoolean()
-                ? Math.min(SAVINGS_NANOS, balanceNanos + (long) ((now - refilledAt) * refillRate))
-                : SAVINGS_NANOS;
+        double elapsed = training.getAsBoolean() ? now - refilledAt : Double.POSITIVE_INFINITY;
+        shared.add(elapsed * shared.rate);
+        reserved.add(elapsed * reserved.rate);
         refilledAt = now;
+    }
+
+    private static final class Balance {
+        private final double rate;
+        private double nanos = SAVINGS_NANOS;
+
+        Balance(double rate) {
+            this.rate = rate;
+        }
+
+        void add(double more) {
+            nanos = Math.clamp(nanos + more, -DEBT_NANOS_MAX, SAVINGS_NANOS);
+        }
+
+        long nanosUntil(long level) {
+            return (long) (Math.max(0, level - nanos) / rate);
+        }
     }
 }

@@ -35,7 +35,7 @@ public final class RationedExecutor implements TaskExecutor {
     private static final long BRIEF_TASK_NANOS = MILLISECONDS.toNanos(150);
     private static final long NAP_NANOS_MAX = MILLISECONDS.toNanos(500);
 
-    /** So that a stream of brief tasks cannot stop a long one altogether. */
+    /** Those who wake first take what has accrued, and no split should be unlucky for ever. */
     private static final long HELD_NANOS_MAX = SECONDS.toNanos(5);
 
     private final TaskExecutor executor;
@@ -82,7 +82,9 @@ public final class RationedExecutor implements TaskExecutor {
                 task.handle(),
                 intermediate,
                 task.rationed()
-                        ? splits.stream().map(split -> new Rationed(task, split)).toList()
+                        ? splits.stream()
+                                .map(split -> new Rationed(task, split))
+                                .toList()
                         : splits);
     }
 
@@ -113,11 +115,13 @@ public final class RationedExecutor implements TaskExecutor {
 
         @Override
         public ListenableFuture<Void> processFor(Duration offered) {
-            long nap = Math.min(NAP_NANOS_MAX, ration.waitNanos(task.cpuNanos().get() < BRIEF_TASK_NANOS));
+            boolean brief = task.cpuNanos().get() < BRIEF_TASK_NANOS;
+            long nap = Math.min(NAP_NANOS_MAX, ration.waitNanos(brief));
             if (nap > 0 && heldNanos < HELD_NANOS_MAX) {
                 heldNanos += nap;
                 SettableFuture<Void> awake = SettableFuture.create();
-                CompletableFuture.delayedExecutor(nap, NANOSECONDS, Runnable::run).execute(() -> awake.set(null));
+                CompletableFuture.delayedExecutor(nap, NANOSECONDS, Runnable::run)
+                        .execute(() -> awake.set(null));
                 return awake;
             }
             heldNanos = 0;
@@ -127,7 +131,7 @@ public final class RationedExecutor implements TaskExecutor {
             } finally {
                 long used = THREADS.getCurrentThreadCpuTime() - before;
                 task.cpuNanos().addAndGet(used);
-                ration.charge(used);
+                ration.charge(used, brief);
             }
         }
 

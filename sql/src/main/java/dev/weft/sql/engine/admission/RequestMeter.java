@@ -34,7 +34,7 @@ public final class RequestMeter implements Filter {
         try {
             chain.doFilter(request, response);
         } finally {
-            ration.charge(WITH_REPLY * (THREADS.getCurrentThreadCpuTime() - before));
+            ration.charge(WITH_REPLY * (THREADS.getCurrentThreadCpuTime() - before), true);
         }
     }
 }

@@ -1,7 +1,7 @@
 package dev.weft.sql.engine.admission;
 
-import dev.weft.sql.extension.Command;
 import dev.weft.sql.connector.ScanHandle;
+import dev.weft.sql.extension.Command;
 import io.trino.cost.CostProvider;
 import io.trino.cost.TableStatsProvider;
 import io.trino.sql.planner.plan.JoinNode;
@@ -20,11 +20,7 @@ enum Weight {
     private static final double LIGHT_ROWS = 2_000_000;
     private static final double LARGE_BYTES_PER_NODE = 32 << 20;
 
-    static Weight of(
-            PlanNode plan,
-            TableStatsProvider tables,
-            CostProvider costs,
-            int nodes) {
+    static Weight of(PlanNode plan, TableStatsProvider tables, CostProvider costs, int nodes) {
         if (rows(plan, tables) <= LIGHT_ROWS) {
             return LIGHT;
         }
@@ -35,8 +31,10 @@ enum Weight {
     private static double rows(PlanNode node, TableStatsProvider tables) {
         return switch (node) {
             case TableScanNode scan -> rowsScanned(scan, tables);
-            case TableFunctionProcessorNode function -> function.getName().equals(Command.ROUTINE) ? 0 : Double.POSITIVE_INFINITY;
-            case JoinNode join when join.getCriteria().isEmpty() ->
+            case TableFunctionProcessorNode function ->
+                function.getName().equals(Command.ROUTINE) ? 0 : Double.POSITIVE_INFINITY;
+            case JoinNode join
+            when join.getCriteria().isEmpty() ->
                 (1 + rows(join.getLeft(), tables)) * (1 + rows(join.getRight(), tables));
             default ->
                 node.getSources().stream()
@@ -51,7 +49,8 @@ enum Weight {
         if (Double.isNaN(rows)) {
             return 0;
         }
-        if (scan.getTable().connectorHandle() instanceof ScanHandle handle && handle.provider().isPresent()) {
+        if (scan.getTable().connectorHandle() instanceof ScanHandle handle
+                && handle.provider().isPresent()) {
             // A model's row is a whole block, and its estimate ignores the filter.
             return handle.isLookup() ? 1 : rows * 1000;
         }

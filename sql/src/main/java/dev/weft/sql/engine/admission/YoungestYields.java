@@ -36,7 +36,8 @@ public final class YoungestYields implements LowMemoryKiller {
     }
 
     @Override
-    public synchronized Optional<KillTarget> chooseTargetToKill(List<RunningQueryInfo> queries, List<MemoryInfo> nodes) {
+    public synchronized Optional<KillTarget> chooseTargetToKill(
+            List<RunningQueryInfo> queries, List<MemoryInfo> nodes) {
         // Trino asks every second for as long as any node is full.
         long now = System.nanoTime();
         if (now - lastAskedNanos > PATIENCE.toNanos() / 2) {

@@ -1,7 +1,7 @@
 package dev.weft.sql.engine.plan;
 
-import dev.weft.sql.engine.admission.Admission;
 import com.google.inject.Inject;
+import dev.weft.sql.engine.admission.Admission;
 import dev.weft.sql.extension.Query;
 import io.trino.metadata.Metadata;
 import io.trino.sql.planner.PlanOptimizers;
