@@ -81,7 +81,7 @@ final class ConsoleTest {
             page.screenshot("400-nodes");
 
             page.pointAt("#map .node:nth-of-type(150)");
-            page.await("#map .caption", "node148:8080 holds .* of weights\\[\\d+].* It sends");
+            page.await("#map .caption", "worker-148:8080 holds .* of weights\\[\\d+].* It sends");
             assertThat(page.count("#map .model .held")).isEqualTo(2);
             page.screenshot("400-nodes-one-in-focus");
             assertThat(page.errors()).isEmpty();
