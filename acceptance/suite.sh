@@ -10,8 +10,8 @@
 logs=$build/test-logs
 
 # These start clusters of their own, and each is a part by itself, longest first. The others share a few clusters.
-long_tests=(PromisesTest TrainingPromisesTest DurabilityTest GuardedClusterTest NodeOptionsTest WorkerLossTest
-    MillionFilesTest FeedFaultsTest)
+long_tests=(PromisesTest TrainingPromisesTest DurabilityTest UnattendedTest GuardedClusterTest SharingTest
+    NodeOptionsTest WorkerLossTest MillionFilesTest FeedFaultsTest)
 
 # The tests train on Fashion-MNIST, open the console in Chromium, and run Trino's npm client.
 install_test_tools() {
@@ -66,6 +66,10 @@ start_tests() {
         "-Dtest.tmp=$WEFT_TEST_DIR" "$@"
 }
 
+classes_in() {
+    (cd "$1" && find dev -name '*Test.java' | paste -sd,)
+}
+
 start_all_parts() {
     local test tests module
     start_tests acceptance $(((width + 1) / 2)) "dev/weft/acceptance/**/*Test$(printf ',!%s' "${long_tests[@]}")"
@@ -74,7 +78,7 @@ start_all_parts() {
     done
     for tests in "$root"/*/src/test/java; do
         module=$(basename "${tests%/src/test/java}")
-        [ "$module" = acceptance ] || start_tests "$module" 1 "dev/weft/$module/**/*Test" -pl "$module" -am
+        [ "$module" = acceptance ] || start_tests "$module" 1 "$(classes_in "$tests")" -pl "$module" -am
     done
     start_part format 1 spotless:check
 }
