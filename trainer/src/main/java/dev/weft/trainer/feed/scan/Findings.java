@@ -7,6 +7,7 @@ import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.rpc.Parcel;
 import dev.weft.cluster.rpc.RpcException;
 import dev.weft.store.Lease;
+import dev.weft.trainer.concurrent.Together;
 import dev.weft.trainer.feed.Source;
 import java.nio.ByteBuffer;
 import java.time.Duration;

@@ -6,9 +6,9 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.weft.store.Store;
+import dev.weft.trainer.concurrent.Together;
 import dev.weft.trainer.feed.order.Shuffle;
 import dev.weft.trainer.feed.scan.Piece;
-import dev.weft.trainer.feed.scan.Together;
 import dev.weft.trainer.feed.spool.SpoolIndex.Stretch;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,4 +1,4 @@
-package dev.weft.trainer.feed.scan;
+package dev.weft.trainer.concurrent;
 
 import com.google.common.base.Throwables;
 import java.util.Collection;

@@ -1,0 +1,2 @@
+/** Running several calls at once. */
+package dev.weft.trainer.concurrent;
