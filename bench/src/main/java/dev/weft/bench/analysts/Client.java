@@ -18,6 +18,8 @@ final class Client implements AutoCloseable {
     private static final double RETRY_FOR_SECONDS = 30;
     private static final long RETRY_PAUSE_NANOS = 250_000_000;
 
+    private static final int KNOCK_MILLIS = 3000;
+
     private final String user;
     private final List<URI> gateways;
     private final AtomicInteger gateway;
@@ -36,10 +38,7 @@ final class Client implements AutoCloseable {
     List<List<Object>> rows(String sql) {
         int current = gateway.get();
         try {
-            // The driver would otherwise knock at a dead gateway for minutes.
-            return connections
-                    .computeIfAbsent(current, _ -> Sql.connect(url(gateways.get(current)) + "?timeout=5s", user))
-                    .rows(sql);
+            return connections.computeIfAbsent(current, this::connect).rows(sql);
         } catch (Sql.Failure e) {
             if (advice(e) == Advice.LOST_THE_GATEWAY) {
                 gateway.compareAndSet(current, (current + 1) % gateways.size());
@@ -69,6 +68,17 @@ final class Client implements AutoCloseable {
     @Override
     public void close() {
         connections.values().forEach(Sql::close);
+    }
+
+    /** One limit is for a gateway that is silent. The other is for one that is gone, which would be tried for two minutes. */
+    private Sql connect(int index) {
+        Sql sql = Sql.connect(url(gateways.get(index)) + "?timeout=5s", user);
+        try {
+            sql.connection().setNetworkTimeout(Runnable::run, KNOCK_MILLIS);
+        } catch (SQLException e) {
+            throw new IllegalStateException(e);
+        }
+        return sql;
     }
 
     private static Verdict judge(Question question, List<List<Object>> rows) {
