@@ -1,5 +1,7 @@
 package dev.weft.store;
 
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.catalog.Lineage;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.store.StoreException.Reason;
 
@@ -16,6 +18,10 @@ public record Lease(String key, long number) {
      * @throws StoreException if the transaction's snapshot shows that the lease has ended
      */
     public Transaction.Builder guard(Transaction.Builder transaction) {
+        if (predatesRecoveryIn(transaction.snapshot())) {
+            throw new StoreException(
+                    Reason.LEASE_ENDED, "Nothing was committed: the catalog was recovered meanwhile; try again");
+        }
         if (transaction.snapshot().revision() >= number
                 && transaction.snapshot().get(key).isEmpty()) {
             throw new StoreException(
@@ -23,6 +29,11 @@ public record Lease(String key, long number) {
                     "Nothing was committed: this node was out of touch for so long that its files were given up");
         }
         return transaction.requirePresent(key);
+    }
+
+    /** If so the lease is void though its key may remain: its files may be in copy groups that the catalog has lost. */
+    public boolean predatesRecoveryIn(Snapshot snapshot) {
+        return number < Lineage.startOf(snapshot.revision());
     }
 
     /** Like {@link #guard}, and the same transaction ends the lease. */

@@ -38,6 +38,17 @@ public final class CatalogState {
         return Optional.of(outcome);
     }
 
+    /**
+     * Moves on to the lineage of a Raft term, unless it is there already. Transactions made in an earlier one are then
+     * too old to judge.
+     */
+    public void enter(long term) {
+        if (snapshot.revision() < Lineage.startOf(term)) {
+            // The gap keeps the last revisions of the lineage before from seeming recent.
+            snapshot = snapshot.advance(Lineage.startOf(term) + OUTCOMES_REMEMBERED, List.of(), List.of());
+        }
+    }
+
     /** What to tell the sender when {@link #apply} gives nothing. */
     public static CatalogUnavailable forgotten() {
         return new CatalogUnavailable("The catalog has moved on too far to tell whether this change was made");

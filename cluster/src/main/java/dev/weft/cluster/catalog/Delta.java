@@ -17,10 +17,13 @@ public record Delta(long revision, List<Entry> written, List<String> deleted, in
         }
     }
 
-    /** Empty if other keys have been deleted too. */
+    /** Empty if other keys have been deleted too, or if what is held may include changes that a recovery gave up. */
     Optional<Snapshot> applyTo(Snapshot held) {
         if (revision <= held.revision()) {
             return Optional.of(held);
+        }
+        if (held.revision() > 0 && held.revision() < Lineage.startOf(revision)) {
+            return Optional.empty();
         }
         return Optional.of(held.advance(revision, written, deleted)).filter(next -> next.size() == count);
     }

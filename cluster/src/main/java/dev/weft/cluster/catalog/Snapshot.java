@@ -28,7 +28,7 @@ public final class Snapshot {
         return new Snapshot(0, List.copyOf(prefixes), TreePMap.empty());
     }
 
-    /** Rises by one with every transaction decided, and means the same on every node. */
+    /** Rises by one with every transaction decided, leaps at a new {@link Lineage}, and means the same on every node. */
     public long revision() {
         return revision;
     }

@@ -78,14 +78,17 @@ final class CatalogMachine extends BaseStateMachine {
         ByteString data = entry.getStateMachineLogEntry().getLogData();
         checkFormat(data.byteAt(0));
         Transaction transaction = Json.read(data.substring(1).toByteArray(), Transaction.class);
+        state.enter(entry.getTerm());
         String outcome = Json.write(state.apply(transaction).orElse(null));
-        onSnapshot.accept(state.snapshot());
         notifyTermIndexUpdated(entry.getTerm(), entry.getIndex());
         return CompletableFuture.completedFuture(Message.valueOf(ByteString.copyFrom(outcome, UTF_8)));
     }
 
+    /** Called for every entry, including the one with which each leader opens its term. */
     @Override
-    public void notifyTermIndexUpdated(long term, long index) {
+    public synchronized void notifyTermIndexUpdated(long term, long index) {
+        state.enter(term);
+        onSnapshot.accept(state.snapshot());
         updateLastAppliedTermIndex(term, index);
         synchronized (progress) {
             progress.notifyAll();
@@ -140,7 +143,6 @@ final class CatalogMachine extends BaseStateMachine {
         DurableFiles.sync(file);
         DurableFiles.sync(file.getParent());
         latestImage = saved;
-        onSnapshot.accept(state.snapshot());
         notifyTermIndexUpdated(saved.getTerm(), saved.getIndex());
     }
 

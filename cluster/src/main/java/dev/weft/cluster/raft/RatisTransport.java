@@ -1,5 +1,6 @@
 package dev.weft.cluster.raft;
 
+import java.util.function.LongSupplier;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Endpoint;
@@ -57,6 +58,7 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
     private final Rpc rpc;
     private final Address self;
     private final Predicate<RequestVoteRequestProto> mayStand;
+    private final LongSupplier termFloor;
     private final Map<RaftPeerId, LogAppender> appenders = new ConcurrentHashMap<>();
     private long electionTerm;
     private Deadline electionEnd;
@@ -74,7 +76,8 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
         }
     }
 
-    RatisTransport(Rpc rpc, Address self, Predicate<RequestVoteRequestProto> mayStand) {
+    RatisTransport(Rpc rpc, Address self, Predicate<RequestVoteRequestProto> mayStand, LongSupplier termFloor) {
+        this.termFloor = termFloor;
         this.rpc = rpc;
         this.self = self;
         this.mayStand = mayStand;
@@ -98,7 +101,8 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         if (!mayStand.test(request)) {
-            return refusal(request, request.getCandidateTerm());
+            // Ratis takes up a later term that it is refused with, rather than count up to it one election at a time.
+            return refusal(request, Math.max(request.getCandidateTerm(), request.getPreVote() ? 0 : termFloor.getAsLong()));
         }
         Deadline end =
                 request.getPreVote() ? Deadline.after(ELECTION_WINDOW) : endOfElection(request.getCandidateTerm());

@@ -1,5 +1,7 @@
 package dev.weft.cluster.raft;
 
+import java.time.Instant;
+import dev.weft.cluster.raft.RejoinRule.Verdict;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.base.Poll;
 import dev.weft.cluster.base.Reminder;
@@ -65,10 +67,15 @@ final class Rejoiner {
                 threads);
         boolean everyoneAnswered = answers.size() == known.size();
         answers.forEach(answer -> known.addAll(answer.voters()));
-        switch (RejoinRule.decide(self, answers, !forcedUntil.passed())) {
+        Verdict unforced = RejoinRule.decide(self, answers, false);
+        switch (unforced instanceof Bound ? unforced : RejoinRule.decide(self, answers, !forcedUntil.passed())) {
             case Bound bound
             when everyoneAnswered || !patient -> {
-                replica.gate().learn(bound);
+                if (unforced instanceof Wait) {
+                    replica.gate().learnByForce(bound, Instant.now());
+                } else {
+                    replica.gate().learn(bound);
+                }
                 reason = "it is catching up";
             }
             case Bound _ -> {}

@@ -70,7 +70,7 @@ final class Replica implements AutoCloseable {
     Replica(Path directory, Address self, Collection<Address> founders, Rpc rpc, Consumer<Snapshot> onSnapshot)
             throws IOException {
         this.self = self;
-        RatisTransport transport = new RatisTransport(rpc, self, this::mayVote);
+        RatisTransport transport = new RatisTransport(rpc, self, this::mayVote, gate::termFloor);
         machine = new CatalogMachine(onSnapshot, index -> {
             stalls.progressed();
             transport.announceCommit(index);

@@ -1,5 +1,7 @@
 package dev.weft.cluster.raft;
 
+import java.time.Instant;
+import dev.weft.cluster.catalog.Lineage;
 import dev.weft.cluster.raft.RejoinRule.Bound;
 
 /**
@@ -9,12 +11,20 @@ import dev.weft.cluster.raft.RejoinRule.Bound;
  */
 final class VoterGate {
     private Bound bound;
+    private boolean forced;
     private boolean caughtUp;
 
     synchronized void learn(Bound found) {
         // Each bound is valid alone. The first term stands, as a later one would only bar us from new elections. The
         // latest log stands, as an earlier one may end in an uncommitted entry that has since gone with its disk.
         bound = bound == null ? found : new Bound(bound.term(), found.last(), found.leaderless());
+    }
+
+    /** The operator's bound may give up commits, so from now on we help only a leader of a new {@link Lineage}. */
+    synchronized void learnByForce(Bound found, Instant now) {
+        long term = forced ? bound.term() : Lineage.after(Math.max(found.term(), termFloor()), now);
+        bound = new Bound(term, found.last(), found.leaderless());
+        forced = true;
     }
 
     synchronized boolean isShut() {

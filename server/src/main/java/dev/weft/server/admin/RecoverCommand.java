@@ -14,7 +14,7 @@ import picocli.CommandLine.Option;
         description = {
             "Makes waiting gateways go on without those that are gone for good.",
             "Changes that only the absent gateways or lost disks held are lost.",
-            "Stop every worker first, and start it again afterwards."
+            "Workers may go on running; writes that were under way fail, and can be sent again."
         })
 public final class RecoverCommand implements Runnable {
     @Option(

@@ -1,5 +1,6 @@
 package dev.weft.store.transfer;
 
+import dev.weft.cluster.catalog.Lineage;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.rpc.Parcel;
@@ -72,7 +73,8 @@ public final class Inbox implements AutoCloseable {
 
     /** Installs a synced draft, unless its group has changed since the revision. */
     boolean admit(Draft draft, FileRef file, long groupRevision) {
-        view.atLeast(groupRevision);
+        // A view from before a recovery may show a group that the catalog has lost.
+        view.atLeast(Math.max(groupRevision, Lineage.startOf(file.id().lease())));
         admissions.readLock().lock();
         try {
             boolean unchanged = view.current()

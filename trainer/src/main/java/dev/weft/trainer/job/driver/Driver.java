@@ -185,7 +185,7 @@ final class Driver implements AutoCloseable {
         Model model = footing.recipe().model();
         Seating seating = takeRebalanced(open.trusted())
                 .orElseGet(() -> layouts.seat(job, model, open.trusted(), open.suspects(), speedsFor(model)));
-        RunId run = new RunId(job.id(), recorded.epoch() + 1);
+        RunId run = new RunId(job.id(), recorded.nextEpoch(snapshot));
         Committer committer = new Committer(cluster, store, validator, run, footing, trend);
         if (!cluster.catalog().commit(Jobs.openNextEpoch(snapshot, recorded)).committed()) {
             throw new ClusterException("The job's record changed while an epoch was being opened");

@@ -1,5 +1,7 @@
 package dev.weft.trainer.job.ledger;
 
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.catalog.Lineage;
 import dev.weft.trainer.version.Recipe;
 import dev.weft.trainer.version.Version;
 import java.time.Instant;
@@ -44,8 +46,13 @@ public record Job(
         return Math.max(0, version - Math.max(0, terms.startVersion));
     }
 
-    Job inNextEpoch() {
-        return new Job(id, terms, epoch + 1, stopping, recipe, ending);
+    /** Nodes may remember epochs that a recovery of the catalog has lost, so the first one after it leaps ahead. */
+    public long nextEpoch(Snapshot snapshot) {
+        return Math.max(epoch, Lineage.startOf(snapshot.revision())) + 1;
+    }
+
+    Job inNextEpoch(Snapshot snapshot) {
+        return new Job(id, terms, nextEpoch(snapshot), stopping, recipe, ending);
     }
 
     Job askedToStop() {

@@ -107,7 +107,7 @@ public final class Jobs {
     public static Transaction openNextEpoch(Snapshot snapshot, Job job) {
         Transaction.Builder transaction = Transaction.on(snapshot).requireUnchanged(key(job.id()));
         Versions.requireUnchanged(transaction, job.recipe().orElseThrow().model());
-        return put(transaction, job.inNextEpoch()).build();
+        return put(transaction, job.inNextEpoch(snapshot)).build();
     }
 
     /**

@@ -3,6 +3,7 @@ package dev.weft.trainer.job.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weft.cluster.catalog.Lineage;
 import dev.weft.cluster.catalog.MemoryCatalog;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
@@ -53,6 +54,16 @@ final class JobsTest {
         assertThatThrownBy(() -> Jobs.commit(now(), old, -1, version(0), LEASE)).isInstanceOf(Fenced.class);
         assertThatThrownBy(() -> Jobs.end(now(), old, Optional.of("stale"), Instant.EPOCH))
                 .isInstanceOf(Fenced.class);
+    }
+
+    @Test
+    void noEpochIsUsedAgainAfterTheCatalogIsRecovered() {
+        RunId run = startJob();
+        Job job = Jobs.find(now(), run.job()).orElseThrow();
+        Snapshot recovered = now().advance(Lineage.after(0, Instant.EPOCH), List.of(), List.of());
+
+        assertThat(job.nextEpoch(now())).isEqualTo(run.epoch() + 1);
+        assertThat(job.nextEpoch(recovered)).isGreaterThan(Integer.MAX_VALUE);
     }
 
     @Test
