@@ -63,6 +63,57 @@ final class ConcurrentWritesTest {
         }
     }
 
+    @Test
+    void mergesInsertEachKeyOnce() throws Exception {
+        try (Sql sql = cluster.connectToNewSchema("merges")) {
+            sql.execute("CREATE TABLE keys (k INTEGER)");
+            onEachClient(client -> {
+                try (Sql writer = connect(client)) {
+                    for (int key = 0; key < ROUNDS; key++) {
+                        executeUnlessInConflict(writer, """
+                                MERGE INTO merges.keys USING (VALUES %d) AS fresh (k) ON keys.k = fresh.k
+                                WHEN NOT MATCHED THEN INSERT VALUES (fresh.k)""".formatted(key));
+                    }
+                }
+            });
+            assertThat(sql.longValue("SELECT count(*) FROM keys"))
+                    .isPositive()
+                    .isEqualTo(sql.longValue("SELECT count(DISTINCT k) FROM keys"));
+        }
+    }
+
+    @Test
+    void replacingATableWithItsOwnRowsLosesNoInsert() throws Exception {
+        try (Sql sql = cluster.connectToNewSchema("rewrites")) {
+            sql.execute("CREATE TABLE log AS SELECT 0 AS n");
+            AtomicLong acknowledged = new AtomicLong(1);
+            onEachClient(client -> {
+                try (Sql writer = connect(client)) {
+                    for (int round = 0; round < ROUNDS; round++) {
+                        if (client % 2 == 0) {
+                            executeUnlessInConflict(
+                                    writer, "CREATE OR REPLACE TABLE rewrites.log AS SELECT * FROM rewrites.log");
+                        } else {
+                            acknowledged.addAndGet(executeUnlessInConflict(writer, "INSERT INTO rewrites.log VALUES 1"));
+                        }
+                    }
+                }
+            });
+            sql.execute("CREATE OR REPLACE TABLE log AS SELECT * FROM log");
+            assertThat(sql.longValue("SELECT count(*) FROM log")).isEqualTo(acknowledged.get());
+        }
+    }
+
+    /** Returns how many rows it wrote. */
+    private static long executeUnlessInConflict(Sql sql, String statement) {
+        try {
+            return sql.execute(statement);
+        } catch (Sql.Failure conflict) {
+            assertThat(conflict).hasMessageContaining("meanwhile; nothing was changed");
+            return 0;
+        }
+    }
+
     private Sql connect(int client) {
         return cluster.connect(client % cluster.gateways());
     }

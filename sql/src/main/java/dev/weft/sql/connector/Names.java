@@ -71,6 +71,19 @@ final class Names {
         return find(scan.name(), scan.version()).orElseThrow(() -> new TableNotFoundException(scan.name()));
     }
 
+    /** Like {@link #source}, for a scan that is about to run. */
+    Source beginScan(ScanHandle scan) {
+        if (scan.version().isEmpty()) {
+            scope.noteScanned(scan.name());
+        }
+        return source(scan);
+    }
+
+    /** The table as the statement saw it, if the statement has read its current rows. */
+    Optional<Relation.Table> scanned(SchemaTableName name) {
+        return scope.hasScanned(name) ? Tables.table(scope.snapshot(), name) : Optional.empty();
+    }
+
     Source.Stored writable(ConnectorTableHandle handle) {
         if (source(handle) instanceof Source.Stored stored) {
             return stored;

@@ -75,7 +75,7 @@ final class Scans implements ConnectorSplitManager, ConnectorPageSourceProvider 
             Set<ColumnHandle> joinColumns,
             Constraint constraint) {
         ScanHandle scan = (ScanHandle) table;
-        return switch (connector.names(transaction, session).source(scan)) {
+        return switch (connector.names(transaction, session).beginScan(scan)) {
             case Source.Stored stored ->
                 new FileSplitSource(
                         scan,

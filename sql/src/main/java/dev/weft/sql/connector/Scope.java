@@ -4,6 +4,7 @@ import static io.trino.spi.StandardErrorCode.GENERIC_USER_ERROR;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.trino.spi.connector.SchemaTableName;
 import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.Snapshot;
@@ -37,6 +38,7 @@ public final class Scope implements ConnectorTransactionHandle, StatementScope, 
     private final String id;
     private final Store store;
     private final Set<String> keysRead = new HashSet<>();
+    private final Set<SchemaTableName> scanned = new HashSet<>();
     private final Map<Object, Object> remembered = new HashMap<>();
     private final List<Runnable> releases = new ArrayList<>();
     private Optional<Query> internal = Optional.empty();
@@ -138,6 +140,14 @@ public final class Scope implements ConnectorTransactionHandle, StatementScope, 
     @Override
     public synchronized void noteRead(String key) {
         keysRead.add(key);
+    }
+
+    synchronized void noteScanned(SchemaTableName table) {
+        scanned.add(table);
+    }
+
+    synchronized boolean hasScanned(SchemaTableName table) {
+        return scanned.contains(table);
     }
 
     /** Computes a value once for the statement. The key's class tells values of different types apart. */

@@ -66,6 +66,7 @@ final class TableDefinitions {
         return new Relation.Table(
                 UUID.randomUUID().toString(),
                 1,
+                0,
                 keepVersions(Optional.ofNullable(table.getProperties().get(KEEP_VERSIONS))),
                 empty);
     }

@@ -263,7 +263,9 @@ final class WeftMetadata extends ReadMetadata {
                 write.replace(),
                 write.lease(),
                 Fragments.decode(fragments),
-                claim(session, write.name()));
+                claim(session, write.name())
+                        .andThen(change -> names.scanned(write.name())
+                                .ifPresent(seen -> TableRules.requireUnwritten(change.snapshot(), write.name(), seen))));
         return Optional.empty();
     }
 
@@ -323,7 +325,7 @@ final class WeftMetadata extends ReadMetadata {
         committer.change(
                 write.name(),
                 write.table(),
-                "CHANGE",
+                TableRules.CHANGE,
                 write.lease(),
                 Fragments.decode(fragments),
                 write.scannedFiles());

@@ -1,5 +1,6 @@
 package dev.weft.sql.table;
 
+import static java.util.stream.Collectors.toSet;
 import static io.trino.spi.StandardErrorCode.TRANSACTION_CONFLICT;
 
 import com.google.common.util.concurrent.Striped;
@@ -96,10 +97,11 @@ public final class Committer {
     }
 
     /**
-     * Adds a version. Adding files never conflicts with anything; removing one that another commit has removed does.
+     * Adds a version. Removing a file that another commit has removed is a conflict. So is a {@link TableRules#CHANGE}
+     * that another has overtaken, unless it would still read the same files. Nothing else is.
      *
      * @param seen the table as the statement saw it
-     * @param scanned passes at least the files that are removed
+     * @param scanned passes the files that the statement reads, which include those that it removes
      */
     public void change(
             SchemaTableName name,
@@ -130,8 +132,9 @@ public final class Committer {
                             : rewritten.computeIfAbsent(root, _ -> writer.without(root, removed, scanned));
                     kept.ifPresent(roots::add);
                 }
-                if (roots.stream().mapToLong(Subtree::files).sum()
-                        != table.current().files() - changes.removed().size()) {
+                boolean removedTwice = roots.stream().mapToLong(Subtree::files).sum()
+                        != table.current().files() - changes.removed().size();
+                if (removedTwice || (operation.equals(TableRules.CHANGE) && isOvertaken(seen, table, scanned))) {
                     throw new TrinoException(
                             TRANSACTION_CONFLICT,
                             "Another statement changed the same files of '%s' meanwhile; nothing was changed, try again"
@@ -152,6 +155,21 @@ public final class Committer {
         }
     }
 
+    /** Inserts alone overtake nothing: they read nothing of the table, so they can count as having come afterwards. */
+    private boolean isOvertaken(Table seen, Table now, Predicate<ManifestEntry> scanned) {
+        return now.changedAt() > seen.current().number()
+                && !filesApart(seen.current(), now.current(), scanned)
+                        .equals(filesApart(now.current(), seen.current(), scanned));
+    }
+
+    /** The files of a version, less those under the roots that it shares with another. */
+    private Set<FileRef> filesApart(TableVersion version, TableVersion other, Predicate<ManifestEntry> filter) {
+        List<Subtree> roots = version.roots().stream()
+                .filter(root -> !other.roots().contains(root))
+                .toList();
+        return manifests.files(roots).stream(filter).map(ManifestEntry::ref).collect(toSet());
+    }
+
     /** Removes every row, and returns how many there were. */
     public long truncate(SchemaTableName name, Table seen) {
         AtomicLong rows = new AtomicLong();
@@ -162,7 +180,7 @@ public final class Committer {
                     change,
                     name,
                     table,
-                    "DELETE",
+                    TableRules.DELETE,
                     Instant.now(),
                     table.current().definition(),
                     List.of());
@@ -194,6 +212,7 @@ public final class Committer {
         return new Table(
                 empty.id(),
                 1,
+                0,
                 empty.keepVersions(),
                 new TableVersion(1, Instant.now(), "CREATE", empty.current().definition(), roots));
     }

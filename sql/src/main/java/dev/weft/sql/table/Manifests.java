@@ -32,6 +32,10 @@ public final class Manifests {
         return new Cursor(version.roots());
     }
 
+    Cursor files(List<Subtree> roots) {
+        return new Cursor(roots);
+    }
+
     ManifestNode read(FileRef manifest) {
         ManifestNode node = cache.getIfPresent(manifest);
         if (node == null) {

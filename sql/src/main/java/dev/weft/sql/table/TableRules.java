@@ -24,6 +24,12 @@ import java.util.Set;
  * writes to a transaction, or refuses by throwing; after a conflict it is simply applied again to a newer snapshot.
  */
 public final class TableRules {
+    /** The operation of a DELETE, UPDATE or MERGE that reads the table to decide what to write. */
+    public static final String CHANGE = "CHANGE";
+
+    /** The operation that removes all rows. */
+    static final String DELETE = "DELETE";
+
     /** A model is a schema too, and is recorded under this prefix. */
     private static final String MODELS = "model/";
 
@@ -71,7 +77,7 @@ public final class TableRules {
                 long number = old.current().number() + 1;
                 TableVersion next =
                         new TableVersion(number, first.committedAt(), "REPLACE", first.definition(), first.roots());
-                succeed(change, name, old, new Table(old.id(), number, created.keepVersions(), next));
+                succeed(change, name, old, new Table(old.id(), number, 0, created.keepVersions(), next));
             }
             default -> throw exists(name);
         }
@@ -86,6 +92,15 @@ public final class TableRules {
                         "Table '%s' was dropped, renamed or replaced meanwhile; nothing was changed".formatted(name)));
     }
 
+    /** For a table that is replaced with rows read from itself, which would undo whatever was committed meanwhile. */
+    public static void requireUnwritten(Snapshot snapshot, SchemaTableName name, Table seen) {
+        if (stillThere(snapshot, name, seen).current().number() != seen.current().number()) {
+            throw new TrinoException(
+                    TRANSACTION_CONFLICT,
+                    "Another statement wrote to '%s' meanwhile; nothing was changed, try again".formatted(name));
+        }
+    }
+
     /** Adds a version to a table of the transaction's snapshot. */
     public static void commit(
             Transaction.Builder change,
@@ -96,11 +111,12 @@ public final class TableRules {
             Definition definition,
             List<Subtree> roots) {
         TableVersion next = new TableVersion(table.current().number() + 1, now, operation, definition, roots);
-        succeed(change, name, table, new Table(table.id(), table.definedAt(), table.keepVersions(), next));
+        long changedAt = operation.equals(CHANGE) || operation.equals(DELETE) ? next.number() : table.changedAt();
+        succeed(change, name, table, new Table(table.id(), table.definedAt(), changedAt, table.keepVersions(), next));
     }
 
     public static void keepVersions(Transaction.Builder change, SchemaTableName name, Table table, int count) {
-        store(change, name, new Table(table.id(), table.definedAt(), count, table.current()));
+        store(change, name, new Table(table.id(), table.definedAt(), table.changedAt(), count, table.current()));
     }
 
     public static void createView(Transaction.Builder change, SchemaTableName name, View view, boolean replace) {

@@ -82,7 +82,7 @@ final class CommitterTest {
     }
 
     @Test
-    void onlyRemovingTheSameFileConflicts() {
+    void changesToOtherFilesDoNotConflict() {
         change(table(), 3, List.of());
         Table seen = table();
         FileRef first = files.get(0L);
@@ -91,6 +91,35 @@ final class CommitterTest {
 
         files.put(0L, first);
         assertThatThrownBy(() -> change(seen, 1, List.of(0L, 2L))).hasMessageContaining("changed the same files");
+        assertThat(table().current().files()).isEqualTo(3);
+    }
+
+    @Test
+    void ofTwoMergesThatOnlyInsertTheLaterFailsHoweverManyVersionsAgoTheOtherWas() {
+        Table seen = table();
+        merge(seen);
+        for (int count = 0; count < 5; count++) {
+            insert();
+        }
+        assertThatThrownBy(() -> merge(seen)).hasMessageContaining("nothing was changed, try again");
+        assertThat(table().current().files()).isEqualTo(6);
+        merge(table());
+    }
+
+    @Test
+    void aMergeFailsIfTheRowsThatItReadAreGone() {
+        insert();
+        Table seen = table();
+        committer.truncate(NAME, seen);
+        assertThatThrownBy(() -> merge(seen)).hasMessageContaining("nothing was changed, try again");
+    }
+
+    @Test
+    void insertsDoNotMakeAMergeFail() {
+        merge(table());
+        Table seen = table();
+        insert();
+        merge(seen);
         assertThat(table().current().files()).isEqualTo(3);
     }
 
@@ -121,7 +150,7 @@ final class CommitterTest {
                 Optional.empty());
         committer.createEmpty(
                 NAME,
-                new Table("id", 1, 3, new TableVersion(1, Instant.EPOCH, "CREATE", definition, List.of())),
+                new Table("id", 1, 0, 3, new TableVersion(1, Instant.EPOCH, "CREATE", definition, List.of())),
                 replace,
                 _ -> {});
     }
@@ -131,6 +160,19 @@ final class CommitterTest {
     }
 
     private void change(Table seen, int added, List<Long> removed) {
+        change(seen, TableRules.CHANGE, added, removed, among(removed));
+    }
+
+    /** Reads the whole table, matches nothing, and inserts a row. */
+    private void merge(Table seen) {
+        change(seen, TableRules.CHANGE, 1, List.of(), TupleDomain.all());
+    }
+
+    private void insert() {
+        change(table(), "INSERT", 1, List.of(), TupleDomain.none());
+    }
+
+    private void change(Table seen, String operation, int added, List<Long> removed, TupleDomain<String> read) {
         try (OpenLease open = store.openLease("test")) {
             int group = store.write(open.lease(), Placement.table(), ByteBuffer.allocate(1))
                     .ref()
@@ -151,10 +193,10 @@ final class CommitterTest {
             committer.change(
                     NAME,
                     seen,
-                    "CHANGE",
+                    operation,
                     open.lease(),
                     changes,
-                    new FileFilter(seen.current().definition(), among(removed)));
+                    new FileFilter(seen.current().definition(), read));
         }
     }
 
