@@ -145,6 +145,16 @@ looking for a way to break each. The first four held. Three sources could give o
 - **`histogram`** lists its keys as they arrived, and `map_values` shows that. They are now sorted.
 - **Vectors of `REAL`** were hashed by their raw bits, so the order of rows depended on which zero or NaN a `GROUP BY` kept.
 
-One hole is open. After `weft recover` has lost changes, a worker that kept running remembers a later catalog than the
-gateways have, and could write to a copy group that no longer exists; those files would be collected. We have not
-reproduced it. The command and [its documentation](../docs/cluster.md) now say to stop the workers first.
+Reading also found that a worker which ran on through a lossy `weft recover` could write files that were then collected.
+[Lineages](recovering-the-catalog.md) close that.
+
+## A second look at the referee's corrections
+
+Someone who had not written them checked the two corrections above. **Both leave the test as strict.**
+
+- The referee is told of a transaction only if the catalog's snapshot changed. Every decision, even a refusal, makes a new
+  snapshot, and a remembered answer does not. So each decision is still judged once, against its first proposer; and a
+  transaction that was wrongly applied twice would be judged twice, and fail.
+- A segment of losses is skipped only if it is in `destroyed`, which no file enters while the system's own deletions leave it
+  on fewer than two machines; such a deletion of a committed file fails promise 1 at once. The segment's stated range
+  must still fit the others exactly. Nothing checks what error a read of that segment gives.

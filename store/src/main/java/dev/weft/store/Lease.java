@@ -1,7 +1,7 @@
 package dev.weft.store;
 
-import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Lineage;
+import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.store.StoreException.Reason;
 

@@ -72,7 +72,9 @@ final class RecoveryTest {
         stop(2);
 
         for (int change = 0; change < 100; change++) {
-            await("a commit", () -> catalog()
+            await(
+                    "a commit",
+                    () -> catalog()
                             .commit(Transaction.on(catalog().snapshot())
                                     .put("lost", "yes")
                                     .build())
@@ -108,6 +110,8 @@ final class RecoveryTest {
             garbage = write(open.lease());
             commit(open.lease(), "kept", kept);
         }
+        assertThat(node(0).store.readAll(kept)).isEqualTo(BYTES);
+
         await("a collection", () -> {
             IntStream.range(0, 3)
                     .forEach(gateway ->

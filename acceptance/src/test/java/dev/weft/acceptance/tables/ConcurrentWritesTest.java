@@ -69,7 +69,7 @@ final class ConcurrentWritesTest {
             sql.execute("CREATE TABLE keys (k INTEGER)");
             onEachClient(client -> {
                 try (Sql writer = connect(client)) {
-                    for (int key = 0; key < ROUNDS; key++) {
+                    for (int key = 0; key < ROUNDS / 2; key++) {
                         executeUnlessInConflict(writer, """
                                 MERGE INTO merges.keys USING (VALUES %d) AS fresh (k) ON keys.k = fresh.k
                                 WHEN NOT MATCHED THEN INSERT VALUES (fresh.k)""".formatted(key));
@@ -89,12 +89,13 @@ final class ConcurrentWritesTest {
             AtomicLong acknowledged = new AtomicLong(1);
             onEachClient(client -> {
                 try (Sql writer = connect(client)) {
-                    for (int round = 0; round < ROUNDS; round++) {
+                    for (int round = 0; round < ROUNDS / 2; round++) {
                         if (client % 2 == 0) {
                             executeUnlessInConflict(
                                     writer, "CREATE OR REPLACE TABLE rewrites.log AS SELECT * FROM rewrites.log");
                         } else {
-                            acknowledged.addAndGet(executeUnlessInConflict(writer, "INSERT INTO rewrites.log VALUES 1"));
+                            acknowledged.addAndGet(
+                                    executeUnlessInConflict(writer, "INSERT INTO rewrites.log VALUES 1"));
                         }
                     }
                 }

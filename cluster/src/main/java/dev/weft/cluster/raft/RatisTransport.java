@@ -1,6 +1,5 @@
 package dev.weft.cluster.raft;
 
-import java.util.function.LongSupplier;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Endpoint;
@@ -17,6 +16,7 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -102,7 +102,8 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         if (!mayStand.test(request)) {
             // Ratis takes up a later term that it is refused with, rather than count up to it one election at a time.
-            return refusal(request, Math.max(request.getCandidateTerm(), request.getPreVote() ? 0 : termFloor.getAsLong()));
+            return refusal(
+                    request, Math.max(request.getCandidateTerm(), request.getPreVote() ? 0 : termFloor.getAsLong()));
         }
         Deadline end =
                 request.getPreVote() ? Deadline.after(ELECTION_WINDOW) : endOfElection(request.getCandidateTerm());

@@ -1,17 +1,17 @@
 package dev.weft.cluster.raft;
 
-import java.time.Instant;
-import dev.weft.cluster.raft.RejoinRule.Verdict;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.base.Poll;
 import dev.weft.cluster.base.Reminder;
 import dev.weft.cluster.raft.RejoinRule.Bound;
+import dev.weft.cluster.raft.RejoinRule.Verdict;
 import dev.weft.cluster.raft.RejoinRule.Wait;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Endpoint;
 import dev.weft.cluster.rpc.Peer;
 import dev.weft.cluster.rpc.Rpc;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

@@ -1,8 +1,8 @@
 package dev.weft.cluster.raft;
 
-import java.time.Instant;
 import dev.weft.cluster.catalog.Lineage;
 import dev.weft.cluster.raft.RejoinRule.Bound;
+import java.time.Instant;
 
 /**
  * Makes a restarted gateway behave as if it remembered all that it may have promised. It starts shut; once

@@ -4,7 +4,6 @@ import static io.trino.spi.StandardErrorCode.GENERIC_USER_ERROR;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
-import io.trino.spi.connector.SchemaTableName;
 import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.Snapshot;
@@ -18,6 +17,7 @@ import dev.weft.store.PinnedSnapshot;
 import dev.weft.store.Store;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ConnectorTransactionHandle;
+import io.trino.spi.connector.SchemaTableName;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -265,7 +265,8 @@ final class WeftMetadata extends ReadMetadata {
                 Fragments.decode(fragments),
                 claim(session, write.name())
                         .andThen(change -> names.scanned(write.name())
-                                .ifPresent(seen -> TableRules.requireUnwritten(change.snapshot(), write.name(), seen))));
+                                .ifPresent(
+                                        seen -> TableRules.requireUnwritten(change.snapshot(), write.name(), seen))));
         return Optional.empty();
     }
 

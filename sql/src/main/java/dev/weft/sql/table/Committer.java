@@ -1,7 +1,7 @@
 package dev.weft.sql.table;
 
-import static java.util.stream.Collectors.toSet;
 import static io.trino.spi.StandardErrorCode.TRANSACTION_CONFLICT;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.util.concurrent.Striped;
 import dev.weft.cluster.base.Deadline;

@@ -16,7 +16,8 @@ public sealed interface Relation {
      * @param changedAt the last version that updated, merged or deleted rows, or 0
      * @param keepVersions how many versions stay readable, counting the current one
      */
-    record Table(String id, long definedAt, long changedAt, int keepVersions, TableVersion current) implements Relation {}
+    record Table(String id, long definedAt, long changedAt, int keepVersions, TableVersion current)
+            implements Relation {}
 
     /** @param definition in Trino's own JSON */
     record View(String definition) implements Relation {}

@@ -94,7 +94,8 @@ public final class TableRules {
 
     /** For a table that is replaced with rows read from itself, which would undo whatever was committed meanwhile. */
     public static void requireUnwritten(Snapshot snapshot, SchemaTableName name, Table seen) {
-        if (stillThere(snapshot, name, seen).current().number() != seen.current().number()) {
+        if (stillThere(snapshot, name, seen).current().number()
+                != seen.current().number()) {
             throw new TrinoException(
                     TRANSACTION_CONFLICT,
                     "Another statement wrote to '%s' meanwhile; nothing was changed, try again".formatted(name));

@@ -43,7 +43,9 @@ public final class Pins {
         while (true) {
             OpenLease announced = announcement.get();
             Snapshot snapshot = cluster.catalog().snapshot();
-            if (announced == null || announced.lease().predatesRecoveryIn(snapshot) || snapshot.get(announced.lease().key()).isEmpty()) {
+            if (announced == null
+                    || announced.lease().predatesRecoveryIn(snapshot)
+                    || snapshot.get(announced.lease().key()).isEmpty()) {
                 announceInPlaceOf(announced);
                 continue;
             }

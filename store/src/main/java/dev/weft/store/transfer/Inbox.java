@@ -1,8 +1,8 @@
 package dev.weft.store.transfer;
 
-import dev.weft.cluster.catalog.Lineage;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.Deadline;
+import dev.weft.cluster.catalog.Lineage;
 import dev.weft.cluster.rpc.Parcel;
 import dev.weft.store.FileRef;
 import dev.weft.store.StoreException;

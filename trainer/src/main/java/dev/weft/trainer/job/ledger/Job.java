@@ -1,7 +1,7 @@
 package dev.weft.trainer.job.ledger;
 
-import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Lineage;
+import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.trainer.version.Recipe;
 import dev.weft.trainer.version.Version;
 import java.time.Instant;

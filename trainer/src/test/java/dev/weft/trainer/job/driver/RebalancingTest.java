@@ -39,7 +39,15 @@ final class RebalancingTest {
             "id",
             Instant.EPOCH,
             Definition.of(
-                    Map.of("label", "y", "hidden", Collections.nCopies(4, 8192L), "batch_size", 4096L, "optimizer", "sgd"),
+                    Map.of(
+                            "label",
+                            "y",
+                            "hidden",
+                            Collections.nCopies(4, 8192L),
+                            "batch_size",
+                            4096L,
+                            "optimizer",
+                            "sgd"),
                     new SourceQuery("SELECT 1", "weft", "main", "test"),
                     Optional.empty()),
             new Model.Inputs(new FileRef(new FileId(1, 1), 0, 4, 0, false), 1024, 10, 10, 0));
@@ -124,8 +132,7 @@ final class RebalancingTest {
     @Test
     void aLaggardIsSeatedIfTheModelNeedsItsMemory() {
         long bytes = 2 * seat(AMPLE_BYTES, Map.of()).stateBytes();
-        Map<String, Double> shown =
-                layouts.workers().stream().collect(toMap(Worker::id, _ -> FLOPS));
+        Map<String, Double> shown = layouts.workers().stream().collect(toMap(Worker::id, _ -> FLOPS));
         Worker laggard = layouts.workers().get(SLOW);
         shown.put(laggard.id(), FLOPS / 5);
         assertThat(seat(bytes, shown).workers()).doesNotContain(laggard);
@@ -149,10 +156,11 @@ final class RebalancingTest {
     /** The slow node's arithmetic, as a multiple of the others' mean. */
     private static double relativeShare(Seating seating) {
         double[] flops = IntStream.range(0, NODES)
-                .mapToDouble(place -> seating.plan().estimate().nodes().get(place).arithmeticSeconds()
-                        * seating.machines()
-                                .get(seating.plan().layout().machines().get(place))
-                                .flops())
+                .mapToDouble(
+                        place -> seating.plan().estimate().nodes().get(place).arithmeticSeconds()
+                                * seating.machines()
+                                        .get(seating.plan().layout().machines().get(place))
+                                        .flops())
                 .toArray();
         double others = IntStream.range(0, NODES)
                 .filter(place -> place != SLOW)
