@@ -87,9 +87,7 @@ final class Observations {
         for (int place = 0; place < latest.length; place++) {
             List<NodeProfile> history = history(place);
             // A new plan is priced on every node's bad days, so the present one must be too, or it always looks better.
-            double needed = windows.size() < WINDOWS_TO_TRUST
-                    ? mean(history, NodeProfile::neededSeconds)
-                    : bad(history, NodeProfile::neededSeconds);
+            double needed = bad(history, NodeProfile::neededSeconds);
             slowest = Math.max(slowest, Math.min(needed, history.getLast().neededSeconds()));
             machines.set(seating.plan().layout().machines().get(place), shown(history));
         }
@@ -151,6 +149,10 @@ final class Observations {
 
     /** An iteration lasts as long as its slowest node, so what counts is a node's bad days, not its mean. */
     private static double bad(List<NodeProfile> history, ToDoubleFunction<NodeProfile> value) {
+        if (history.size() < WINDOWS_TO_TRUST) {
+            // Among so few, the upper quartile would be one burst.
+            return mean(history, value);
+        }
         return history.stream().mapToDouble(value).sorted().toArray()[history.size() * 3 / 4];
     }
 
