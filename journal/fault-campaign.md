@@ -1,4 +1,103 @@
 # The fault campaign
 
-The checker (`weft faults`, [guarantees](../docs/guarantees.md)) was written from the documents before its author had read
-any of the system's code.
+`weft faults` ([guarantees](../docs/guarantees.md)) has judged 378 faults on real processes: 328 on one machine and 50 on
+13 real ones. The aim was 500. No data was lost, no bit differed, no version went backwards and no minority committed. It
+found one wrong answer and one unexplained stall.
+
+## Design
+
+The workload and the rules were written from the documents, before their author had read the system's code.
+
+- **Rounds.** One long job would need a reference run as long. Instead the same definition is trained again and again to
+  version 400, and compared with one reference. That also puts `CREATE`, `DROP` and a job's start and end under faults.
+- **A source that grows.** A round's query matches rows that are appended only after its job has started. A job that looked
+  at its source again after a failover would train to other bits.
+- **Copies are counted on the disks**, not only asked for. Each node has an ext4 image; a power loss shuts it down without a
+  flush. Our first attempt could not mount it again, because `ip netns exec` keeps every mount alive in a namespace of its own.
+- **Clients are never cut off**, so a gateway in a minority gets the chance to answer wrongly.
+- **Storms.** Most episodes overlap two to five faults. None destroys more than one disk.
+
+## Counts
+
+On one machine, with 5 to 7 nodes, 27,338 statements and 3,397 commits seen:
+
+| | Faults |
+|---|---|
+| Processes, 96 | kill-worker 14, kill-gateway 10, kill-leader 14, pause 25, pause-leader 20, pause-long 1, slow-node 12 |
+| Disks, 69 | wiped-disk 10, old-disk 8, flipped-files 15, flipped-catalog 4, full-disk 15, failing-disk 8, power-loss 8, power-loss-all 1 |
+| Network, 157 | cut-node 30, cut-leader 23, cut-minority 13, cut-gateways 12, squeeze-gateways 1, one-way 18, one-link 27, flapping 22, packet-loss 11 |
+| Clocks, 6 | clock-jump 6 |
+
+| Seed | Faults | Outcome |
+|---|---|---|
+| 1 | 4 | All kept |
+| 101, 102, 2031, 77001 | 14, 6, 65, 65 | Bug 1 in each, on builds before its fix. All but the last were stopped early; 102 also met the mount mistake above |
+| 30304, 40404, 50505 | 48, 65, 17 | All kept |
+| 60606, 70707 | 23, 21 | Nothing broken, but stopped for time before their last reads |
+
+On 13 real machines: 16 power losses, 15 pauses, 9 partitions, 3 one-way partitions, 5 kills and 2 wiped disks, under 5,492
+statements. Every rule held but the one of bug 2.
+
+## Found
+
+1. **A starting gateway said that tables do not exist**, for a second or two: it let statements in before it had its catalogs.
+   Fixed by admitting statements last. The 174 local faults since have not shown it.
+2. **A job that crawled gave no reason.** On real machines iterations took over 30 s while `system.jobs` said `running`. Jobs now
+   leave far slower nodes out and say why they crawl. The run on real machines has not been repeated with that fix.
+3. **A clock that is far off stalls SQL** (not fixed). Trino's nodes authenticate each other with tokens that expire. The node
+   still counts as up, so statements with a task there wait until its clock is back: 14 and 24 s here. A gateway whose clock
+   jumps forward also drops running statements as abandoned. No answer was wrong.
+4. **One broken link stalls reads** while it lasts (not fixed): 13 s twice. Probably because both ends still look well to a
+   third gateway, which keeps planning exchanges between them.
+
+## Planted bugs
+
+`faults/planted/run` catches all five. Two were missed at first, and both misses were the faults' doing, not the rules'.
+
+| Bug | Caught by | |
+|---|---|---|
+| A commit after one copy, claiming two | `TWO_COPIES` | |
+| A stale read | `NEVER_BACKWARDS` | Missed with three faults that all ended within 3.3 s, before anything new was committed. It now gets six cuts |
+| A doubled update | `SAME_BITS` | |
+| No fencing | `NO_MINORITY_COMMIT` | Missed by `cut-gateways`: the minority lacked some block, and stalled without any fence. `squeeze-gateways` first moves the model to its side |
+| A changed source row | `SOURCE_UNCHANGED` | |
+
+So the 12 `cut-gateways` above say little about the fence, and only one `squeeze-gateways` has run against the real code.
+
+## Recovery times
+
+The longest wait in seconds, for a commit and for a read at an untouched gateway, after single faults: median / worst.
+
+| Real machines | Times | Commit | Read |
+|---|---|---|---|
+| Kill | 5 | 5.6 / 7.6 | 5.6 / 8.2 |
+| Power loss | 14 | 4.7 / 8.5 | 5.6 / 9.2 |
+| Pause | 15 | 11.5 / 15.4 | 9.7 / **15.9** |
+| Wiped disk | 2 | worst **23.7** | worst 4.4 |
+| Partition, from its end | 9 | 6.0 / 17.0 | 4.1 / 18.4 |
+
+Seven of the pauses missed the 10 s target for reads. Faults came about five seconds apart, so earlier victims were often still
+starting; we did not isolate the cause.
+
+| One machine | Times | Commit | Read |
+|---|---|---|---|
+| kill-worker | 4 | 3.1 / 3.8 | 0.9 / 1.4 |
+| kill-leader | 4 | 7.8 / 13.7 | 3.5 / 4.3 |
+| kill-gateway | 2 | worst **22.0** | worst 4.1 |
+| pause | 3 | 5.1 / **94.3** | 4.9 / 5.5 |
+| cut-node | 3 | 6.6 / 13.5 | 5.2 / 5.2 |
+| one-way | 4 | 7.3 / 10.8 | 5.4 / 7.9 |
+| flapping | 2 | worst 17.9 | worst **11.1** |
+| Storms, from their end | 91 | 3.1 / 82.6 | 2.6 / 143.4 |
+
+That machine had a load average of 50 to 350 on 24 cores, so these are upper bounds. In the minutes of the 94 s, and of a 218 s
+wait for a restarted gateway, both clusters' logs show collector pauses or nodes going down that no fault had touched, and
+nodes took three minutes to start.
+
+## Not covered
+
+- `kill-all` was never drawn, and power loss on all nodes and a pause of over a minute once each.
+- Losing both copies, draining, `weft recover`, five or dedicated gateways, encryption and passwords.
+- `UPDATE`, `DELETE`, `STOP TRAINING`, and several jobs at once.
+- A single failed sync: `failing-disk` fails every call. Logs are kept off the disk that fills.
+- Faults are timed at random, not aimed at each stage of a commit.
