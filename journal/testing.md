@@ -17,10 +17,14 @@ Every process of a run carries the run's folder in its environment, which is how
 Ports come from below the range of outgoing connections, and are claimed by listening (`PortRange`).
 
 ## What running everything at once found
-Both had passed alone.
 - A test put a node of its own at its cluster's port + 100, which belonged to another cluster. It now claims a port.
 - Two classes each made a model called `timed`. A schema for each class does not help, because model names are the whole
   cluster's, and which classes share a cluster changes from run to run. The shared cluster is now emptied after each class.
+- A test compared a command's whole standard error, to which a busy machine adds a line of progress after five seconds.
+- A security test expected to be denied a catalog that had meanwhile been switched off by default.
+- Parts first picked a module's tests by package, which would silently have left out the fuzzers. They now pick by file.
+- No test pinned a trained model's fingerprint, so a refactor could have changed every model unnoticed.
+  `models/fingerprints.sql` pins two. It was written before four copies of SplitMix64 were merged, and passed after.
 
 ## Changes to fault tests
 When a fault test fails, the system is fixed, and the test's limits, timing, workload and seed stay. A test that is itself
@@ -30,10 +34,12 @@ wrong is replaced with one as strict, and someone who did not write the change c
 |---|---|
 | `FeedFaultsTest`, a node killed during sampling, after it had failed: the check that the scan broke moved to just after the kill | **As strict.** The condition is the same. The gateway forgets old queries, so at the end it could no longer be seen |
 | The same test: its slowing filter went from 1,500 to 60 hashes a row | **As strict.** The filter only widens the window for the kill, and the test fails unless the kill breaks the scan. Run once more with 1,500, it passes too. The first guess, that 60 leaves too short a window, was wrong: Trino runs the filter below the aggregation, on 200,000 rows and not 5,000, and with 1,500 one scan took 127 s on a busy machine |
-| The same test: not changed, but wrong | **Repaired.** It asked once which worker was sampling, and threw if none was yet. It now waits for one |
+| The same test: not changed, but wrong | **Repaired.** It asked once which worker was sampling, and threw if none was yet. It now waits for one; the author of the checker confirmed that this is as strict |
 | `TrainingPromisesTest`, a model larger than a node: nodes of 1792M rather than 1280M | **As strict, but it was too weak, and is repaired.** The promise is a ratio, and 2.83 GB of weights are still over 1.5 times a node's memory. Nothing shows the promise for nodes of 1280M. But memory was read after the run, when nodes had fallen to 0.39-0.55 GB from peaks of 1.05-1.20 GB. The test now reads the peak |
 | `SteeringTest`: two uncommitted versions of a large model at most, rather than one | **A weaker bound, held as tightly.** The policy changed on purpose, and no document promised one. With three allowed, the test fails. The risk is memory, so the 2.83 GB model was trained by hand on eight 1792M nodes with a commit at each of four iterations: one epoch, and the peaks above |
 | `GatewayFailureTest`: the log is filled with 300 entries of 20 kB rather than 4,500 of 800 bytes, and images come every 64 entries; `GatewayChaosTest` pads its writes | **Stricter.** The first still waits until the log's start is dropped; the second now sends images in the midst of its faults, and found a race |
 | `StoreNodeTest`: the store's background work runs on the calling thread | **As strict** in what it asserts. Real threads are left to `DurabilityTest` and `weft faults` |
 | The checker times a storm's faults as one episode | **No verdict changes**: recovery times are reported, and fail no run |
 | The checker uses first sightings in place of commit times | **As strict** for every earlier kind of fault: it does so only in runs with clock jumps |
+| The simulation's referee hears of a commit only if the catalog changed | **As strict.** A resent transaction changes nothing; one that was applied twice would change the catalog, and be judged |
+| The referee does not read a segment of the loss history whose every copy the saboteur destroyed | **As strict** for all that can be read: weights and the other segments are still checked in full. It marks a limit of the system: such losses are not computed again |
