@@ -31,7 +31,9 @@ everyone the whole excess. So a node counts as faster than typical only after tw
   been right, and the planner evens out the shares with every node keeping its place.
 - If the gain will pay for the change twice over, the job commits and opens a new epoch. That cost about 6 s on 25 and on
   100 machines. Each further change must pay better, so that noise is not chased.
-- A node below 0.3 of the median is left out altogether.
+- A node below 0.3 of the median is left out altogether, unless `nodes = n` needs it. That exception came from a failed
+  fault test: a node was taken for a laggard just after two had been restarted, and a job that had asked for 8 nodes stayed
+  on 7. Without `nodes`, a node that is left out is still not measured again until the next job or the next leader.
 
 ## What is left
 

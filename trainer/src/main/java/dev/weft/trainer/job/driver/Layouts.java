@@ -193,7 +193,7 @@ public final class Layouts {
      * shrinks only with its edges, and they are the ones that now and then hold up everyone.
      */
     private static List<Worker> withoutSpares(Job job, Model model, List<Worker> workers, Map<String, Double> speeds) {
-        List<Worker> able = new ArrayList<>(withoutLaggards(workers, speeds));
+        List<Worker> able = new ArrayList<>(withoutLaggards(job, model, workers, speeds));
         if (geometryOf(model, job.terms().nodes()).nodes() > 0) {
             return able;
         }
@@ -211,12 +211,16 @@ public final class Layouts {
         return able;
     }
 
-    /** A node far slower than the rest adds little, and whatever ails it may get worse. It is left as a spare. */
-    static List<Worker> withoutLaggards(List<Worker> workers, Map<String, Double> speeds) {
+    /**
+     * A node far slower than the rest adds little, and whatever ails it may get worse. It is left as a spare, unless the
+     * user has asked for a number of nodes that the others do not make up.
+     */
+    static List<Worker> withoutLaggards(Job job, Model model, List<Worker> workers, Map<String, Double> speeds) {
         double usual = medianFlops(speeds.values().stream());
-        return workers.stream()
+        List<Worker> able = workers.stream()
                 .filter(worker -> speeds.getOrDefault(worker.id(), usual) >= LAGGARD * usual)
                 .toList();
+        return able.size() < geometryOf(model, job.terms().nodes()).nodes() ? workers : able;
     }
 
     private Optional<Seating> seat(Job job, Model model, List<Worker> offered, Map<String, Double> speeds) {

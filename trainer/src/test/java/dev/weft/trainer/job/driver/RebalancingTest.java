@@ -51,13 +51,7 @@ final class RebalancingTest {
                     new SourceQuery("SELECT 1", "weft", "main", "test"),
                     Optional.empty()),
             new Model.Inputs(new FileRef(new FileId(1, 1), 0, 4, 0, false), 1024, 10, 10, 0));
-    private static final Job JOB = new Job(
-            1,
-            new Job.Terms("m", 4096, -1, OptionalLong.of(1000), Optional.empty(), 0, 0, "test", "q", Instant.EPOCH),
-            1,
-            false,
-            Optional.empty(),
-            Optional.empty());
+    private static final Job JOB = jobOn(0);
 
     private final MemoryCluster cluster = new MemoryCluster();
     private final List<ClusterNode> nodes =
@@ -142,6 +136,23 @@ final class RebalancingTest {
             bytes -= bytes / 20;
         }
         assertThat(seat(bytes, shown).workers()).hasSize(NODES);
+    }
+
+    @Test
+    void aLaggardIsSeatedIfItIsNeededToMakeUpTheNodesAskedFor() {
+        Run run = new Run();
+        Worker laggard = run.seating.workers().get(SLOW);
+        run.learnedSpeed(run.windows(2, 5));
+
+        assertThat(layouts.seat(jobOn(NODES), MODEL, layouts.workers(), List.of(), speeds.of(0)).workers()).hasSize(NODES);
+        assertThat(layouts.seat(jobOn(NODES - 1), MODEL, layouts.workers(), List.of(), speeds.of(0)).workers())
+                .hasSize(NODES - 1).doesNotContain(laggard);
+    }
+
+    /** @param nodes 0 for as many as help */
+    private static Job jobOn(int nodes) {
+        var terms = new Job.Terms("m", 4096, -1, OptionalLong.of(1000), Optional.empty(), 0, nodes, "test", "q", Instant.EPOCH);
+        return new Job(1, terms, 1, false, Optional.empty(), Optional.empty());
     }
 
     private Seating seat(long memoryBytes, Map<String, Double> shown) {
