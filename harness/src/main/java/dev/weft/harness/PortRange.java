@@ -18,7 +18,7 @@ public final class PortRange implements AutoCloseable {
 
     private static final int BLOCK = 1000;
     private static final int STRIDE = 200;
-    private static final int SLOT = 20;
+    private static final int SLOT = 10;
 
     private final int first;
     private final ServerSocket claim;
@@ -28,7 +28,7 @@ public final class PortRange implements AutoCloseable {
         this.claim = claim;
     }
 
-    /** Has room for at least 19 nodes, so that a small cluster can grow. */
+    /** Has room for at least 9 nodes, so that a small cluster can grow. */
     public static PortRange claim(int nodes) {
         String ports = System.getenv().getOrDefault("WEFT_TEST_PORTS", DEFAULT_PORTS);
         String[] bounds = ports.split("-");

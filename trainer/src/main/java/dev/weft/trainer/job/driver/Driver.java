@@ -253,7 +253,9 @@ final class Driver implements AutoCloseable {
         Model model = current.footing.recipe().model();
         List<Worker> workers = current.seating.workers();
         if (rebalancings < PATIENCE_MAX
-                && Layouts.withoutLaggards(job, model, workers, speedsFor(model)).size() < workers.size()) {
+                && Layouts.withoutLaggards(job, model, workers, speedsFor(model))
+                                .size()
+                        < workers.size()) {
             replace(current, Optional.empty(), "a node is far slower than the rest");
             return;
         }

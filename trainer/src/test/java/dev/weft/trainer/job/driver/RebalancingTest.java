@@ -144,14 +144,19 @@ final class RebalancingTest {
         Worker laggard = run.seating.workers().get(SLOW);
         run.learnedSpeed(run.windows(2, 5));
 
-        assertThat(layouts.seat(jobOn(NODES), MODEL, layouts.workers(), List.of(), speeds.of(0)).workers()).hasSize(NODES);
-        assertThat(layouts.seat(jobOn(NODES - 1), MODEL, layouts.workers(), List.of(), speeds.of(0)).workers())
-                .hasSize(NODES - 1).doesNotContain(laggard);
+        assertThat(layouts.seat(jobOn(NODES), MODEL, layouts.workers(), List.of(), speeds.of(0))
+                        .workers())
+                .hasSize(NODES);
+        assertThat(layouts.seat(jobOn(NODES - 1), MODEL, layouts.workers(), List.of(), speeds.of(0))
+                        .workers())
+                .hasSize(NODES - 1)
+                .doesNotContain(laggard);
     }
 
     /** @param nodes 0 for as many as help */
     private static Job jobOn(int nodes) {
-        var terms = new Job.Terms("m", 4096, -1, OptionalLong.of(1000), Optional.empty(), 0, nodes, "test", "q", Instant.EPOCH);
+        var terms = new Job.Terms(
+                "m", 4096, -1, OptionalLong.of(1000), Optional.empty(), 0, nodes, "test", "q", Instant.EPOCH);
         return new Job(1, terms, 1, false, Optional.empty(), Optional.empty());
     }
 
