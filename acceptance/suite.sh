@@ -10,7 +10,7 @@
 logs=$build/test-logs
 
 # These start clusters of their own, and each is a part by itself, longest first. The others share a few clusters.
-long_tests=(PromisesTest TrainingPromisesTest DurabilityTest UnattendedTest GuardedClusterTest SharingTest
+long_tests=(PromisesTest TrainingPromisesTest DurabilityTest GuardedClusterTest UnattendedTest SharingTest
     NodeOptionsTest WorkerLossTest MillionFilesTest FeedFaultsTest)
 
 # The tests train on Fashion-MNIST, open the console in Chromium, and run Trino's npm client.
@@ -42,20 +42,18 @@ start_part() {
     local name=$1 jvms=$2
     shift 2
     while (($(jvms_busy) + jvms > width)); do sleep 1; done
+    echo "$jvms" >"$logs/$name.running"
     (
         local began=$SECONDS verdict=ok
         maven --no-transfer-progress "-Dtest.forks=$jvms" "$@" >"$logs/$name.log" 2>&1 || verdict=FAILED
         printf '%-6s %4d s  %s\n' $verdict $((SECONDS - began)) "$name" | tee -a "$logs/parts.txt"
+        rm "$logs/$name.running"
     ) &
-    jvms_of[$!]=$jvms
 }
 
+# Goes by files, because the id of a part that has ended may soon be another process's.
 jvms_busy() {
-    local pid sum=0
-    for pid in "${!jvms_of[@]}"; do
-        if kill -0 "$pid" 2>/dev/null; then sum=$((sum + jvms_of[pid])); fi
-    done
-    echo $sum
+    cat "$logs"/*.running 2>/dev/null | awk '{ sum += $1 } END { print sum + 0 }'
 }
 
 # The compile phase does nothing here, but without it Maven would not find the other modules' classes.
@@ -91,7 +89,7 @@ processes_of_this_run() {
 clean_up() {
     local pid
     export -n WEFT_TEST_DIR
-    for pid in $(jobs -p) $(processes_of_this_run); do kill -9 "$pid" 2>/dev/null || true; done
+    for pid in $(jobs -pr) $(processes_of_this_run); do kill -9 "$pid" 2>/dev/null || true; done
     rm -rf "$WEFT_TEST_DIR"
 }
 
@@ -124,7 +122,6 @@ run_suite() {
     export WEFT_HOME WEFT_TEST_DIR WEFT_TEST_KEEP=1
     trap clean_up EXIT
     width=${WEFT_TEST_PARTS:-$(parts_at_once)}
-    jvms_of=()
 
     # One quick test makes Maven fetch what it needs for testing now, and not in several parts at once.
     echo "weft: testing, with up to $width parts at once (the logs are in ${logs#"$root"/})"
