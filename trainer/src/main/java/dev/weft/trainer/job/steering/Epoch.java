@@ -28,6 +28,7 @@ final class Epoch {
     /** How long to gather reports after a failure, before deciding who caused it. */
     private static final long INQUEST_MILLIS = 300;
 
+    private static final long GRACE_MILLIS = 4_000;
     private static final long NOTICEABLE_MILLIS = 5_000;
 
     /** A job that crawls must not come to take that for normal. */
@@ -43,11 +44,13 @@ final class Epoch {
         final Worker worker;
         long finished;
         long heardAt;
+        long upAt;
 
         Node(Worker worker, long finished, long heardAt) {
             this.worker = worker;
             this.finished = finished;
             this.heardAt = heardAt;
+            this.upAt = heardAt;
         }
     }
 
@@ -162,7 +165,8 @@ final class Epoch {
     void watch(List<Worker> alive, long now) {
         Set<Worker> up = new HashSet<>(alive);
         for (Node node : nodes.values()) {
-            if (!up.contains(node.worker)) {
+            node.upAt = up.contains(node.worker) ? now : node.upAt;
+            if (!up.contains(node.worker) && now - node.upAt >= graceMillis()) {
                 lose(node, "is down or cut off", now);
             } else if (now - node.heardAt > SILENCE_MILLIS) {
                 lose(node, "has fallen silent", now);
@@ -173,6 +177,14 @@ final class Epoch {
                 && now - progressAt > patience * Math.max(PATIENCE_MILLIS, 20 * iterationMillis())) {
             fail(Failure.of(Kind.CLUSTER, waitingFor()), now);
         }
+    }
+
+    /**
+     * Among hundreds of machines one now and then stands still for a few seconds. Where iterations are long, waiting
+     * for it is cheaper than computing up to a minute again. A node that has died breaks its links, and gets no grace.
+     */
+    private long graceMillis() {
+        return opening.iterationMillis() >= GRACE_MILLIS ? GRACE_MILLIS : 0;
     }
 
     /** The driver itself was held up, so the nodes' silence means nothing. */

@@ -77,6 +77,22 @@ final class SteeringTest {
     }
 
     @Test
+    void aLargeJobWaitsOutAHiccupButNotAnAbsence() {
+        World world = new World(3, ENDLESS);
+        world.iterationMillis = 15_000;
+        world.runFor(20_000);
+        Worker absent = world.alive.removeLast();
+        world.runFor(2_500);
+        world.alive.add(absent);
+        world.runFor(20_000);
+        assertThat(world.epoch).isEqualTo(1);
+
+        world.alive.removeLast();
+        world.runFor(6_000);
+        assertThat(world.epoch).isEqualTo(2);
+    }
+
+    @Test
     void aNodeThatLooksAliveButSaysNothingIsLeftOutAndLaterTakenBack() {
         World world = new World(3, ENDLESS);
         world.runFor(2_000);
