@@ -113,6 +113,14 @@ final class SharingTest {
     }
 
     @Test
+    void aJoinTooLargeForMemorySpillsEvenOnOneCore() {
+        String wide = "(SELECT n, lpad(CAST(n AS VARCHAR), 2000, 'x') AS text FROM TABLE(sequence(start => 1, stop => 400000)) t(n))";
+
+        assertThat(sql.longValue("SELECT count_if(b.text > CAST(a.n AS VARCHAR)) FROM TABLE(sequence(start => 1, stop => 400000)) a(n) JOIN %s b ON a.n = b.n".formatted(wide)))
+                .isEqualTo(400_000);
+    }
+
+    @Test
     void aQueryThatCannotFitSaysSo() {
         assertThatThrownBy(() -> sql.rows("""
                         SELECT cardinality(array_agg(lpad(CAST(n AS VARCHAR), 1000, 'x')))

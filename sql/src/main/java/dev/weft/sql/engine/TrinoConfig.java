@@ -56,7 +56,8 @@ final class TrinoConfig {
         // The other scheduler wakes a hundred times a second even when it has nothing to do.
         set("experimental.thread-per-driver-scheduler-enabled", false);
         set("task.max-worker-threads", Math.max(4, 2 * cores));
-        set("task.concurrency", concurrency);
+        // A join spills one partition at a time, and with only one it does not spill at all.
+        set("task.concurrency", Math.max(2, concurrency));
         set("task.max-writer-count", Math.min(concurrency, 8));
         set("task.http-response-threads", 4 + 2 * cores);
         set("task.task-notification-threads", 2 + cores / 4);

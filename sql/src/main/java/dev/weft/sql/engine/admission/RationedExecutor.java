@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.trino.memory.MemoryPool;
+import io.trino.memory.LocalMemoryManager;
 import com.google.common.util.concurrent.ListenableFuture;
 import com.google.common.util.concurrent.SettableFuture;
 import com.google.inject.Inject;
@@ -28,7 +30,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.DoubleSupplier;
 import java.util.function.Predicate;
 
-/** Runs clients' tasks in short turns, so that a new one soon gets a thread, and within the node's {@link CpuRation}. */
+/** Runs tasks in short turns, so that a new one soon gets a thread, and clients' tasks within the node's {@link CpuRation}. */
 public final class RationedExecutor implements TaskExecutor {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final Duration TURN = new Duration(50, MILLISECONDS);
@@ -38,11 +40,15 @@ public final class RationedExecutor implements TaskExecutor {
     /** Those who wake first take what has accrued, and no split should be unlucky for ever. */
     private static final long HELD_NANOS_MAX = SECONDS.toNanos(5);
 
+    /** The older query may have a client that never reads on. */
+    private static final long YIELD_NANOS_MAX = SECONDS.toNanos(300);
+
     private final TaskExecutor executor;
+    private final MemoryPool memory;
     private final Provider<SqlTaskManager> tasks;
     private final CpuRation ration;
 
-    private record Task(TaskHandle handle, boolean rationed, AtomicLong cpuNanos) implements TaskHandle {
+    private record Task(TaskId id, TaskHandle handle, boolean rationed, long bornNanos, AtomicLong cpuNanos) implements TaskHandle {
         @Override
         public boolean isDestroyed() {
             return handle.isDestroyed();
@@ -50,7 +56,8 @@ public final class RationedExecutor implements TaskExecutor {
     }
 
     @Inject
-    RationedExecutor(TimeSharingTaskExecutor executor, Provider<SqlTaskManager> tasks, CpuRation ration) {
+    RationedExecutor(TimeSharingTaskExecutor executor, Provider<SqlTaskManager> tasks, CpuRation ration, LocalMemoryManager memory) {
+        this.memory = memory.getMemoryPool();
         this.executor = executor;
         this.tasks = tasks;
         this.ration = ration;
@@ -64,8 +71,10 @@ public final class RationedExecutor implements TaskExecutor {
                 .getTaskContextByTaskId(id)
                 .getSession();
         return new Task(
+                id,
                 executor.addTask(id, utilization, concurrency, adjustEvery, driversMax),
                 !Origin.isSystem(session),
+                System.nanoTime(),
                 new AtomicLong());
     }
 
@@ -81,11 +90,7 @@ public final class RationedExecutor implements TaskExecutor {
         return executor.enqueueSplits(
                 task.handle(),
                 intermediate,
-                task.rationed()
-                        ? splits.stream()
-                                .map(split -> new Rationed(task, split))
-                                .toList()
-                        : splits);
+                splits.stream().map(split -> new Turns(task, split)).toList());
     }
 
     @Override
@@ -103,26 +108,35 @@ public final class RationedExecutor implements TaskExecutor {
         executor.stop();
     }
 
-    private final class Rationed implements SplitRunner {
+    private static ListenableFuture<Void> nap(long nanos) {
+        SettableFuture<Void> awake = SettableFuture.create();
+        CompletableFuture.delayedExecutor(nanos, NANOSECONDS, Runnable::run).execute(() -> awake.set(null));
+        return awake;
+    }
+
+    private final class Turns implements SplitRunner {
         private final Task task;
         private final SplitRunner split;
         private long heldNanos;
 
-        Rationed(Task task, SplitRunner split) {
+        Turns(Task task, SplitRunner split) {
             this.task = task;
             this.split = split;
         }
 
         @Override
         public ListenableFuture<Void> processFor(Duration offered) {
+            if (!task.rationed()) {
+                return split.processFor(TURN);
+            }
             boolean brief = task.cpuNanos().get() < BRIEF_TASK_NANOS;
+            if (isYielding()) {
+                return nap(NAP_NANOS_MAX);
+            }
             long nap = Math.min(NAP_NANOS_MAX, ration.waitNanos(brief));
             if (nap > 0 && heldNanos < HELD_NANOS_MAX) {
                 heldNanos += nap;
-                SettableFuture<Void> awake = SettableFuture.create();
-                CompletableFuture.delayedExecutor(nap, NANOSECONDS, Runnable::run)
-                        .execute(() -> awake.set(null));
-                return awake;
+                return nap(nap);
             }
             heldNanos = 0;
             long before = THREADS.getCurrentThreadCpuTime();
@@ -133,6 +147,13 @@ public final class RationedExecutor implements TaskExecutor {
                 task.cpuNanos().addAndGet(used);
                 ration.charge(used, brief);
             }
+        }
+
+        /** A query that was restarted to free memory would otherwise fill the node again at once. */
+        private boolean isYielding() {
+            return task.id().attemptId() > 0
+                    && System.nanoTime() - task.bornNanos() < YIELD_NANOS_MAX
+                    && YoungestYields.mustWait(task.id().queryId(), memory.getInfo());
         }
 
         @Override

@@ -1,5 +1,7 @@
 package dev.weft.sql.engine.admission;
 
+import java.util.Map;
+import java.util.stream.Stream;
 import com.google.inject.Inject;
 import com.google.inject.Provider;
 import io.trino.dispatcher.DispatchManager;
@@ -24,7 +26,10 @@ public final class YoungestYields implements LowMemoryKiller {
     private static final Duration PATIENCE = Duration.ofSeconds(10);
 
     /** Queries that hold less than this share of the largest holding are not worth restarting. */
-    private static final int NEGLIGIBLE = 10;
+    private static final int NEGLIGIBLE = 4;
+
+    /** Ids begin with the time at which the query arrived. */
+    private static final Comparator<QueryId> BY_AGE = Comparator.comparing(QueryId::toString);
 
     private final Provider<DispatchManager> dispatcher;
     private long lastAskedNanos = System.nanoTime();
@@ -58,13 +63,24 @@ public final class YoungestYields implements LowMemoryKiller {
         return target;
     }
 
-    /** Trino restarts a query whose tasks are killed. Ids begin with the time at which the query arrived. */
+    /** Whether a query has begun to take memory, while older ones hold a quarter of it. The oldest never has to wait. */
+    static boolean mustWait(QueryId query, MemoryPoolInfo pool) {
+        long bytes = Stream.of(pool.getTaskMemoryReservations(), pool.getTaskMemoryRevocableReservations())
+                .flatMap(holdings -> holdings.entrySet().stream())
+                .filter(holding -> BY_AGE.compare(TaskId.valueOf(holding.getKey()).queryId(), query) < 0)
+                .mapToLong(Map.Entry::getValue)
+                .sum();
+        long own = pool.getQueryMemoryReservations().getOrDefault(query, 0L);
+        return bytes > pool.getMaxBytes() / 4 && own > pool.getMaxBytes() / 100;
+    }
+
+    /** Trino restarts a query whose tasks are killed. */
     private static Optional<KillTarget> choose(MemoryPoolInfo pool, Set<QueryId> yielding, boolean spareOldest) {
         var holdings = pool.getQueryMemoryReservations();
         long largest = holdings.values().stream().max(Long::compare).orElse(0L);
         return holdings.keySet().stream()
                 .filter(query -> holdings.get(query) >= largest / NEGLIGIBLE)
-                .sorted(Comparator.comparing(QueryId::toString))
+                .sorted(BY_AGE)
                 .skip(spareOldest ? 1 : 0)
                 .filter(yielding::contains)
                 .reduce((_, younger) -> younger)
