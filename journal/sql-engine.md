@@ -58,7 +58,7 @@ Four nodes pinned to one core each, three of them gateways, on loopback. The mac
 The memory connector wins the plain scans (query 6: 0.1 s against 0.2 s) and loses the joins (query 9: 5.5 s against
 1.6 s), probably because it gives the optimizer no statistics on columns.
 
-## Not done
+## Since then
 
-Queries are not yet admitted by user or cost, and each gateway manages memory by itself. The six joins above show the
-result: no node goes down, but a query can be killed that could have waited.
+Each gateway manages memory by itself. The six joins above led to [queues and restarts](analysts.md), and showed that joins did
+not spill on one core.

@@ -1,5 +1,6 @@
 package dev.weft.sql.feed;
 
+import dev.weft.sql.extension.CpuAccount;
 import com.google.common.base.Throwables;
 import io.trino.spi.function.table.TableFunctionProcessorState;
 import java.util.concurrent.CompletableFuture;
@@ -13,7 +14,8 @@ public final class Background<T> implements AutoCloseable {
     private final FutureTask<T> task;
 
     public Background(Executor executor, Supplier<T> work) {
-        task = new FutureTask<>(() -> UserErrors.reported(work)) {
+        CpuAccount account = CpuAccount.current();
+        task = new FutureTask<>(() -> account.charging(() -> UserErrors.reported(work))) {
             @Override
             protected void done() {
                 done.complete(null);

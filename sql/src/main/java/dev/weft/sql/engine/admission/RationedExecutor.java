@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.weft.sql.extension.CpuAccount;
 import io.trino.memory.MemoryPool;
 import io.trino.memory.LocalMemoryManager;
 import com.google.common.util.concurrent.ListenableFuture;
@@ -20,8 +21,6 @@ import io.trino.execution.executor.RunningSplitInfo;
 import io.trino.execution.executor.TaskExecutor;
 import io.trino.execution.executor.TaskHandle;
 import io.trino.execution.executor.timesharing.TimeSharingTaskExecutor;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -32,7 +31,6 @@ import java.util.function.Predicate;
 
 /** Runs tasks in short turns, so that a new one soon gets a thread, and clients' tasks within the node's {@link CpuRation}. */
 public final class RationedExecutor implements TaskExecutor {
-    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final Duration TURN = new Duration(50, MILLISECONDS);
     private static final long BRIEF_TASK_NANOS = MILLISECONDS.toNanos(150);
     private static final long NAP_NANOS_MAX = MILLISECONDS.toNanos(500);
@@ -139,14 +137,11 @@ public final class RationedExecutor implements TaskExecutor {
                 return nap(nap);
             }
             heldNanos = 0;
-            long before = THREADS.getCurrentThreadCpuTime();
-            try {
-                return split.processFor(TURN);
-            } finally {
-                long used = THREADS.getCurrentThreadCpuTime() - before;
+            CpuAccount account = used -> {
                 task.cpuNanos().addAndGet(used);
                 ration.charge(used, brief);
-            }
+            };
+            return account.charging(() -> split.processFor(TURN));
         }
 
         /** A query that was restarted to free memory would otherwise fill the node again at once. */
