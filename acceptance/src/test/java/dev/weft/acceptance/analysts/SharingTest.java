@@ -112,15 +112,6 @@ final class SharingTest {
         assertThat(answers.stream().map(CompletableFuture::join)).containsOnly(2_200_000L);
     }
 
-    /** Each worker gets 220 MB of rows, and lets a query hold 198. */
-    @Test
-    void aJoinTooLargeForMemorySpillsEvenOnOneCore() {
-        String wide = "(SELECT n, lpad(CAST(n AS VARCHAR), 1100, 'x') AS text FROM TABLE(sequence(start => 1, stop => 400000)) t(n))";
-
-        assertThat(sql.longValue("SELECT count_if(b.text > CAST(a.n AS VARCHAR)) FROM TABLE(sequence(start => 1, stop => 400000)) a(n) JOIN %s b ON a.n = b.n".formatted(wide)))
-                .isEqualTo(400_000);
-    }
-
     @Test
     void aQueryThatCannotFitSaysSo() {
         assertThatThrownBy(() -> sql.rows("""

@@ -4,13 +4,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.weft.sql.extension.CpuAccount;
-import io.trino.memory.MemoryPool;
-import io.trino.memory.LocalMemoryManager;
 import com.google.common.util.concurrent.ListenableFuture;
 import com.google.common.util.concurrent.SettableFuture;
 import com.google.inject.Inject;
 import com.google.inject.Provider;
+import dev.weft.sql.extension.CpuAccount;
 import io.airlift.units.Duration;
 import io.opentelemetry.api.trace.Span;
 import io.trino.Session;
@@ -21,6 +19,8 @@ import io.trino.execution.executor.RunningSplitInfo;
 import io.trino.execution.executor.TaskExecutor;
 import io.trino.execution.executor.TaskHandle;
 import io.trino.execution.executor.timesharing.TimeSharingTaskExecutor;
+import io.trino.memory.LocalMemoryManager;
+import io.trino.memory.MemoryPool;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -46,7 +46,8 @@ public final class RationedExecutor implements TaskExecutor {
     private final Provider<SqlTaskManager> tasks;
     private final CpuRation ration;
 
-    private record Task(TaskId id, TaskHandle handle, boolean rationed, long bornNanos, AtomicLong cpuNanos) implements TaskHandle {
+    private record Task(TaskId id, TaskHandle handle, boolean rationed, long bornNanos, AtomicLong cpuNanos)
+            implements TaskHandle {
         @Override
         public boolean isDestroyed() {
             return handle.isDestroyed();
@@ -54,7 +55,11 @@ public final class RationedExecutor implements TaskExecutor {
     }
 
     @Inject
-    RationedExecutor(TimeSharingTaskExecutor executor, Provider<SqlTaskManager> tasks, CpuRation ration, LocalMemoryManager memory) {
+    RationedExecutor(
+            TimeSharingTaskExecutor executor,
+            Provider<SqlTaskManager> tasks,
+            CpuRation ration,
+            LocalMemoryManager memory) {
         this.memory = memory.getMemoryPool();
         this.executor = executor;
         this.tasks = tasks;

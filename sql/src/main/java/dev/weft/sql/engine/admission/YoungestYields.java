@@ -1,7 +1,5 @@
 package dev.weft.sql.engine.admission;
 
-import java.util.Map;
-import java.util.stream.Stream;
 import com.google.inject.Inject;
 import com.google.inject.Provider;
 import io.trino.dispatcher.DispatchManager;
@@ -14,9 +12,11 @@ import io.trino.spi.memory.MemoryPoolInfo;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * When a node's memory is full and nothing can spill, restarts a query instead of killing it. The oldest is left to finish,
@@ -67,7 +67,8 @@ public final class YoungestYields implements LowMemoryKiller {
     static boolean mustWait(QueryId query, MemoryPoolInfo pool) {
         long bytes = Stream.of(pool.getTaskMemoryReservations(), pool.getTaskMemoryRevocableReservations())
                 .flatMap(holdings -> holdings.entrySet().stream())
-                .filter(holding -> BY_AGE.compare(TaskId.valueOf(holding.getKey()).queryId(), query) < 0)
+                .filter(holding ->
+                        BY_AGE.compare(TaskId.valueOf(holding.getKey()).queryId(), query) < 0)
                 .mapToLong(Map.Entry::getValue)
                 .sum();
         long own = pool.getQueryMemoryReservations().getOrDefault(query, 0L);

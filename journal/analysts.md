@@ -1,0 +1,71 @@
+# Analysts beside training
+
+**The problem.** 300 people query the nodes that train, and training is synchronous, so one busy node slows all. We saw three failures.
+
+- On 13 one-core machines, after a power loss, about ten clients sent small queries to one cold worker. It had 50 runnable HTTP
+  threads, which used 78 s of CPU against training's 7 s, and training fell from 7 iterations a second to one in 35 s.
+- Of six large joins at once, one was killed for memory ([the SQL engine](sql-engine.md)).
+- In the first trial of Trino on 400 workers, a trivial aggregate cost the gateway 3 s of CPU.
+
+## A ration of CPU, rather than priorities
+
+We considered lowering the SQL threads' priority, and did not try it. The kernel shares a core by thread, so no one value serves both
+cases: fifty threads at the lowest priority still take about 40%, and a lone lookup gets 1.5%. Control groups would do it, but need rights
+that a node may not have.
+
+`CpuRation` instead counts the CPU time of clients' tasks and HTTP requests, and holds tasks back when the node is in debt. Requests
+are counted but never delayed, because a delayed status request looks like a failing node.
+
+Three workers with one training thread each, not pinned, on a machine with a load of 90 to 150 on 32 cores. The figures are cores used by
+queries on each worker, over 8 to 12 s, one run each. The load makes rates meaningless, but hardly affects CPU time under a limit.
+
+| | Cores |
+|---|---|
+| 12 clients sending small scans without a pause, no training | 0.55 |
+| The same while training | 0.10; 0.09 |
+| Three users scoring a billion rows while training, at first | 0.68 |
+| The same, with scoring's own threads charged | 0.18 |
+
+**What failed.**
+- Scoring does its arithmetic on threads of its own, so at first it escaped the ration. Work now takes its `CpuAccount` along.
+- With one balance, brief tasks starved long ones: a test that polled `system.runtime.tasks` took 44 s to see a scan use 2 s. Long work
+  now has a reserve of 5%.
+- The flood gets half of its ration, probably because each request is charged twice to stand for its reply. We left it so.
+
+## Queues after planning
+
+Trino's resource groups choose a queue from the user and the text, before there is a plan, so a lookup would wait behind its own user's cross
+join. `Admission` is the last step of planning instead. The price is that a waiting statement shows as `PLANNING` and holds a thread.
+
+Queues are by gateway, and estimates are often missing, so nodes can still fill. Six self-joins of 6 million rows, through three gateways,
+on three workers with 1 GB heaps, one run each, at a load of 140 to 210:
+
+| | Finished | Took |
+|---|---|---|
+| Restart the youngest query when a node is full | 3 of 6 | 47 s |
+| And hold it back while older ones have the memory | 4 of 6 | 54 s |
+| And from its first megabytes; spare small queries; two join partitions on one core | 6 of 6 | 26 s |
+
+The restarted queries used up their five attempts in 40 s. Looking at why showed that nothing had spilled at all: Trino does not spill a join
+that has one partition, and we had given one-core nodes one.
+
+## Fewer tasks
+
+A task costs the gateway several requests and reports, whatever it reads. Splits are now sized by the columns that a scan reads, and a light
+scan of a wide table goes to one node of each three that hold the same files: 133 tasks rather than 400. Tiny scans run on a dedicated gateway,
+which is warm and does not train. These follow from the costs above; we did not time them one by one.
+
+Identical lookups share the file that the gateway fetched, but not their execution. In a profile of the gateway under the benchmark, planning
+took 25% of the samples, serving HTTP 20% and running the scans 11%. A shared execution would still need each user's own requests and access
+checks. So a burst is bound by the gateways' processors: 100 lookups at once on one gateway, on the same overloaded machine, took 1.0 to 2.0 s.
+
+## A dead gateway
+
+With a gateway killed, the benchmark's first retries succeeded after 123 s. The JDBC driver had gone on knocking, despite `timeout=5s`. With
+`setNetworkTimeout` as well, and a worker and then a gateway killed at a load of 270, all 333 answers were right, the only errors were the
+51 lost connections, and the slowest retry succeeded 9.6 s after its query was due.
+
+## Not done
+
+- The ration does not count serving files, or computing for another node's scoring with a model too large to copy.
+- Statements with table functions, and writes, still keep their whole snapshot.
