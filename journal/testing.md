@@ -24,6 +24,8 @@ Ports come from below the range of outgoing connections, and are claimed by list
 - A security test expected to be denied a catalog that had meanwhile been switched off by default.
 - **A fault of the system:** under load, a job that had asked for 8 nodes stayed on 7 after restarts
   ([slow-nodes.md](slow-nodes.md)). The driver was fixed, and the test left as it was.
+- The script counted running parts by process id. With 32,768 ids and some fifty JVMs, ids came round again within a run,
+  and it waited for strangers. It now goes by files, and the harness no longer waits for a dead node's id either.
 - Parts first picked a module's tests by package, which would silently have left out the fuzzers. They now pick by file.
 - No test pinned a trained model's fingerprint, so a refactor could have changed every model unnoticed.
   `models/fingerprints.sql` pins two. It was written before four copies of SplitMix64 were merged, and passed after.

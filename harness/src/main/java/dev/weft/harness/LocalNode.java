@@ -143,8 +143,13 @@ public final class LocalNode {
     private void awaitExit() {
         long pid = pid();
         Await.until(this + " has exited", () -> {
+            String commandLine = readIfThere(Path.of("/proc/" + pid + "/cmdline"));
+            if (!commandLine.isEmpty()) {
+                // If it is not this node's, the id has gone to another process.
+                return !commandLine.contains(dir().toString());
+            }
             String status = status(pid);
-            return !isRunning() && (!status.contains("Name:\tjava") || status.contains("Threads:\t1\n"));
+            return !status.contains("Name:\tjava") || status.contains("Threads:\t1\n");
         });
     }
 
