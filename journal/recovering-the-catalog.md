@@ -38,6 +38,9 @@ lineage of the file's lease; and a job's next epoch leaps too.
 A second recovery could lose the first, and choose the same lineage again. So the lineage is also at least the number of
 minutes since 2026.
 
-## What is not tested
+## Tested, and not
+
+All five cases of `RecoveryTest` failed before the change. Once, by hand, we also recovered five real processes while a job
+was training, after losing one of its epochs. It went on to the same fingerprint as a run without faults.
 
 The simulations have no Raft, and so no forced recovery; nor has `weft faults`.

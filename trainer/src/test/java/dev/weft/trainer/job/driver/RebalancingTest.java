@@ -96,6 +96,15 @@ final class RebalancingTest {
     }
 
     @Test
+    void anEarlyBurstMakesNoLaggardAndIsSoonForgotten() {
+        Run run = new Run();
+        run.window(1);
+        run.learnedSpeed(run.windows(1, 4));
+        assertThat(Layouts.withoutLaggards(run.seating.workers(), speeds.of(0))).hasSize(NODES);
+        assertThat(run.learnedSpeed(run.windows(3, 1))).isCloseTo(1, within(0.02));
+    }
+
+    @Test
     void twoSlowWindowsOutweighALongGoodRecord() {
         Run run = new Run();
         run.windows(12, 1);
