@@ -78,13 +78,21 @@ hours they committed 866,457 versions, recomputed 3,001 lost ones, and checked 2
 The missing conditions first took 50 schedules to catch, so we added a fault that holds commits up until their sender
 has given up.
 
-**The schedules found no bug in the system.** They found two in the referee. It took a resent transaction for a second
+**Those schedules found no bug in the system.** They found two in the referee. It took a resent transaction for a second
 commit (12 of 600 schedules). And it expected a history of losses to read after all three copies of a segment had been
 destroyed, where the error that it got is the right answer.
 
 They did show two limits. Such a segment stays lost, and every later version names it. And a node's part goes to the
 same pair of machines in every version, so two lost disks usually take all kept versions at once; recomputing then works
 only while the model's first job can be replayed from nothing.
+
+### A later run found a bug
+
+At c35f956, seeds 0 to 199 passed. A run of seeds 10,000 to 13,999 was cut off after 400 s on eight busy cores, so we do not
+know how many it finished. **Seed 11557 failed**: a job never ended. Lost disks had taken every copy of a version's manifest,
+but the driver's gateway had it cached and so judged the version whole. The nodes could not load it, and the job opened
+epoch after epoch. `Damage` now asks for a copy of the manifest too. With that, seeds 11,500 to 11,699 pass; but the added
+calls change what each seed does, so this is weaker than a replay.
 
 ## A thousand nodes
 
