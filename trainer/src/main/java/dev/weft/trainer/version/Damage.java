@@ -24,7 +24,9 @@ public final class Damage {
         try {
             Contents contents = Contents.read(store, version.manifest());
             // This node may have it cached, but the nodes that load the version need a copy.
-            if (store.locate(List.of(version.manifest())).get(version.manifest()).isEmpty()) {
+            if (store.locate(List.of(version.manifest()))
+                    .get(version.manifest())
+                    .isEmpty()) {
                 readThrough(version.manifest(), store);
             }
             for (var located : store.locate(contents.tileFiles()).entrySet()) {

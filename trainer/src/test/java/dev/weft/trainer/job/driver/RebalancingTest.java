@@ -100,7 +100,8 @@ final class RebalancingTest {
         Run run = new Run();
         run.window(1);
         run.learnedSpeed(run.windows(1, 4));
-        assertThat(Layouts.withoutLaggards(run.seating.workers(), speeds.of(0))).hasSize(NODES);
+        assertThat(Layouts.withoutLaggards(JOB, MODEL, run.seating.workers(), speeds.of(0)))
+                .hasSize(NODES);
         assertThat(run.learnedSpeed(run.windows(3, 1))).isCloseTo(1, within(0.02));
     }
 
