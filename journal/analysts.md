@@ -47,7 +47,8 @@ on three workers with 1 GB heaps, one run each, at a load of 140 to 210:
 | And from its first megabytes; spare small queries; two join partitions on one core | 6 of 6 | 26 s |
 
 The restarted queries used up their five attempts in 40 s. Looking at why showed that nothing had spilled at all: Trino does not spill a join
-that has one partition, and we had given one-core nodes one.
+that has one partition, and we had given one-core nodes one. A test of wide rows then showed that it also uses one for fewer than a million
+rows, so that rule is off. The last run changed three things at once, and we did not measure which of them mattered.
 
 ## Fewer tasks
 

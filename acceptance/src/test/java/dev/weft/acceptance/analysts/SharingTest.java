@@ -112,6 +112,19 @@ final class SharingTest {
         assertThat(answers.stream().map(CompletableFuture::join)).containsOnly(2_200_000L);
     }
 
+    /** Each worker gets 220 MB of rows, and lets a query hold 198. A join that is broadcast would not spill. */
+    @Test
+    void aJoinTooLargeForMemorySpillsEvenOnOneCore() {
+        try (Sql session = cluster.connect()) {
+            session.execute("SET SESSION join_distribution_type = 'PARTITIONED'");
+
+            assertThat(session.longValue("""
+                    SELECT count_if(b.text > CAST(a.n AS VARCHAR)) FROM TABLE(sequence(start => 1, stop => 400000)) a(n)
+                    JOIN (SELECT n, lpad(CAST(n AS VARCHAR), 1100, 'x') AS text
+                        FROM TABLE(sequence(start => 1, stop => 400000)) t(n)) b ON a.n = b.n""")).isEqualTo(400_000);
+        }
+    }
+
     @Test
     void aQueryThatCannotFitSaysSo() {
         assertThatThrownBy(() -> sql.rows("""

@@ -82,6 +82,8 @@ final class TrinoConfig {
         setBytes("max-memory-per-partition-writer", 4 * buffer);
         setBytes("join-max-broadcast-table-size", Math.min(heapBytes / 16, 100 << 20));
         set("spill-enabled", true);
+        // Under a million rows, however wide, a join would have one partition, and so could not spill.
+        set("optimizer.join-partitioned-build-min-row-count", 0);
         set("spiller-spill-path", scratch.resolve("spill"));
         set("spiller-max-used-space-threshold", 0.98);
         set("task.info.max-age", "1m");
