@@ -18,7 +18,7 @@ import picocli.CommandLine.Option;
 @Command(name = "sql", description = "Times start-up, loading and TPC-H on a local cluster, and reports idle memory.")
 final class Queries implements Callable<Integer> {
     private static final int TPCH_QUERIES = 22;
-    private static final Duration SETTLING = Duration.ofSeconds(30);
+    private static final Duration SETTLING = Duration.ofSeconds(60);
     private static final List<String> SCHEMAS = List.of("weft.main", "memory.default");
     private static final Map<String, String> COLUMN_PREFIXES = Map.of(
             "lineitem",
@@ -49,25 +49,33 @@ final class Queries implements Callable<Integer> {
 
     @Override
     public Integer call() throws InterruptedException {
-        long start = System.nanoTime();
+        startAndIdle();
         try (LocalCluster cluster = LocalCluster.of(nodes)
                         .memory("8G")
                         .javaOptions("-Dweft.memory-catalog-size=1GB")
                         .start();
                 Sql sql = cluster.connect()) {
-            sql.run("SELECT count(*) FROM tpch.tiny.orders");
-            print("%d nodes answer after %.1f s", nodes, secondsSince(start));
-            Thread.sleep(SETTLING);
-            print(
-                    "idle: %s MB resident",
-                    cluster.nodes().stream()
-                            .map(LocalNode::residentBytes)
-                            .map(bytes -> String.valueOf(bytes / 1_000_000))
-                            .collect(joining(", ")));
+            cluster.awaitHealthy();
             load(sql);
             compare(sql);
         }
         return 0;
+    }
+
+    /** With the settings that a newcomer gets. */
+    private void startAndIdle() throws InterruptedException {
+        long start = System.nanoTime();
+        try (LocalCluster cluster = LocalCluster.start(nodes);
+                Sql sql = cluster.connect()) {
+            sql.run("SELECT count(*) FROM tpch.tiny.orders");
+            print("%d nodes answer after %.1f s", nodes, secondsSince(start));
+            Thread.sleep(SETTLING);
+            String megabytes = cluster.nodes().stream()
+                    .map(LocalNode::residentBytes)
+                    .map(bytes -> String.valueOf(bytes / 1_000_000))
+                    .collect(joining(", "));
+            print("idle for %d s: %s MB resident", SETTLING.toSeconds(), megabytes);
+        }
     }
 
     /** The stored tables are copied from the memory connector's, so that generating the rows is not timed. */
