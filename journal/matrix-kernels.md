@@ -40,6 +40,7 @@ measured that way would double our share.
 - **Tile.** 6 rows by 4 vectors reached 171 in cache on the Xeon and about 190 on the EPYC. 12 by 2 reached 160 and at best
   158. Unrolling twice by hand fell to 125 to 145, and 93. A 2-row kernel finishes 64, 128 and 256 rows without waste. An
   8 by 1 kernel lifted n = 16 from 36 to 90 on the Xeon.
+- **AVX2** has a tile of 5 by 2; [desk.md](desk.md) tells why.
 - **Slab depth.** At 128 rows on the Xeon, with reading ahead, 128, 256 and 512 gave 151, 158 and 167. Without it, 1024
   gave the same as 512. On the EPYC 256, 384 and 512 were within the noise.
 - **The loss is in waiting for memory,** and Java has no prefetch. We tried, at 128 rows:
