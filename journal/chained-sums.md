@@ -15,8 +15,8 @@ over five machines has to add five partial results somehow.
 
 The first two make the cuts part of the model's definition. A dead node then needs a spare to take over exactly its
 tile, a slow node can only be replaced whole, and 25 machines under ten layers leave five idle. We did not build them:
-the freedom to cut anywhere looked worth more than their shorter path, and the measurements below bear that out. What
-they would save is bounded by the round trip, which is given below too.
+the freedom to cut anywhere looked worth more than their shorter path. That held on 25 and 100 machines, where the round
+trip hides behind the gradients. On 400 it does not, and the question is open again.
 
 ## What the chain buys
 
@@ -32,8 +32,10 @@ they would save is bounded by the round trip, which is given below too.
 ## What it costs
 
 - **Latency.** On 400 nodes a layer is a grid of 5 by 8, so a micro-batch makes 13 hops in each layer, forward and back.
-  Tiles are worked in pieces of 1,024 columns, so that the next node starts before this one has finished. The
-  [executor's journal](executor.md) has the effect on real machines.
+  Tiles are worked in pieces of 1,024 columns, so that the next node starts before this one has finished. With
+  micro-batches of 128 rows the way back took 3.3 s on 400 machines, of an iteration of 18.9 s, where the cost model
+  expected 2.3 s for both ways. Smaller pieces, and pieces that line up between neighbours, gained nothing on paper:
+  what they save in waiting they spend on messages.
 - **Data-parallel replicas wait for each other in turn.** A gradient is cut into twice as many pieces as there are
   replicas to keep them busy, but a tree would be better for a small model on many nodes.
 - **A little accuracy.** One chain has about twice the rounding error of OpenBLAS's blocked sum: 5.8e-7 against 3.0e-7

@@ -20,6 +20,7 @@ All on the same 25 machines, one run each, in seconds an iteration. The mean nod
 | Then the speed shown in two iterations | 14.4 | One node had a bad moment, and was left a third busy |
 | Then arithmetic and links judged apart | 14.2 | A node at 195 GFLOP/s got twice the typical share, and was the slowest whenever its luck ended |
 | Then no node counted as better than the median, and each judged by its bad iterations (the upper quartile) | 13.4 | Kept. This run also had the [executor's changes](executor.md) |
+| Then a slow first reading believed in full, and a new layout priced at its measured cost | 12.2 | Kept. The compiler's thresholds were raised in the same build |
 
 The errors are not symmetric. Too little work for one node costs its share, a few percent of one part in 25. Too much costs
 everyone the whole excess. So a node counts as faster than typical only after twelve windows in one epoch.
@@ -45,4 +46,4 @@ time does not. It would take moving work within an iteration:
 - A late node could stop passing messages on for others: about 5% of its time.
 - An idle neighbour could compute its gradient: about a quarter of its time, of which half is hidden already.
 
-Neither is built. On machines that own their cores, the estimate in `EXPLAIN` is the figure to expect.
+Neither is built.
