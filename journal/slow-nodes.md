@@ -35,8 +35,14 @@ everyone the whole excess. So a node counts as faster than typical only after tw
 - A node below 0.3 of the median is left out altogether, unless `nodes = n` needs it. That exception came from a failed
   fault test: a node was taken for a laggard just after two had been restarted, and a job that had asked for 8 nodes stayed
   on 7. Without `nodes`, a node that is left out is still not measured again until the next job or the next leader.
+- The slowest nodes below 0.75 of the median are spares too, up to 2% of the cluster's speed. On 400 machines one node still
+  needed 16 s with a tile of half the size, since traffic shrinks only with a tile's edges. The one run of 400 that had
+  these spares was no faster, so their worth is unproven.
 
 ## What is left
+
+The first reading is a poor guide on 400 machines. In all three runs the first layout took 21 to 28 s an iteration, and 17 to
+24 s once the shares had been evened out. Remembering speeds from the previous job should help, and is not built.
 
 Bursts. In a trace of 100 machines, one node needs 18 s in one iteration and 14 s in the next, against a mean of 9.4, and
 it is busy the whole time. Among 100 or 400 nodes there is always such a one, and it is a different one a minute later, so
