@@ -59,6 +59,8 @@ final class SimulationTest {
             Optional<String> verdict = LongStream.range(0, SCHEDULES_TO_CATCH_A_BUG)
                     .mapToObj(seed -> verdict(seed, plant))
                     .flatMap(Optional::stream)
+                    // A bug may break other promises too, and which comes first depends on the schedule.
+                    .filter(broken -> broken.contains(plant.breaks))
                     .findFirst();
             System.out.printf("%s: %s%n", plant, verdict.orElse("not caught"));
             assertThat(verdict).as(plant.name()).get().asString().contains(plant.breaks);
