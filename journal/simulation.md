@@ -166,3 +166,10 @@ Someone who had not written them checked the two corrections above. **Both leave
 - A segment of losses is skipped only if it is in `destroyed`, which no file enters while the system's own deletions leave it
   on fewer than two machines; such a deletion of a committed file fails promise 1 at once. The segment's stated range
   must still fit the others exactly. Nothing checks what error a read of that segment gives.
+
+## A change to the test of planted bugs
+
+The fix for seed 11557 shifted the schedules, and the missing fence was then first caught breaking promise 1, where the test
+expected promise 3. The test now searches the same seeds for a schedule in which each bug breaks its own promise. A second
+reader found that as strict: a bug that is never caught, or is caught only for another reason, still fails it. The seeds given
+above for the planted bugs are from before this.
