@@ -16,6 +16,12 @@ Nothing had a time limit, and a test JVM that was killed left its nodes running,
 Every process of a run carries the run's folder in its environment, which is how the last step finds detached nodes.
 Ports come from below the range of outgoing connections, and are claimed by listening (`PortRange`).
 
+## What it costs
+`bash .ci/run` in a fresh clone of d90d60d: ok      108 s  fuzz, in 114 s. It had 24 cores, shared with other work (a load
+average of about 160), and used about 7,800 CPU-seconds and at most 39 GB. It has not been timed on a quiet machine.
+On two shared cores, the gateways' fault tests, the SQL scripts and the feed's fault tests passed in 394 s; the rest has not
+been run there.
+
 ## What running everything at once found
 - A test put a node of its own at its cluster's port + 100, which belonged to another cluster. It now claims a port.
 - Two classes each made a model called `timed`. A schema for each class does not help, because model names are the whole
