@@ -1,7 +1,7 @@
 # The fault campaign
 
-`weft faults` ([guarantees](../docs/guarantees.md)) has judged 378 faults on real processes: 328 on one machine and 50 on
-13 real ones. The aim was 500. No data was lost, no bit differed, no version went backwards and no minority committed. It
+`weft faults` ([guarantees](../docs/guarantees.md)) has judged 431 faults on real processes: 381 on one machine and 50 in a
+first run on 13 real ones. The aim was 500. No data was lost, no bit differed, no version went backwards and no minority committed. It
 found one wrong answer and one unexplained stall.
 
 ## Design
@@ -19,7 +19,7 @@ The workload and the rules were written from the documents, before their author 
 
 ## Counts
 
-On one machine, with 5 to 7 nodes, 27,338 statements and 3,397 commits seen:
+Before [the repeat](#the-repeat): on one machine, with 5 to 7 nodes, 27,338 statements and 3,397 commits seen:
 
 | | Faults |
 |---|---|
@@ -36,14 +36,15 @@ On one machine, with 5 to 7 nodes, 27,338 statements and 3,397 commits seen:
 | 60606, 70707 | 23, 21 | Nothing broken, but stopped for time before their last reads |
 
 On 13 real machines: 16 power losses, 15 pauses, 9 partitions, 3 one-way partitions, 5 kills and 2 wiped disks, under 5,492
-statements. Every rule held but the one of bug 2.
+statements. Every rule held but the one of bug 2. Only three of the partitions left no majority, and they lasted 9 s, which the
+rule on minorities barely judges.
 
 ## Found
 
 1. **A starting gateway said that tables do not exist**, for a second or two: it let statements in before it had its catalogs.
-   Fixed by admitting statements last. The 174 local faults since have not shown it.
+   Fixed by admitting statements last. No run since has shown it.
 2. **A job that crawled gave no reason.** On real machines iterations took over 30 s while `system.jobs` said `running`. Jobs now
-   leave far slower nodes out and say why they crawl. The run on real machines has not been repeated with that fix.
+   leave far slower nodes out and say why they crawl. A second run on real machines did not show it.
 3. **A clock that is far off stalls SQL** (not fixed). Trino's nodes authenticate each other with tokens that expire. The node
    still counts as up, so statements with a task there wait until its clock is back: 14 and 24 s here. A gateway whose clock
    jumps forward also drops running statements as abandoned. No answer was wrong.
@@ -62,7 +63,8 @@ statements. Every rule held but the one of bug 2.
 | No fencing | `NO_MINORITY_COMMIT` | Missed by `cut-gateways`: the minority lacked some block, and stalled without any fence. `squeeze-gateways` first moves the model to its side |
 | A changed source row | `SOURCE_UNCHANGED` | |
 
-So the 12 `cut-gateways` above say little about the fence, and only one `squeeze-gateways` has run against the real code.
+So the 12 `cut-gateways` above say little about the fence, and only one `squeeze-gateways` ran against the real code
+before the repeat.
 
 ## Recovery times
 
@@ -94,9 +96,50 @@ That machine had a load average of 50 to 350 on 24 cores, so these are upper bou
 wait for a restarted gateway, both clusters' logs show collector pauses or nodes going down that no fault had touched, and
 nodes took three minutes to start.
 
+## The repeat
+
+Someone who wrote neither the system nor the checker listed the promises afresh from the documents, and ran the checker on the
+last builds, with seven nodes and a load average of about 160. Each seed was new and ran once. **Every rule held in every run.**
+
+| Commit | Seed | Statements | Faults |
+|---|---|---|---|
+| d90d60d | 90117 | 1,974 | 28: kill-worker 4, flapping 3, one-way 3, squeeze-gateways 2, cut-gateways 2, failing-disk 2, packet-loss 2, and one each of cut-minority, cut-node, one-link, flipped-files, wiped-disk, pause, pause-leader, pause-long, power-loss, power-loss-all |
+| 2384d4a | 81523 | 1,907 | 17: kill-gateway 3, pause-leader 3, cut-node 2, and one each of kill-all, squeeze-gateways, cut-gateways, cut-leader, cut-minority, flapping, packet-loss, pause, slow-node |
+| 2384d4a | 64209 | 2,286 | 8: power-loss-all 4, cut-gateways 3, squeeze-gateways 1 |
+
+| Seconds from the faults' end: median / worst | Times | Commit | Read |
+|---|---|---|---|
+| Storms, 90117 | 8 | 3.2 / 5.1 | 3.4 / 6.2 |
+| Storms, 81523 | 5 | 8.9 / 16.7 | 29.2 / 65.3 |
+| Storms, 64209 | 2 | worst 36.2 | worst 33.5 |
+| All nodes killed or without power | 5 | 44.8 / 67.6 | 47.5 / 73.8 |
+
+The long waits follow restarts, on a machine where a node took up to a minute to start. No fault on one node came alone,
+so these runs say nothing about the targets for speed.
+
+No rule checks that a write whose error says "nothing was changed" really changed nothing. We looked in 14 records by hand: none
+of 68 such `INSERT`s was ever read.
+
+### A false alarm about a minority
+
+A second run on 13 real machines broke `NO_MINORITY_COMMIT`: versions 0 to 30 appeared during a partition that was logged from
+second 670.3 to 679.2. But that log held the planned times, and the record shows that the injector ran late.
+
+- Gateway 0 was to lose power at 661.5, but answered until 666.9. Two of its later power losses came 18 and 27 s late.
+- The job ran at its usual speed until version 40, at 678.9, and stood at iteration 44 from 680.0. It then blamed a node on the
+  far side, and from 690.0 to 691.9 all three gateways said "Only 5 of the cluster's 13 nodes answered". No other fault explains that.
+- The next commit was at 695.1.
+
+So the cut lasted from about 679 to 692, and nothing was committed in it. The first such partition shows the same message at 617,
+and no commit from 602.5 to 633.2. The third cannot be found in the record for certain, and the other six left a majority. Times
+that are inferred from the cluster's own behaviour explain an alarm but prove no promise, so that run is not counted, and neither are
+its recovery times. The other ten rules held. The first run's log is right to a second for the six power losses that a
+gateway's refusals date.
+
 ## Not covered
 
-- `kill-all` was never drawn, and power loss on all nodes and a pause of over a minute once each.
+- `kill-all` was drawn once, and a pause of over a minute twice.
+- The promises that [other tests cover](../docs/guarantees.md#what-weft-faults-does-not-check).
 - Losing both copies, draining, `weft recover`, five or dedicated gateways, encryption and passwords.
 - `UPDATE`, `DELETE`, `STOP TRAINING`, and several jobs at once.
 - A single failed sync: `failing-disk` fails every call. Logs are kept off the disk that fills.
