@@ -29,3 +29,6 @@ hour old and no process names it. `build/weft/` is a copy of the newest, for oth
 
 **A pid file proves nothing.** The id may belong to another program by now. `weft local` and the test harness signal a process only
 if its command line names the node's folder.
+
+A later run of `weft bench sql`, on a finished system, found 615 to 695 MB a minute after a query
+([benchmarks](../docs/benchmarks.md#as-a-database)). We do not know yet where the difference went.
