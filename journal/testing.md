@@ -17,7 +17,8 @@ Every process of a run carries the run's folder in its environment, which is how
 Ports come from below the range of outgoing connections, and are claimed by listening (`PortRange`).
 
 ## What it costs
-`bash .ci/run` in a fresh clone of d90d60d: 797 passed, 0 failed, in 935 s, the last five minutes of them beside a second run. It had 24 cores, shared with other work (a load
+`bash .ci/run` in a fresh clone of d90d60d: 797 passed, 0 failed, in 935 s, the last seven minutes of them beside a second run.
+It had 24 cores, shared with other work (a load
 average of about 160), and used about 7,800 CPU-seconds and at most 39 GB. It has not been timed on a quiet machine.
 On two shared cores, the gateways' fault tests, the SQL scripts and the feed's fault tests passed in 394 s; the rest has not
 been run there.
