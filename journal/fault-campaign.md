@@ -1,6 +1,6 @@
 # The fault campaign
 
-`weft faults` ([guarantees](../docs/guarantees.md)) has judged 431 faults on real processes: 381 on one machine and 50 in a
+`weft faults` ([guarantees](../docs/guarantees.md)) has judged 452 faults on real processes: 402 on one machine and 50 in a
 first run on 13 real ones. The aim was 500. No data was lost, no bit differed, no version went backwards and no minority committed. It
 found one wrong answer and one unexplained stall.
 
@@ -99,22 +99,25 @@ nodes took three minutes to start.
 ## The repeat
 
 Someone who wrote neither the system nor the checker listed the promises afresh from the documents, and ran the checker on the
-last builds, with seven nodes and a load average of about 160. Each seed was new and ran once. **Every rule held in every run.**
+last builds, with seven nodes and a load average of 150 to 215. Each seed was new and ran once. **Every rule held in every run.**
 
 | Commit | Seed | Statements | Faults |
 |---|---|---|---|
 | d90d60d | 90117 | 1,974 | 28: kill-worker 4, flapping 3, one-way 3, squeeze-gateways 2, cut-gateways 2, failing-disk 2, packet-loss 2, and one each of cut-minority, cut-node, one-link, flipped-files, wiped-disk, pause, pause-leader, pause-long, power-loss, power-loss-all |
 | 2384d4a | 81523 | 1,907 | 17: kill-gateway 3, pause-leader 3, cut-node 2, and one each of kill-all, squeeze-gateways, cut-gateways, cut-leader, cut-minority, flapping, packet-loss, pause, slow-node |
 | 2384d4a | 64209 | 2,286 | 8: power-loss-all 4, cut-gateways 3, squeeze-gateways 1 |
+| c0cbbd7 | 35771 | 1,622 | 21: pause-leader 5, pause 4, cut-node 4, wiped-disk 3, flipped-files 3, kill-worker 2 |
 
 | Seconds from the faults' end: median / worst | Times | Commit | Read |
 |---|---|---|---|
 | Storms, 90117 | 8 | 3.2 / 5.1 | 3.4 / 6.2 |
 | Storms, 81523 | 5 | 8.9 / 16.7 | 29.2 / 65.3 |
 | Storms, 64209 | 2 | worst 36.2 | worst 33.5 |
+| Storms, 35771 | 8 | 1.2 / 15.2 | 1.8 / 73.4 |
 | All nodes killed or without power | 5 | 44.8 / 67.6 | 47.5 / 73.8 |
 
-The long waits follow restarts, on a machine where a node took up to a minute to start. No fault on one node came alone,
+The long waits follow restarts, on a machine where a node took a minute or more to start. One wiped gateway took 74 s, of which
+26 passed between the storm's end and its joining; we did not find out why. No fault on one node came alone,
 so these runs say nothing about the targets for speed.
 
 No rule checks that a write whose error says "nothing was changed" really changed nothing. We looked in 14 records by hand: none
