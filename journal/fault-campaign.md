@@ -1,7 +1,7 @@
 # The fault campaign
 
-`weft faults` ([guarantees](../docs/guarantees.md)) has judged 452 faults on real processes: 402 on one machine and 50 in a
-first run on 13 real ones. The aim was 500. No data was lost, no bit differed, no version went backwards and no minority committed. It
+`weft faults` ([guarantees](../docs/guarantees.md)) has judged 517 faults on real processes: 421 on one machine and 96 in two
+runs on 13 real ones. No data was lost, no bit differed, no version went backwards and no minority committed. It
 found one wrong answer and one unexplained stall.
 
 ## Design
@@ -139,9 +139,30 @@ that are inferred from the cluster's own behaviour explain an alarm but prove no
 its recovery times. The other ten rules held. The first run's log is right to a second for the six power losses that a
 gateway's refusals date.
 
+## The repeat on real machines
+
+A third run on 13 real machines (0692e46, seed 361563) logged the time at which each fault really took hold and ended: 15 pauses,
+14 power losses, 9 partitions, 3 one-way partitions and 5 kills, under 2,813 statements. Three of the partitions held all gateways
+with a minority of the nodes, for 25 to 27 s each. **All eleven rules held.**
+
+| Seconds: median / worst | Times | Commit | Read |
+|---|---|---|---|
+| Kill | 5 | 5.5 / 7.8 | 5.5 / **10.1** |
+| Power loss | 14 | 5.2 / 11.9 | 7.8 / **12.2** |
+| Pause | 15 | 8.1 / 14.8 | 7.7 / **16.6** |
+| Partition, from its end | 9 | 4.9 / 8.3 | 6.4 / **10.3** |
+| One-way, from its end | 3 | 3.2 / 5.4 | 5.9 / 6.7 |
+
+Training was always back within its targets. Reads missed their 10 s after 12 of the 34 faults on one node.
+
+The rationing of SQL and the handling of a lost manifest changed after that build. A last run on one machine (fb14624, seed
+172301, beside the whole test suite) also kept every rule, through 19 faults: cut-gateways 1, cut-leader 1, cut-node 1,
+failing-disk 1, flipped-catalog 1, flipped-files 1, full-disk 1, kill-gateway 1, kill-leader 1, one-way 2, packet-loss 1, pause 2,
+pause-long 1, power-loss 1, power-loss-all 2, slow-node 1.
+
 ## Not covered
 
-- `kill-all` was drawn once, and a pause of over a minute twice.
+- `kill-all` was drawn once, and a pause of over a minute three times.
 - The promises that [other tests cover](../docs/guarantees.md#what-weft-faults-does-not-check).
 - Losing both copies, draining, `weft recover`, five or dedicated gateways, encryption and passwords.
 - `UPDATE`, `DELETE`, `STOP TRAINING`, and several jobs at once.
