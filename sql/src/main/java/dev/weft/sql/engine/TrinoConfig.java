@@ -70,7 +70,8 @@ final class TrinoConfig {
     private void memory(long heapBytes, Path scratch) {
         long buffer = Math.clamp(heapBytes / 128, 4 << 20, 32 << 20);
         // On a small node, long-lived data must fit in two thirds of the heap, together with all that is not counted.
-        setBytes("memory.heap-headroom-per-node", heapBytes * 45 / 100);
+        // Each running query also holds pages that it has yet to count, and those do not shrink with the heap.
+        setBytes("memory.heap-headroom-per-node", heapBytes * 45 / 100 + Math.min(heapBytes / 10, 64 << 20));
         setBytes("query.max-memory-per-node", heapBytes * 40 / 100);
         set("query.max-memory", "1PB");
         setBytes("sink.max-buffer-size", buffer);
