@@ -66,6 +66,12 @@ With a gateway killed, the benchmark's first retries succeeded after 123 s. The 
 `setNetworkTimeout` as well, and a worker and then a gateway killed at a load of 270, all 333 answers were right, the only errors were the
 51 lost connections, and the slowest retry succeeded 9.6 s after its query was due.
 
+## A worker that ran out of heap
+
+At fb14624, on an overloaded machine, `SharingTest`'s six hungry queries killed a worker with a heap of 512 MB, after earlier runs had
+passed. The queries were retried and answered rightly. We think the cause is pages that a query holds before it counts them, but took no
+heap dump. Nodes now keep a further tenth of the heap, at most 64 MB, out of the pool. That is slack, not a bound.
+
 ## Not done
 
 - The ration does not count serving files, or computing for another node's scoring with a model too large to copy.
