@@ -54,3 +54,9 @@ wrong is replaced with one as strict, and someone who did not write the change c
 | The checker uses first sightings in place of commit times | **As strict** for every earlier kind of fault: it does so only in runs with clock jumps |
 | The simulation's referee hears of a commit only if the catalog changed | **As strict.** A resent transaction changes nothing; one that was applied twice would change the catalog, and be judged |
 | The referee does not read a segment of the loss history whose every copy the saboteur destroyed | **As strict** for all that can be read: weights and the other segments are still checked in full. It marks a limit of the system: such losses are not computed again |
+
+## An open failure
+
+At 5d1a23f, under load, `TrainingPromisesTest.anyLayoutAndCommitIntervalInTwoRuns` failed once for the `data` layout on three nodes. The
+bits were right, but `EXPLAIN ANALYZE` showed arithmetic on only two. The other 802 tests passed, and this one had passed in the three
+full runs before. We do not know whether a node was left out or its profile was missing. The test is unchanged.
