@@ -55,8 +55,10 @@ wrong is replaced with one as strict, and someone who did not write the change c
 | The simulation's referee hears of a commit only if the catalog changed | **As strict.** A resent transaction changes nothing; one that was applied twice would change the catalog, and be judged |
 | The referee does not read a segment of the loss history whose every copy the saboteur destroyed | **As strict** for all that can be read: weights and the other segments are still checked in full. It marks a limit of the system: such losses are not computed again |
 
-## An open failure
+## A profile that went missing
 
 At 5d1a23f, under load, `TrainingPromisesTest.anyLayoutAndCommitIntervalInTwoRuns` failed once for the `data` layout on three nodes. The
-bits were right, but `EXPLAIN ANALYZE` showed arithmetic on only two. The other 802 tests passed, and this one had passed in the three
-full runs before. We do not know whether a node was left out or its profile was missing. The test is unchanged.
+bits were right, but `EXPLAIN ANALYZE` showed arithmetic on only two. The driver's log showed that all three had taken part. A node
+decided whether its report should carry its profile, and then gathered the report's news, in two steps. A replica holds none of the
+state, so it saves its share in microseconds, and that news could slip in between: the job then ended without its profile. `ReporterTest`
+met the gap after 187 tries, and the two steps are now one. The first test is unchanged.

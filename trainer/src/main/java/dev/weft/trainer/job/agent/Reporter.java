@@ -76,9 +76,9 @@ final class Reporter {
         Deadline orphaned = after(ORPHANED_AFTER);
         Deadline profileDue = after(PROFILE_GAP);
         while (!orphaned.passed()) {
-            boolean withProfile = awaitDue() || profileDue.passed();
-            profileDue = withProfile ? after(PROFILE_GAP) : profileDue;
-            Report report = compose(withProfile ? Optional.of(profiles.get()) : Optional.empty());
+            awaitDue();
+            Report report = compose(profiles, profileDue.passed());
+            profileDue = report.profile().isPresent() ? after(PROFILE_GAP) : profileDue;
             try {
                 if (!cluster.rpc().call(assignment.driver(), Calls.REPORT, report, CALL_TIMEOUT)) {
                     return;
@@ -92,17 +92,17 @@ final class Reporter {
         }
     }
 
-    /** Returns whether a version has been saved, which may be the job's last. */
-    private synchronized boolean awaitDue() throws InterruptedException {
+    private synchronized void awaitDue() throws InterruptedException {
         while (!due.passed()) {
             TimeUnit.NANOSECONDS.timedWait(this, due.remaining().toNanos());
         }
-        return !saved.isEmpty();
     }
 
-    private synchronized Report compose(Optional<Profile> profile) {
+    /** A saved version may be the job's last, so its news never goes without the profile. */
+    private synchronized Report compose(Supplier<Profile> profiles, boolean profileDue) {
         due = after(HEARTBEAT);
         earliest = after(GATHERING);
+        Optional<Profile> profile = profileDue || !saved.isEmpty() ? Optional.of(profiles.get()) : Optional.empty();
         return new Report(assignment.run(), cluster.self().id(), finished, losses, saved, failure, profile);
     }
 

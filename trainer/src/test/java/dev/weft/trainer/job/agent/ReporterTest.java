@@ -1,0 +1,52 @@
+package dev.weft.trainer.job.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.memory.MemoryCluster;
+import dev.weft.cluster.rpc.Peer;
+import dev.weft.trainer.exec.Profile;
+import dev.weft.trainer.job.protocol.Assignment;
+import dev.weft.trainer.job.protocol.Calls;
+import dev.weft.trainer.job.protocol.Report;
+import dev.weft.trainer.job.protocol.RunId;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.Test;
+
+class ReporterTest {
+    /** A node that holds none of the state saves its share in microseconds, just as its other news is leaving. */
+    @Test
+    void newsOfASavedVersionAlwaysBringsTheProfile() throws InterruptedException {
+        try (ClusterNode node = new MemoryCluster().addNode()) {
+            BlockingQueue<Report> heard = new LinkedBlockingQueue<>();
+            node.rpc().handle(Calls.REPORT, report -> report.saved().isEmpty() || heard.add(report));
+            var self = new Peer.Named(node.self().id(), node.self().address());
+            var reporter =
+                    new Reporter(node, new Assignment(new RunId(1, 1), self, null, null, List.of(), Optional.empty()));
+            Thread reporting = Thread.ofPlatform().start(() -> {
+                try {
+                    reporter.reportWhileWanted(() -> new Profile(1, 1, 1, Map.of(), 1, Map.of(), 0, 0));
+                } catch (InterruptedException _) {
+                    // The test is over.
+                }
+            });
+            try {
+                for (long version = 0; version < 5_000; version++) {
+                    reporter.finished(version, OptionalDouble.empty(), true);
+                    for (long spin = 0; spin < version; spin++) {
+                        Thread.onSpinWait();
+                    }
+                    reporter.saved(new Report.Saved(version, Optional.empty(), 0));
+                    assertThat(heard.take().profile()).as("version " + version).isPresent();
+                }
+            } finally {
+                reporting.interrupt();
+            }
+        }
+    }
+}
