@@ -138,6 +138,18 @@ final class ExchangeTest {
     }
 
     @Test
+    void anImportedModelKeepsItsHoldout() {
+        String file = export("exported", "before-holdout.safetensors").toString();
+        sql.execute(MIXED.formatted("imported", FEATURES, "true")
+                .replace("WITH (", "WITH (holdout = 0.2, validate_every = 2, "));
+        cluster.weft("import", "imported", file).orThrow();
+
+        sql.execute("TRAIN MODEL imported FOR 2 ITERATIONS");
+        assertThat(sql.doubleValue("SELECT holdout_loss FROM imported.versions WHERE version = 2"))
+                .isPositive();
+    }
+
+    @Test
     void aFileFromElsewhereIsTakenOnlyIfItFits() throws IOException {
         sql.execute("""
                 CREATE OR REPLACE MODEL imported WITH (label = 'amount', task = 'regression', hidden = ARRAY[], standardize = false)

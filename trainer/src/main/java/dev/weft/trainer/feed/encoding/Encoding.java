@@ -79,7 +79,7 @@ public record Encoding(
             throw new EncodingException(
                     "These weights were trained on %s, but the model has %s".formatted(other.outline(), outline()));
         }
-        return new Encoding(other.features, target, id, rows, skippedRows, storedRows);
+        return new Encoding(other.features, target, id, rows, skippedRows, storedRows, holdout);
     }
 
     private List<String> outline() {
