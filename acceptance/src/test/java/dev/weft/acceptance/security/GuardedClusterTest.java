@@ -5,6 +5,7 @@ import static dev.weft.acceptance.security.GuardedCluster.signedInAs;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.base.Throwables;
 import dev.weft.acceptance.console.Browser;
@@ -18,6 +19,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -27,6 +31,7 @@ import org.junit.jupiter.api.Test;
 /** Three gateways and a worker beyond loopback, with no option but the secret. Users sign in on different gateways. */
 final class GuardedClusterTest {
     private static final String CANARY = "canary";
+    private static final String TWO_ROWS = "SELECT * FROM (VALUES (1, 1, true), (2, 2, false)) t(id, x, late)";
 
     private static GuardedCluster cluster;
     private static Sql admin;
@@ -518,6 +523,41 @@ final class GuardedClusterTest {
                 .hasSize(2)
                 .asString()
                 .doesNotContain(CANARY);
+    }
+
+    @Test
+    void aModelCannotTakeTheNameOfASchemaAndWithItItsTables() {
+        Sql mallory = user("mallory", 0);
+        admin.execute("GRANT CREATE ON CATALOG weft TO mallory");
+        admin.execute("CREATE SCHEMA \"r/d\"");
+        admin.execute("CREATE TABLE \"r/d\".plans AS SELECT 1 AS x");
+
+        fails(mallory, model("\"r/d\"", TWO_ROWS), "already exists");
+        denied(mallory, "SELECT * FROM \"r/d\".plans");
+    }
+
+    @Test
+    void aStatementThatFoundNoModelLeavesAloneOneThatIsCreatedMeanwhile() {
+        Sql vandal = user("vandal", 0);
+        AtomicBoolean done = new AtomicBoolean();
+        try (ExecutorService attacks = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (int thread = 0; thread < 6; thread++) {
+                attacks.execute(() -> {
+                    while (!done.get()) {
+                        catchThrowable(() -> vandal.run("DROP MODEL IF EXISTS raced"));
+                    }
+                });
+            }
+            try {
+                for (int round = 0; round < 10; round++) {
+                    admin.execute(model("raced", TWO_ROWS));
+                    denied(vandal, "DROP MODEL raced");
+                    admin.execute("DROP MODEL raced");
+                }
+            } finally {
+                done.set(true);
+            }
+        }
     }
 
     private static String model(String name, String query) {

@@ -18,10 +18,12 @@ import dev.weft.sql.access.Access;
 import dev.weft.sql.access.Viewer;
 import dev.weft.sql.access.ledger.Rights;
 import dev.weft.sql.extension.Command.Context;
+import dev.weft.sql.extension.TableFunction;
 import dev.weft.sql.model.syntax.Printer;
 import dev.weft.sql.model.syntax.Statement;
 import dev.weft.sql.model.syntax.Statement.Excerpt;
 import dev.weft.sql.model.syntax.Statement.IfExists;
+import dev.weft.sql.table.Tables;
 import dev.weft.store.FileRef;
 import dev.weft.store.OpenLease;
 import dev.weft.store.Placement;
@@ -35,6 +37,7 @@ import dev.weft.trainer.job.ledger.Jobs;
 import dev.weft.trainer.model.Definition;
 import dev.weft.trainer.model.Model;
 import dev.weft.trainer.model.ModelException;
+import dev.weft.trainer.model.ModelRef;
 import dev.weft.trainer.model.Models;
 import dev.weft.trainer.version.Version;
 import dev.weft.trainer.version.Versions;
@@ -64,7 +67,7 @@ final class DefiningStatements {
             new ColumnMetadata("rows_skipped", BIGINT),
             new ColumnMetadata("created_at", TIMESTAMP_TZ_MILLIS));
 
-    private static final Set<String> BUILT_IN_SCHEMAS = Set.of("main", "system", "information_schema");
+    private static final Set<String> BUILT_IN_SCHEMAS = Set.of(TableFunction.SCHEMA, "information_schema");
 
     private final Catalog catalog;
     private final Store store;
@@ -108,7 +111,7 @@ final class DefiningStatements {
                     snapshot -> isWanted(create, snapshot)
                             ? open.lease()
                                     .guardAndEnd(owned(Definitions.create(snapshot, model), model, before))
-                                    .requireAbsent(schemaKey(model.name()))
+                                    .requireAbsent(Tables.schemaKey(model.name()))
                                     .build()
                             : Transaction.on(snapshot).build());
         }
@@ -123,7 +126,7 @@ final class DefiningStatements {
 
     private static boolean isWanted(Statement.CreateModel create, Snapshot snapshot) {
         String name = create.model();
-        if (BUILT_IN_SCHEMAS.contains(name) || snapshot.get(schemaKey(name)).isPresent()) {
+        if (BUILT_IN_SCHEMAS.contains(name) || Tables.schemaExists(snapshot, name)) {
             throw new ModelException(
                     ModelException.Reason.ALREADY_EXISTS,
                     "A model is a schema of its own, and schema '%s' already exists".formatted(name));
@@ -136,10 +139,6 @@ final class DefiningStatements {
             Jobs.requireIdle(Transaction.on(snapshot), existing.get());
         }
         return existing.isEmpty() || create.ifExists() == IfExists.REPLACE;
-    }
-
-    private static String schemaKey(String name) {
-        return "schema/" + name;
     }
 
     /** Reports a mistake at its place in the statement, rather than in the query. */
@@ -179,9 +178,10 @@ final class DefiningStatements {
         return scoring.operators().get(scoring.result().orElseThrow()).shape().cols();
     }
 
-    List<List<Object>> alter(Statement.AlterModel alter) {
+    List<List<Object>> alter(Statement.AlterModel alter, Context context) {
+        ModelRef checked = ModelGuard.checked(alter.model(), context);
         decide(catalog, snapshot -> {
-            Model model = Models.get(snapshot, alter.model());
+            Model model = checked.get(snapshot);
             Model altered = model.withDefinition(model.definition().altered(alter.options()));
             bind(altered, Optional.empty());
             return Definitions.alter(snapshot, altered).build();
@@ -189,16 +189,19 @@ final class DefiningStatements {
         return List.of();
     }
 
-    List<List<Object>> drop(Statement.DropModel drop) {
-        decide(
-                catalog,
-                snapshot ->
-                        drop.ifExists() && Models.find(snapshot, drop.model()).isEmpty()
-                                ? Transaction.on(snapshot).build()
-                                : Rights.end(
-                                                Definitions.drop(snapshot, Models.get(snapshot, drop.model())),
-                                                Models.key(drop.model()))
-                                        .build());
+    List<List<Object>> drop(Statement.DropModel drop, Context context) {
+        if (drop.ifExists()
+                && Models.find(context.scope().snapshot(), drop.model()).isEmpty()) {
+            return List.of();
+        }
+        ModelRef model = ModelGuard.checked(drop.model(), context);
+        decide(catalog, snapshot -> {
+            if (drop.ifExists() && model.find(snapshot).isEmpty()) {
+                return Transaction.on(snapshot).build();
+            }
+            return Rights.end(Definitions.drop(snapshot, model.get(snapshot)), Models.key(model.name()))
+                    .build();
+        });
         return List.of();
     }
 

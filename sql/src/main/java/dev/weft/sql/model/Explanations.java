@@ -14,6 +14,7 @@ import dev.weft.trainer.job.driver.Layouts;
 import dev.weft.trainer.job.driver.NodeProfile;
 import dev.weft.trainer.job.ledger.Order;
 import dev.weft.trainer.model.Model;
+import dev.weft.trainer.model.ModelRef;
 import dev.weft.trainer.model.Models;
 import dev.weft.trainer.version.Versions;
 import io.trino.spi.connector.ColumnMetadata;
@@ -75,7 +76,7 @@ final class Explanations {
     }
 
     private List<NodeProfile> run(Model model, Order order) throws InterruptedException {
-        return training.submit(model.name(), order) instanceof Training.Accepted(var job)
+        return training.submit(ModelRef.to(model), order) instanceof Training.Accepted(var job)
                 ? training.profiles(statements.awaitSuccess(job).id())
                 : List.of();
     }

@@ -14,7 +14,6 @@ import dev.weft.store.Store;
 import dev.weft.trainer.feed.Feeds;
 import dev.weft.trainer.job.Training;
 import io.trino.spi.connector.ColumnMetadata;
-import jakarta.ws.rs.core.Context;
 import java.util.List;
 import java.util.Optional;
 
@@ -72,10 +71,10 @@ public final class ModelExtension implements Extension {
         return switch (statement) {
             case Statement.CreateModel create ->
                 new ModelCommand(List.of(), context -> defining.create(create, context));
-            case Statement.AlterModel alter -> new ModelCommand(List.of(), _ -> defining.alter(alter));
-            case Statement.DropModel drop -> new ModelCommand(List.of(), _ -> defining.drop(drop));
+            case Statement.AlterModel alter -> new ModelCommand(List.of(), context -> defining.alter(alter, context));
+            case Statement.DropModel drop -> new ModelCommand(List.of(), context -> defining.drop(drop, context));
             case Statement.SetSchedule set -> new ModelCommand(List.of(), context -> schedules.set(set, context));
-            case Statement.DropSchedule drop -> new ModelCommand(List.of(), _ -> schedules.drop(drop));
+            case Statement.DropSchedule drop -> new ModelCommand(List.of(), context -> schedules.drop(drop, context));
             case Statement.ShowSchedules _ -> new ModelCommand(ScheduleStatements.SCHEDULES, schedules::show);
             case Statement.ShowModels _ -> new ModelCommand(DefiningStatements.MODELS, defining::showModels);
             case Statement.ShowCreateModel show ->

@@ -6,9 +6,11 @@ import dev.weft.sql.access.Access;
 import dev.weft.sql.access.Viewer;
 import dev.weft.sql.access.ledger.Privilege;
 import dev.weft.sql.access.syntax.Securable;
+import dev.weft.sql.extension.Command.Context;
 import dev.weft.sql.extension.StatementScope;
 import dev.weft.sql.model.syntax.Statement;
 import dev.weft.trainer.model.ModelException;
+import dev.weft.trainer.model.ModelRef;
 import dev.weft.trainer.model.Models;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
@@ -17,6 +19,11 @@ import java.util.function.Predicate;
 
 /** Who may run each statement about a model, and how much of its failure they may read. */
 record ModelGuard(Access access) {
+    /** The model on which {@link #check} judged the statement, and so the only one that it may change. */
+    static ModelRef checked(String model, Context context) {
+        return ModelRef.to(Models.get(context.scope().snapshot(), model));
+    }
+
     void check(Statement statement, StatementScope scope) {
         if (!access.enforced()) {
             return;

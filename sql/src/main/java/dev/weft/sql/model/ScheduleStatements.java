@@ -15,7 +15,7 @@ import dev.weft.sql.model.syntax.Statement;
 import dev.weft.trainer.job.ledger.Order;
 import dev.weft.trainer.job.ledger.Schedule;
 import dev.weft.trainer.model.ModelException;
-import dev.weft.trainer.model.Models;
+import dev.weft.trainer.model.ModelRef;
 import io.trino.spi.connector.ColumnMetadata;
 import java.math.BigDecimal;
 import java.time.Duration;
@@ -39,17 +39,16 @@ record ScheduleStatements(Catalog catalog, Access access) {
             throw ModelException.invalid("Option 'wait' means nothing in a schedule");
         }
         Order order = TrainingStatements.orderOf(set.train(), context);
-        decide(
-                catalog,
-                snapshot ->
-                        Schedule.set(snapshot, Models.get(snapshot, set.train().model()), set.timetable(), order));
+        ModelRef model = ModelGuard.checked(set.train().model(), context);
+        decide(catalog, snapshot -> Schedule.set(snapshot, model.get(snapshot), set.timetable(), order));
         return List.of();
     }
 
-    List<List<Object>> drop(Statement.DropSchedule drop) {
+    List<List<Object>> drop(Statement.DropSchedule drop, Context context) {
+        ModelRef model = ModelGuard.checked(drop.model(), context);
         decide(
                 catalog,
-                snapshot -> Schedule.drop(Transaction.on(snapshot), Models.get(snapshot, drop.model()))
+                snapshot -> Schedule.drop(Transaction.on(snapshot), model.get(snapshot))
                         .build());
         return List.of();
     }

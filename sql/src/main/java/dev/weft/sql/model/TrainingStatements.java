@@ -11,6 +11,7 @@ import dev.weft.trainer.job.Training;
 import dev.weft.trainer.job.ledger.Job;
 import dev.weft.trainer.job.ledger.Order;
 import dev.weft.trainer.model.Model;
+import dev.weft.trainer.model.ModelRef;
 import dev.weft.trainer.model.Models;
 import dev.weft.trainer.model.OptionValues;
 import dev.weft.trainer.version.Version;
@@ -46,13 +47,13 @@ final class TrainingStatements {
     List<List<Object>> train(Statement.Train train, Context context) throws InterruptedException {
         boolean wait = new OptionValues(train.options(), OPTIONS).flag("wait").orElse(true);
         return List.of(
-                switch (submit(train.model(), orderOf(train, context))) {
+                switch (submit(ModelGuard.checked(train.model(), context), orderOf(train, context))) {
                     case Training.AlreadyThere(var latest) -> nothingDone(train.model(), Optional.of(latest));
                     case Training.Accepted(var job) -> wait ? outcomeOf(awaitSuccess(job)) : underWay(job);
                 });
     }
 
-    private Training.Receipt submit(String model, Order order) {
+    private Training.Receipt submit(ModelRef model, Order order) {
         try {
             return training.submit(model, order);
         } catch (TrinoException e) {
@@ -64,11 +65,11 @@ final class TrainingStatements {
 
     /** Stopping a model that is not being trained does nothing, since its job may have ended a moment ago. */
     List<List<Object>> stop(Statement.StopTraining stop, Context context) throws InterruptedException {
-        Optional<Job> job = training.stop(stop.model());
+        Model model = Models.get(context.scope().snapshot(), stop.model());
+        Optional<Job> job = training.stop(ModelRef.to(model));
         if (job.isPresent()) {
             return List.of(outcomeOf(awaitSuccess(job.get())));
         }
-        Model model = Models.get(context.scope().snapshot(), stop.model());
         return List.of(nothingDone(model.name(), Versions.latest(context.scope().snapshot(), model)));
     }
 

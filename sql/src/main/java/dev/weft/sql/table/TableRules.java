@@ -11,6 +11,7 @@ import dev.weft.cluster.catalog.Transaction;
 import dev.weft.sql.access.ledger.Rights;
 import dev.weft.sql.table.Relation.Table;
 import dev.weft.sql.table.Relation.View;
+import dev.weft.trainer.model.Models;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.SchemaNotFoundException;
 import io.trino.spi.connector.SchemaTableName;
@@ -30,20 +31,18 @@ public final class TableRules {
     /** The operation that removes all rows. */
     static final String DELETE = "DELETE";
 
-    /** A model is a schema too, and is recorded under this prefix. */
-    private static final String MODELS = "model/";
-
     private TableRules() {}
 
     private record SchemaRecord(int format, String owner) {}
 
     public static void createSchema(Transaction.Builder change, String schema, String owner) {
+        // A model is a schema too.
         if (Tables.schemaExists(change.snapshot(), schema)
-                || change.snapshot().get(MODELS + schema).isPresent()) {
+                || Models.find(change.snapshot(), schema).isPresent()) {
             throw new TrinoException(ALREADY_EXISTS, "Schema '%s' already exists".formatted(schema));
         }
         change.requireAbsent(Tables.schemaKey(schema))
-                .requireAbsent(MODELS + schema)
+                .requireAbsent(Models.key(schema))
                 .put(Tables.schemaKey(schema), new SchemaRecord(1, owner));
         Rights.begin(change, Tables.schemaKey(schema), owner, change.snapshot());
     }

@@ -7,6 +7,7 @@ import dev.weft.cluster.catalog.Catalog;
 import dev.weft.trainer.job.ledger.Fenced;
 import dev.weft.trainer.job.ledger.Order;
 import dev.weft.trainer.job.ledger.Schedule;
+import dev.weft.trainer.model.ModelRef;
 import io.airlift.log.Logger;
 import java.time.Duration;
 import java.time.Instant;
@@ -51,7 +52,10 @@ public final class Scheduler implements AutoCloseable {
             return;
         }
         try {
-            training.submit(schedule.model(), order.get(), transaction -> schedule.started(transaction, now));
+            training.submit(
+                    ModelRef.toAnyNamed(schedule.model()),
+                    order.get(),
+                    transaction -> schedule.started(transaction, now));
             LOG.info("Model '%s' starts its run of %s", schedule.model(), schedule.due());
         } catch (RuntimeException e) {
             if (Throwables.getCausalChain(e).stream().anyMatch(Scheduler::mayPass)) {

@@ -23,7 +23,7 @@ import dev.weft.trainer.job.ledger.Order;
 import dev.weft.trainer.job.protocol.Timeline;
 import dev.weft.trainer.job.steering.Status;
 import dev.weft.trainer.model.Model;
-import dev.weft.trainer.model.Models;
+import dev.weft.trainer.model.ModelRef;
 import dev.weft.trainer.score.Validator;
 import dev.weft.trainer.version.Damage;
 import dev.weft.trainer.version.Version;
@@ -81,11 +81,11 @@ public final class Training implements AutoCloseable {
     }
 
     /** Returns once the job is in the catalog. It trains on the source as it is now. */
-    public Receipt submit(String name, Order order) {
-        Receipt receipt = submit(name, order, UnaryOperator.identity());
+    public Receipt submit(ModelRef wanted, Order order) {
+        Receipt receipt = submit(wanted, order, UnaryOperator.identity());
         // A job of no iterations computes a lost version again, or says that it cannot.
         return receipt instanceof AlreadyThere(var latest) && isLost(latest)
-                ? submit(name, order.withExtent(new Order.Iterations(0)), UnaryOperator.identity())
+                ? submit(wanted, order.withExtent(new Order.Iterations(0)), UnaryOperator.identity())
                 : receipt;
     }
 
@@ -98,9 +98,9 @@ public final class Training implements AutoCloseable {
     }
 
     /** @param rider adds to the transaction that records the job */
-    public Receipt submit(String name, Order order, UnaryOperator<Transaction.Builder> rider) {
+    public Receipt submit(ModelRef wanted, Order order, UnaryOperator<Transaction.Builder> rider) {
         try (PinnedSnapshot pin = store.pin()) {
-            Model model = Models.get(pin.snapshot(), name);
+            Model model = wanted.get(pin.snapshot());
             Optional<Receipt> earlier = alreadyOrdered(pin.snapshot(), model, order);
             if (earlier.isPresent()) {
                 return earlier.get();
@@ -132,9 +132,9 @@ public final class Training implements AutoCloseable {
     }
 
     /** Asks the model's job, if it has one, to commit what it has and end. */
-    public Optional<Job> stop(String name) {
+    public Optional<Job> stop(ModelRef model) {
         Snapshot snapshot = cluster.catalog().snapshot();
-        Optional<Job> job = Jobs.activeOn(snapshot, Models.get(snapshot, name));
+        Optional<Job> job = Jobs.activeOn(snapshot, model.get(snapshot));
         job.ifPresent(active -> decide(cluster.catalog(), fresh -> Jobs.askToStop(fresh, active.id())));
         return job;
     }

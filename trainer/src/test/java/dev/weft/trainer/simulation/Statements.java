@@ -13,6 +13,7 @@ import dev.weft.trainer.job.ledger.Definitions;
 import dev.weft.trainer.job.ledger.Order;
 import dev.weft.trainer.model.Definition;
 import dev.weft.trainer.model.Model;
+import dev.weft.trainer.model.ModelRef;
 import dev.weft.trainer.model.Models;
 import dev.weft.trainer.simulation.time.Jdk;
 import dev.weft.trainer.simulation.world.Boot;
@@ -73,10 +74,11 @@ record Statements(World world, Boot gateway) {
     }
 
     Training.Receipt train(Order.Extent extent, int commitEvery, int nodes) {
-        return gateway.training.submit(MODEL, new Order(extent, commitEvery, nodes, "ada", "query", Jdk.now()));
+        return gateway.training.submit(
+                ModelRef.toAnyNamed(MODEL), new Order(extent, commitEvery, nodes, "ada", "query", Jdk.now()));
     }
 
     void stop() {
-        gateway.training.stop(MODEL);
+        gateway.training.stop(ModelRef.toAnyNamed(MODEL));
     }
 }

@@ -43,7 +43,7 @@ public record Schedule(String model, Timetable timetable, Order order, Instant d
     }
 
     public static Transaction.Builder drop(Transaction.Builder transaction, Model model) {
-        return transaction.delete(key(model.name()));
+        return transaction.requireUnchanged(Models.key(model.name())).delete(key(model.name()));
     }
 
     /** An interval counts from when it was due, so that a late start does not run into the day. Empty if it is over. */
