@@ -45,6 +45,9 @@ final class BackupTest {
             long confirmed = backUpAgainWhileWriting();
 
             LocalCluster fresh = starting.join();
+            assertThat(fresh.weft("backup", folder.toString()).messages())
+                    .as("a nightly backup that runs before anyone has restored")
+                    .startsWith("weft: " + folder + " holds a backup of another cluster");
             refusesDamage(fresh);
             assertThat(fresh.weft("restore", folder.toString()).orThrow().out()).startsWith("Restored the backup of ");
             assertThat(fresh.weft("restore", folder.toString()).messages())

@@ -5,6 +5,7 @@ import com.google.common.hash.HashingOutputStream;
 import dev.weft.cluster.base.DurableFiles;
 import dev.weft.cluster.base.Json;
 import dev.weft.server.backup.BackupFolder.Index;
+import dev.weft.server.cli.CommandException;
 import dev.weft.server.cli.GatewayOptions;
 import dev.weft.server.cli.Size;
 import dev.weft.sql.backup.Listing;
@@ -23,6 +24,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "backup", description = "Copies all tables, models and users, as they are at one moment, to a folder.")
@@ -32,6 +34,9 @@ public final class BackupCommand implements Callable<Integer> {
 
     @Parameters(paramLabel = "FOLDER", description = "New, or an earlier backup, which is brought up to date.")
     private Path root;
+
+    @Option(names = "--replace", description = "Even if the earlier backup is of another cluster.")
+    private boolean replace;
 
     private final Map<String, Integer> checksums = new ConcurrentHashMap<>();
     private final AtomicLong fetchedBytes = new AtomicLong();
@@ -43,6 +48,7 @@ public final class BackupCommand implements Callable<Integer> {
                 var _ = folder.claim()) {
             Optional<Index> earlier = folder.index();
             Listing listing = Json.read(transfer.get("listing"), Listing.class);
+            earlier.ifPresent(index -> checkMayReplace(index.listing(), listing));
             for (List<FileRef> level = listing.roots(); !level.isEmpty(); level = unseenChildren(folder, level)) {
                 transfer.forEach(
                         level, file -> checksums.put(file.toString(), obtain(file, transfer, folder, earlier)));
@@ -51,6 +57,15 @@ public final class BackupCommand implements Callable<Integer> {
                     "Backed up to %s (%s; fetched: %s).%n",
                     root, folder.commit(listing, checksums).summary(), Size.readable(fetchedBytes.get()));
             return 0;
+        }
+    }
+
+    /** After a disaster, the nightly backup may meet the new, empty cluster before anyone has restored. */
+    private void checkMayReplace(Listing earlier, Listing next) {
+        if (!replace && !earlier.cluster().equals(next.cluster())) {
+            throw new CommandException(
+                    "%s holds a backup of another cluster (%s); choose a new folder, or add --replace"
+                            .formatted(root, earlier.summary()));
         }
     }
 
