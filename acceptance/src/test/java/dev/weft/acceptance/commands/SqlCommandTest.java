@@ -11,6 +11,8 @@ import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -47,6 +49,44 @@ final class SqlCommandTest {
         assertThat(cluster.weft("sql", "-e", "SELECT to_matrix(ARRAY[ARRAY[REAL '1', 2, 3], ARRAY[4, 5, 6]])")
                         .out())
                 .contains("2 x 3 [1.000, 2.000, 3.000, 4.000, ...]");
+    }
+
+    @Test
+    void printsDatesAndTimesInsideOtherValuesAsTheServerWroteThem() {
+        String query = """
+                SELECT ARRAY[TIMESTAMP '2026-03-08 02:30:00.123 Asia/Tokyo'] AS moments,
+                    CAST(ROW(DATE '1582-10-10', TIME '10:00:00.123456', 7) AS ROW(x date, y time(6), z integer)) AS r""";
+
+        assertThat(cluster.weft("sql", "--format=json", "-e", query).out()).isEqualTo("""
+                {"moments":["2026-03-08 02:30:00.123 Asia/Tokyo"],"r":{"x":"1582-10-10","y":"10:00:00.123456","z":7}}
+                """);
+    }
+
+    @Test
+    void rowsThatCannotBeWrittenAreAnErrorUnlessTheReaderHasLeft() {
+        Command full = inBash("--format=csv -e 'SELECT 1' >/dev/full");
+        assertThat(full.exitCode()).isOne();
+        assertThat(full.messages()).isEqualTo("weft: cannot write the rows (No space left on device)\n");
+
+        Command head = inBash("--format=csv -e 'SELECT orderkey FROM tpch.sf1.orders' | head -1");
+        assertThat(head.orThrow().out()).isEqualTo("orderkey\n");
+    }
+
+    /** As under cron, which sets no locale. */
+    @Test
+    void textIsUtf8WithoutALocaleAndIsNeverGuessedAt() throws IOException {
+        assertThat(inBash("--format=csv -e $'SELECT \\'\\xc3\\xa9\\' AS a'").out())
+                .isEqualTo("a\né\n");
+        assertThat(inBash("-e $'SELECT \\'\\xe9\\''").messages()).contains("could not be read as text");
+        assertThat(inBash("<<< $'SELECT \\'\\xe9\\''").messages()).isEqualTo("weft: standard input is not UTF-8\n");
+
+        Path marked = Files.writeString(dir.resolve("marked.sql"), "\uFEFFSELECT 1 AS a");
+        assertThat(inBash("--format=csv -f " + marked).out()).isEqualTo("a\n1\n");
+    }
+
+    private Command inBash(String arguments) {
+        String line = "%s sql --server %s %s".formatted(Distribution.launcher(), cluster.server(0), arguments);
+        return Command.run(List.of("bash", "-o", "pipefail", "-c", line), Map.of("LC_ALL", "C"));
     }
 
     @Test

@@ -1,13 +1,8 @@
 package dev.weft.server.shell;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.weft.server.cli.Gateway;
 import dev.weft.server.shell.Statements.Piece;
-import java.io.FileDescriptor;
-import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -19,7 +14,7 @@ import java.util.Optional;
 public final class Session implements AutoCloseable {
     private final Gateway gateway;
     private final Connection connection;
-    private final PrintWriter out = new PrintWriter(new FileOutputStream(FileDescriptor.out), false, UTF_8);
+    private final RowOutput out = new RowOutput();
     private Format format;
     private volatile Statement running;
     private volatile boolean cancelled;
@@ -97,7 +92,7 @@ public final class Session implements AutoCloseable {
 
     private String execute(Statement statement, String sql, Runnable endWatch) throws SQLException, IOException {
         if (statement.execute(sql)) {
-            long rows = format.print(statement.getResultSet(), out, endWatch);
+            long rows = format.print(statement.getResultSet(), out.writer(), endWatch);
             out.flush();
             return rows(rows);
         }

@@ -2,6 +2,8 @@ package dev.weft.server.shell;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Utf8;
+import dev.weft.server.cli.CommandException;
 import dev.weft.server.cli.GatewayOptions;
 import dev.weft.server.cli.ProgressBar;
 import java.io.IOException;
@@ -16,6 +18,11 @@ import picocli.CommandLine.Option;
 
 @Command(name = "sql", description = "Opens a SQL shell, or runs a script up to its first error.")
 public final class SqlCommand implements Callable<Integer> {
+    private static final String BYTE_ORDER_MARK = "\uFEFF";
+
+    /** What the JVM puts in place of an argument's bytes that mean nothing in the locale. */
+    private static final String UNDECODED = "\uFFFD";
+
     static final class Script {
         @Option(
                 names = {"-e", "--execute"},
@@ -41,19 +48,29 @@ public final class SqlCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, SQLException {
+        if (script.text != null && script.text.contains(UNDECODED)) {
+            throw new CommandException("some of the statement could not be read as text; put it in a file, as UTF-8");
+        }
         try (var session = new Session(server.gateway(), format)) {
             Runtime.getRuntime().addShutdownHook(new Thread(session::cancel));
             if (script.text != null) {
                 return session.run(script.text, "") ? 0 : 1;
             }
             if (script.file != null) {
-                return session.run(Files.readString(script.file), script.file.toString()) ? 0 : 1;
+                return run(session, Files.readAllBytes(script.file), script.file.toString());
             }
             if (!ProgressBar.isTerminal()) {
-                return session.run(new String(System.in.readAllBytes(), UTF_8), "standard input") ? 0 : 1;
+                return run(session, System.in.readAllBytes(), "standard input");
             }
             Shell.run(session);
             return 0;
         }
+    }
+
+    private static int run(Session session, byte[] script, String source) throws IOException {
+        if (!Utf8.isWellFormed(script)) {
+            throw new CommandException(source + " is not UTF-8");
+        }
+        return session.run(new String(script, UTF_8).replaceFirst("^" + BYTE_ORDER_MARK, ""), source) ? 0 : 1;
     }
 }

@@ -1,5 +1,6 @@
 package dev.weft.server.shell;
 
+import static java.util.function.Predicate.not;
 import static java.util.stream.Collectors.joining;
 
 import dev.weft.sql.matrix.MatrixValues;
@@ -10,32 +11,33 @@ import java.math.BigDecimal;
 import java.sql.Array;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Types;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.regex.Pattern;
 
 /** Reduces the driver's values to nulls, booleans, numbers, strings, lists and maps. */
 final class Values {
+    private static final Pattern HOLDS_TIMES = Pattern.compile("\\b(date|time|timestamp)\\b");
+
     private Values() {}
 
     static List<Object> row(ResultSet results) throws SQLException {
         var columns = results.getMetaData();
         List<Object> row = new ArrayList<>();
         for (int column = 1; column <= columns.getColumnCount(); column++) {
-            row.add(
-                    switch (columns.getColumnType(column)) {
-                        // As the server wrote them: java.sql's classes would shift zones and drop digits.
-                        case Types.DATE,
-                                Types.TIME,
-                                Types.TIME_WITH_TIMEZONE,
-                                Types.TIMESTAMP,
-                                Types.TIMESTAMP_WITH_TIMEZONE -> results.getString(column);
-                        default -> plain(results.getObject(column), holdsMatrices(columns.getColumnTypeName(column)));
-                    });
+            String type = columns.getColumnTypeName(column);
+            // Asked for an Object, the driver gives what the server wrote. java.sql's classes would shift zones and
+            // days.
+            Object value = HOLDS_TIMES.matcher(type).find()
+                    ? results.getObject(column, Object.class)
+                    : results.getObject(column);
+            row.add(plain(value, holdsMatrices(type)));
         }
         return row;
     }
@@ -79,14 +81,23 @@ final class Values {
                 }
                 yield map;
             }
-            case Row row -> {
-                Map<String, Object> map = new LinkedHashMap<>();
-                for (RowField field : row.getFields()) {
-                    map.put(field.getName().orElse("_" + map.size()), plain(field.getValue(), bytesAreMatrices));
-                }
-                yield map;
-            }
+            case Row row -> fields(row.getFields(), RowField::getName, RowField::getValue, bytesAreMatrices);
+            case io.trino.jdbc.$internal.client.Row raw ->
+                fields(raw.getFields(), field -> field.getName(), field -> field.getValue(), bytesAreMatrices);
             default -> value.toString();
         };
+    }
+
+    /** A field without a name of its own goes by its position. */
+    private static <F> Map<String, Object> fields(
+            List<F> fields, Function<F, Optional<String>> name, Function<F, Object> value, boolean bytesAreMatrices)
+            throws SQLException {
+        Map<String, Object> map = new LinkedHashMap<>();
+        for (F field : fields) {
+            map.put(
+                    name.apply(field).filter(not(map::containsKey)).orElse("_" + map.size()),
+                    plain(value.apply(field), bytesAreMatrices));
+        }
+        return map;
     }
 }
