@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Bytes;
 import dev.weft.harness.Command;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
@@ -71,10 +73,7 @@ final class LoadTest {
     @Test
     void appendsSeveralFilesByColumnName() throws IOException {
         sql.execute("CREATE TABLE parcels (id integer, tag uuid, price decimal(6, 2), note varchar)");
-        Path zipped = dir.resolve("more.tsv.gz");
-        try (var out = new GZIPOutputStream(Files.newOutputStream(zipped))) {
-            out.write("price\ttag\tid\n\t\t2\n".getBytes(UTF_8));
-        }
+        Path zipped = Files.write(dir.resolve("more.tsv.gz"), gzip("price\ttag\tid\n\t\t2\n"));
         String tag = "12151fd2-7586-11e9-8f9e-2a86e4085a59";
         load("parcels", write("first.tsv", "Price\tTag\tID\n1.5\t" + tag + "\t1\n"), zipped)
                 .orThrow();
@@ -82,6 +81,43 @@ final class LoadTest {
                 .containsExactly(Arrays.asList(1, tag, "1.50", null), Arrays.asList(2, null, null, null));
         assertThat(load("parcels", write("odd.csv", "id,colour\n1,red\n")).messages())
                 .isEqualTo("weft: the table parcels has no column named colour\n");
+    }
+
+    @Test
+    void jsonIsParsedAndTextIsNeverCutShort() throws IOException {
+        sql.execute("CREATE TABLE coded (code char(2), facts json)");
+
+        load("coded", write("fits.csv", "code,facts\nab,[7]\n")).orThrow();
+        assertThat(load("coded", write("long.csv", "code,facts\nabc,\n")).messages())
+                .contains("Cannot truncate");
+
+        assertThat(sql.rows("SELECT code, json_extract_scalar(facts, '$[0]') FROM coded"))
+                .containsExactly(List.of("ab", "7"));
+    }
+
+    /** As {@code bgzip} and {@code cat} make them. */
+    @Test
+    void aGzipFileOfSeveralPartsIsLoadedWholeOrNotAtAll() throws IOException {
+        byte[] first = gzip("n\n1\n");
+        byte[] both = Bytes.concat(first, gzip("2\n"));
+        Path file = Files.write(dir.resolve("parts.csv.gz"), both);
+        assertThat(load("parts", file).orThrow().out()).startsWith("Loaded 2 rows");
+
+        both[first.length] ^= 1;
+        assertThat(load("parts", Files.write(file, both)).messages()).startsWith("weft: " + file + ": ");
+        assertThat(sql.longValue("SELECT count(*) FROM parts")).isEqualTo(2);
+    }
+
+    @Test
+    void theSchemaMayBeNamedInAnyCase() throws IOException {
+        sql.execute("CREATE TABLE cased (n bigint)");
+        Path file = write("cased.csv", "n\n1\n");
+
+        assertThat(LocalCluster.shared()
+                        .weft("load", "--schema=Loading", "cased", file.toString())
+                        .orThrow()
+                        .out())
+                .startsWith("Loaded 1 rows into cased");
     }
 
     @Test
@@ -123,6 +159,14 @@ final class LoadTest {
             out.write(lastRecord);
         }
         return file;
+    }
+
+    private static byte[] gzip(String text) throws IOException {
+        var bytes = new ByteArrayOutputStream();
+        try (var out = new GZIPOutputStream(bytes)) {
+            out.write(text.getBytes(UTF_8));
+        }
+        return bytes.toByteArray();
     }
 
     private Path write(String name, String text) throws IOException {

@@ -12,6 +12,8 @@ import dev.weft.sql.load.csv.CsvCutter;
 import dev.weft.sql.load.csv.CsvDialect;
 import dev.weft.sql.load.csv.FieldParser;
 import dev.weft.sql.load.csv.Guess;
+import java.io.BufferedInputStream;
+import java.io.EOFException;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -21,7 +23,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.LongConsumer;
-import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
 /** CSV files with the same header, perhaps gzipped. Each is read once, so a pipe will do. */
 final class CsvSource implements Source {
@@ -65,11 +67,12 @@ final class CsvSource implements Source {
                     progress.accept(input.getCount() - reported);
                     reported = input.getCount();
                 }
+            } catch (IOException e) {
+                throw unreadable(files.get(index), e);
             }
         }
     }
 
-    /** A type that the reader does not know, such as UUID, is read as text and cast. */
     @Override
     public String rowsFor(List<String> types, Upload upload) {
         List<String> fields = new ArrayList<>();
@@ -77,7 +80,7 @@ final class CsvSource implements Source {
         Streams.forEachPair(columns().stream().map(Quoting::identifier), types.stream(), (name, type) -> {
             boolean known = FieldParser.TYPE_NAMES.matcher(type).matches();
             fields.add(name + " " + (known ? type : "varchar"));
-            values.add(known ? name : "CAST(" + name + " AS " + type + ") AS " + name);
+            values.add(known ? name : fromText(name, type) + " AS " + name);
         });
         return "SELECT " + String.join(", ", values) + " FROM " + table(upload, String.join(", ", fields));
     }
@@ -93,6 +96,14 @@ final class CsvSource implements Source {
         return rowsFor(types, upload);
     }
 
+    /** For a type that the reader does not know. A cast would quote JSON, and cut short the text that INSERT refuses. */
+    private static String fromText(String column, String type) {
+        if (type.equals("json")) {
+            return "json_parse(" + column + ")";
+        }
+        return type.startsWith("char(") ? column : "CAST(" + column + " AS " + type + ")";
+    }
+
     private String table(Upload upload, String fields) {
         return "TABLE(weft.system.read_csv_upload(%s, %s, %s, DESCRIPTOR(%s)))"
                 .formatted(
@@ -104,8 +115,25 @@ final class CsvSource implements Source {
 
     private OpenFile open(Path file) throws IOException {
         var input = new CountingInputStream(new FileInputStream(file.toFile()));
-        InputStream text = file.toString().endsWith(".gz") ? new GZIPInputStream(input, GZIP_BUFFER_BYTES) : input;
-        var cutter = new CsvCutter(file.toString(), text, dialect, Uploads.PIECE_BYTES_MAX);
-        return new OpenFile(input, cutter, ColumnNames.of(file, cutter.header()));
+        try {
+            InputStream text = file.toString().endsWith(".gz") ? unzipped(input) : input;
+            var cutter = new CsvCutter(file.toString(), text, dialect, Uploads.PIECE_BYTES_MAX);
+            return new OpenFile(input, cutter, ColumnNames.of(file, cutter.header()));
+        } catch (IOException e) {
+            throw unreadable(file, e);
+        }
+    }
+
+    /** Not the JDK's reader, which takes damage between the parts of a file for its end. */
+    private static InputStream unzipped(InputStream input) throws IOException {
+        return GzipCompressorInputStream.builder()
+                .setInputStream(new BufferedInputStream(input, GZIP_BUFFER_BYTES))
+                .setDecompressConcatenated(true)
+                .get();
+    }
+
+    private static CommandException unreadable(Path file, IOException cause) {
+        String problem = cause instanceof EOFException ? "it is cut short" : CommandException.describe(cause);
+        return new CommandException(file + ": " + problem, cause);
     }
 }

@@ -25,7 +25,7 @@ record Target(String schema, String table, Map<String, String> types) {
                 || parts.size() == 3 && !parts.getFirst().equals("weft")) {
             throw new CommandException("'" + name + "' is not TABLE or SCHEMA.TABLE");
         }
-        String schema = parts.size() > 1 ? parts.get(parts.size() - 2) : usualSchema;
+        String schema = parts.size() > 1 ? parts.get(parts.size() - 2) : usualSchema.toLowerCase(Locale.ROOT);
         Map<String, String> types = new HashMap<>();
         statements.query(
                 "looking for the table",
