@@ -33,7 +33,8 @@ public final class Regrouping {
 
     /** The group as it should be, which is equal to it if all is well. */
     public CopyGroup plan(CopyGroup group) {
-        List<Holder> holders = new ArrayList<>(group.holders());
+        List<Holder> holders =
+                new ArrayList<>(group.holders().stream().map(this::whereItIsNow).toList());
         List<Holder> staying = new ArrayList<>();
         List<Holder> fullFirst =
                 holders.stream().sorted(comparing(Holder::joining)).toList();
@@ -63,6 +64,14 @@ public final class Regrouping {
         return group.with(holders.stream()
                 .map(holder -> holder.leaving(!staying.contains(holder)))
                 .toList());
+    }
+
+    /** A disk may be moved to another machine, even to that of its partner. */
+    private Holder whereItIsNow(Holder holder) {
+        Member member = members.get(holder.node());
+        return member == null
+                ? holder
+                : new Holder(holder.node(), member.machine(), holder.joining(), holder.leaving());
     }
 
     private boolean isSound(Holder holder) {

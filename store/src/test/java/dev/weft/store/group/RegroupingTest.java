@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -52,6 +53,16 @@ final class RegroupingTest {
         assertThat(planned.holders().stream().map(RegroupingTest::print).collect(joining(" ")))
                 .isEqualTo(after);
         assertThat(regrouping.plan(planned)).isEqualTo(planned);
+    }
+
+    /** Such as the disk of a dead machine, put into a spare slot of another. */
+    @Test
+    void aNodeThatHasMovedToItsPartnersMachineIsReplaced() {
+        var group = new CopyGroup(
+                1, 2, List.of(Holder.of(NODES.get(0)), new Holder(NODES.get(5).id(), "elsewhere", false, false)));
+        var regrouping = new Regrouping(NODES, nodesThatAre("u", "uuuuuu"), Set.of(), List.of(group));
+
+        assertThat(regrouping.plan(group).holders()).map(RegroupingTest::print).containsExactly("0", "5-", "1+");
     }
 
     private static Set<String> nodesThatAre(String letters, String states) {
