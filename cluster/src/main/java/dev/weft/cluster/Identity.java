@@ -87,7 +87,9 @@ final class Identity implements AutoCloseable {
                     .formatted(stored.format(), FORMAT));
         }
         if (stored == null || !stored.equals(Stored.of(stored.nodeId(), stored.clusterId()))) {
-            throw new IOException(file.getFileName() + " is damaged; delete it to join as a new node");
+            throw new IOException(
+                    file.getFileName()
+                            + " is damaged. Restore it; or delete it to join as a new node, which gives up this disk's copies of all files");
         }
     }
 

@@ -98,6 +98,14 @@ final class OperatorTest {
     }
 
     @Test
+    void aRecoveryThatReachesNoGatewayFails() {
+        Command recover = Distribution.weft("recover", "--gateways=127.0.0.1:1");
+
+        assertThat(recover.exitCode()).isOne();
+        assertThat(recover.err()).startsWith("weft: No gateway was told").hasLineCount(1);
+    }
+
+    @Test
     void aSecretIsPrivateAndNeverReplaced() throws IOException {
         Path secret = dir.resolve("secret");
         Distribution.weft("secret", secret.toString()).orThrow();

@@ -89,7 +89,7 @@ final class RecoveryTest {
         }
         launch(0, 1, 2);
         await("the recovery", () -> {
-            Recovery.force(gateways, Secret.NONE);
+            Recovery.force(gateways, Secret.NONE, false);
             return nodes.values().stream().allMatch(CompletableFuture::isDone);
         });
         await("a read", () -> node(0).cluster.catalog().snapshot().get("lost").isEmpty());

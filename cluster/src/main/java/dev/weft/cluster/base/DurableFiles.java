@@ -25,6 +25,11 @@ public final class DurableFiles {
             }
             channel.force(true);
         }
+        rename(draft, file);
+    }
+
+    /** Gives a synced file its name, in place of any that had it. */
+    public static void rename(Path draft, Path file) throws IOException {
         Files.move(draft, file, ATOMIC_MOVE);
         sync(file.toAbsolutePath().getParent());
     }

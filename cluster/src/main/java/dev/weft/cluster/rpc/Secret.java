@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.base.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,6 +39,8 @@ public final class Secret {
         String text = HexFormat.of().formatHex(random);
         Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
         Files.writeString(file, text + "\n");
+        DurableFiles.sync(file);
+        DurableFiles.sync(file.toAbsolutePath().getParent());
         return of(text);
     }
 

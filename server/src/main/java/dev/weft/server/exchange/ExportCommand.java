@@ -3,6 +3,7 @@ package dev.weft.server.exchange;
 import static com.google.common.io.MoreFiles.getFileExtension;
 
 import com.google.common.io.ByteStreams;
+import dev.weft.cluster.base.DurableFiles;
 import dev.weft.server.cli.CommandException;
 import dev.weft.server.cli.GatewayOptions;
 import dev.weft.server.cli.ProgressBar;
@@ -12,7 +13,6 @@ import java.io.OutputStream;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -50,7 +50,8 @@ public final class ExportCommand implements Callable<Integer> {
                 var transfer = new Transfer(gateway.gateway())) {
             save(transfer.send(transfer.request(format, model, version)), out);
         }
-        Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
+        DurableFiles.sync(partial);
+        DurableFiles.rename(partial, file);
         System.out.printf(Locale.ROOT, "Wrote %,d bytes to %s%n", Files.size(file), file);
         return 0;
     }

@@ -1,8 +1,7 @@
 package dev.weft.server.local;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-
-import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.weft.cluster.base.DurableFiles;
+import dev.weft.cluster.base.Json;
 import dev.weft.server.cli.CommandException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -49,14 +48,13 @@ public record LocalSettings(
 
     static Optional<LocalSettings> read(Path dir) throws IOException {
         return Files.exists(file(dir))
-                ? Optional.of(new ObjectMapper().readValue(file(dir).toFile(), LocalSettings.class))
+                ? Optional.of(Json.MAPPER.readValue(file(dir).toFile(), LocalSettings.class))
                 : Optional.empty();
     }
 
     void write(Path dir) throws IOException {
-        Path draft = dir.resolve("local.json.draft");
-        new ObjectMapper().writerWithDefaultPrettyPrinter().writeValue(draft.toFile(), this);
-        Files.move(draft, file(dir), ATOMIC_MOVE);
+        DurableFiles.replace(
+                file(dir), Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(this));
     }
 
     /** Nodes know each other by address and role, so those are fixed for life. */
