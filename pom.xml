@@ -12,6 +12,7 @@
     <module>algebra</module>
     <module>planner</module>
     <module>cluster</module>
+    <module>testkit</module>
     <module>store</module>
     <module>trainer</module>
     <module>sql</module>
@@ -64,6 +65,12 @@
         <groupId>dev.weft</groupId>
         <artifactId>weft-cluster</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.weft</groupId>
+        <artifactId>weft-testkit</artifactId>
+        <version>${project.version}</version>
+        <scope>test</scope>
       </dependency>
       <dependency>
         <groupId>dev.weft</groupId>

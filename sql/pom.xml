@@ -34,5 +34,10 @@
       <groupId>io.trino</groupId>
       <artifactId>trino-memory</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.weft</groupId>
+      <artifactId>weft-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

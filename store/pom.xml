@@ -14,5 +14,10 @@
       <groupId>dev.weft</groupId>
       <artifactId>weft-cluster</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.weft</groupId>
+      <artifactId>weft-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

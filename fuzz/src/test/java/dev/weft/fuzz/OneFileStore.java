@@ -1,11 +1,11 @@
 package dev.weft.fuzz;
 
 import dev.weft.cluster.ClusterNode;
-import dev.weft.cluster.memory.MemoryCluster;
 import dev.weft.store.FileRef;
 import dev.weft.store.Placement;
 import dev.weft.store.Store;
 import dev.weft.store.node.StoreNode;
+import dev.weft.testkit.MemoryCluster;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 

@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Turns calls into frames and back, and hands requests to their handlers. It knows nothing of how frames travel. */
-final class Dispatcher {
+public final class Dispatcher {
     private static final Logger log = Logger.get(Dispatcher.class);
     private static final String SUCCEEDED = "ok";
     private static final String FAILED = "failed";
@@ -18,7 +18,7 @@ final class Dispatcher {
 
     private record Failure(List<String> types, String message) {}
 
-    <Q, R> void register(Endpoint<Q, R> endpoint, Rpc.Handler<Parcel<Q>, Parcel<R>> handler) {
+    public <Q, R> void register(Endpoint<Q, R> endpoint, Rpc.Handler<Parcel<Q>, Parcel<R>> handler) {
         Rpc.Handler<Frame, Frame> framed =
                 request -> encode(SUCCEEDED, handler.handle(decode(request, endpoint.requestType())));
         if (handlers.putIfAbsent(endpoint.name(), framed) != null) {
@@ -26,7 +26,7 @@ final class Dispatcher {
         }
     }
 
-    Frame answer(Frame request) {
+    public Frame answer(Frame request) {
         Rpc.Handler<Frame, Frame> handler = handlers.get(request.name());
         if (handler == null) {
             return encode(UNSERVED, Parcel.of(null));
@@ -42,11 +42,11 @@ final class Dispatcher {
         }
     }
 
-    static <Q> Frame request(Endpoint<Q, ?> endpoint, Parcel<Q> parcel) {
+    public static <Q> Frame request(Endpoint<Q, ?> endpoint, Parcel<Q> parcel) {
         return encode(endpoint.name(), parcel);
     }
 
-    static <R> Parcel<R> result(Peer peer, Endpoint<?, R> endpoint, Frame response) {
+    public static <R> Parcel<R> result(Peer peer, Endpoint<?, R> endpoint, Frame response) {
         return switch (response.name()) {
             case SUCCEEDED -> decode(response, endpoint.responseType());
             case FAILED -> {

@@ -10,14 +10,14 @@ import java.nio.channels.ReadableByteChannel;
 import java.nio.channels.WritableByteChannel;
 
 /** A request or a response on the wire: three lengths, then a name, a JSON value and raw bytes. */
-record Frame(String name, byte[] json, ByteBuffer data) {
+public record Frame(String name, byte[] json, ByteBuffer data) {
     private static final int HEADER_BYTES = 3 * Integer.BYTES;
     private static final int NAME_BYTES_MAX = 256;
     private static final int FIRST_PIECE_BYTES = 16 << 10;
     /** The JDK stages a heap buffer in a direct one of the same size, and keeps that; so give it small pieces. */
     private static final int PIECE_BYTES = 256 << 10;
 
-    Frame {
+    public Frame {
         if (json.length > Parcel.DATA_BYTES_MAX || data.remaining() > Parcel.DATA_BYTES_MAX) {
             throw new IllegalArgumentException("A message may hold at most " + (Parcel.DATA_BYTES_MAX >> 20) + " MB");
         }

@@ -80,8 +80,7 @@ final class CatalogStateTest {
 
     @Test
     void refusesAHugeTransaction() {
-        assertThatThrownBy(() -> new MemoryCatalog()
-                        .commit(begin().put("a", "x".repeat(1 << 20)).build()))
+        assertThatThrownBy(() -> begin().put("a", "x".repeat(1 << 20)).build().encode())
                 .hasMessageContaining("may take 1024 KB");
     }
 

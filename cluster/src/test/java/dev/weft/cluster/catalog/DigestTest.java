@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 final class DigestTest {
     private static final List<String> PREFIXES = List.of("k/");
 
-    private final MemoryCatalog catalog = new MemoryCatalog();
+    private final CatalogState catalog = new CatalogState();
     private Digest digest = Digest.NONE;
 
     @Test
@@ -21,7 +21,7 @@ final class DigestTest {
         assertThat(digest.since(held.revision()).written())
                 .extracting(Entry::key)
                 .containsExactly("k/b");
-        assertThat(follow(held).scan("k/")).isEqualTo(catalog.latest().scan("k/"));
+        assertThat(follow(held).scan("k/")).isEqualTo(catalog.snapshot().scan("k/"));
     }
 
     @Test
@@ -35,12 +35,12 @@ final class DigestTest {
     }
 
     private Transaction.Builder next() {
-        return Transaction.on(catalog.latest());
+        return Transaction.on(catalog.snapshot());
     }
 
     private void change(Transaction.Builder change) {
-        catalog.commit(change.build());
-        digest = digest.advance(catalog.latest(), PREFIXES);
+        catalog.apply(change.build());
+        digest = digest.advance(catalog.snapshot(), PREFIXES);
     }
 
     private Snapshot follow(Snapshot held) {

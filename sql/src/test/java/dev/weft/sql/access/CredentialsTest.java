@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.hash.Hashing;
 import dev.weft.cluster.catalog.Catalog;
-import dev.weft.cluster.catalog.MemoryCatalog;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.rpc.Secret;
 import dev.weft.sql.access.ledger.Account;
 import dev.weft.sql.access.ledger.Accounts;
 import dev.weft.sql.access.ledger.PasswordHash;
+import dev.weft.testkit.MemoryCatalog;
 import io.airlift.security.pem.PemReader;
 import java.util.ArrayList;
 import java.util.List;

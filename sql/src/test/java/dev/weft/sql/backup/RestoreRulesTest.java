@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Catalog;
-import dev.weft.cluster.catalog.MemoryCatalog;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.catalog.Transaction.Put;
+import dev.weft.testkit.MemoryCatalog;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.cluster.ClusterNode;
-import dev.weft.cluster.memory.MemoryCluster;
 import dev.weft.sql.table.Relation.Table;
 import dev.weft.store.FileId;
 import dev.weft.store.FileRef;
@@ -13,6 +12,7 @@ import dev.weft.store.OpenLease;
 import dev.weft.store.Placement;
 import dev.weft.store.Store;
 import dev.weft.store.node.StoreNode;
+import dev.weft.testkit.MemoryCluster;
 import io.trino.spi.connector.SchemaTableName;
 import io.trino.spi.predicate.Domain;
 import io.trino.spi.predicate.TupleDomain;

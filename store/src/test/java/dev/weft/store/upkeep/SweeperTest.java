@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.catalog.Transaction;
-import dev.weft.cluster.memory.MemoryCluster;
 import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
 import dev.weft.store.Placement;
 import dev.weft.store.node.StoreNode;
 import dev.weft.store.simulation.FakeDisk;
+import dev.weft.testkit.MemoryCluster;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;

@@ -3,12 +3,12 @@ package dev.weft.trainer.version;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.cluster.ClusterNode;
-import dev.weft.cluster.memory.MemoryCluster;
 import dev.weft.store.FileRef;
 import dev.weft.store.OpenLease;
 import dev.weft.store.Placement;
 import dev.weft.store.Store;
 import dev.weft.store.node.StoreNode;
+import dev.weft.testkit.MemoryCluster;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;

@@ -1,2 +1,2 @@
-/** Where to cut a graph of operators into frames: our way, and the rivals that it is measured against. */
+/** Where to cut a graph of operators into frames. The rivals that {@code ByteCutter} is measured against are with its tests. */
 package dev.weft.planner.frame.cut;

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.algebra.Operator.BatchPart;
 import dev.weft.cluster.ClusterNode;
-import dev.weft.cluster.memory.MemoryCluster;
 import dev.weft.store.Store;
 import dev.weft.store.node.StoreNode;
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Rect;
+import dev.weft.testkit.MemoryCluster;
 import dev.weft.trainer.feed.BatchReader;
 import dev.weft.trainer.feed.Feed;
 import dev.weft.trainer.feed.FeedException;

@@ -3,8 +3,8 @@ package dev.weft.trainer.job.agent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.cluster.ClusterNode;
-import dev.weft.cluster.memory.MemoryCluster;
 import dev.weft.cluster.rpc.Peer;
+import dev.weft.testkit.MemoryCluster;
 import dev.weft.trainer.exec.Profile;
 import dev.weft.trainer.job.protocol.Assignment;
 import dev.weft.trainer.job.protocol.Calls;

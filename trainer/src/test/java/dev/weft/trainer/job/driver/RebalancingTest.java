@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.weft.cluster.ClusterNode;
-import dev.weft.cluster.memory.MemoryCluster;
 import dev.weft.planner.cost.NodeLoad;
 import dev.weft.store.FileId;
 import dev.weft.store.FileRef;
+import dev.weft.testkit.MemoryCluster;
 import dev.weft.trainer.exec.Activity;
 import dev.weft.trainer.exec.Profile;
 import dev.weft.trainer.feed.SourceQuery;

@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.cluster.catalog.Lineage;
-import dev.weft.cluster.catalog.MemoryCatalog;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.membership.Member;
 import dev.weft.store.FileId;
 import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
+import dev.weft.testkit.MemoryCatalog;
 import dev.weft.trainer.feed.Source;
 import dev.weft.trainer.feed.SourceQuery;
 import dev.weft.trainer.job.protocol.RunId;

@@ -1,5 +1,13 @@
-package dev.weft.cluster.rpc;
+package dev.weft.testkit;
 
+import dev.weft.cluster.rpc.Address;
+import dev.weft.cluster.rpc.Dispatcher;
+import dev.weft.cluster.rpc.Endpoint;
+import dev.weft.cluster.rpc.Frame;
+import dev.weft.cluster.rpc.Parcel;
+import dev.weft.cluster.rpc.Peer;
+import dev.weft.cluster.rpc.Rpc;
+import dev.weft.cluster.rpc.Unreachable;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Map;

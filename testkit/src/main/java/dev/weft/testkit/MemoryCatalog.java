@@ -1,7 +1,12 @@
-package dev.weft.cluster.catalog;
+package dev.weft.testkit;
 
 import dev.weft.cluster.base.Listeners;
 import dev.weft.cluster.base.Registration;
+import dev.weft.cluster.catalog.Catalog;
+import dev.weft.cluster.catalog.CatalogState;
+import dev.weft.cluster.catalog.Outcome;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.catalog.Transaction;
 import java.util.function.Consumer;
 
 /** The real state machine in one process, for tests and simulation. Listeners run on the committing thread. */

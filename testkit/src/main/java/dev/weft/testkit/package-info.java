@@ -1,2 +1,2 @@
 /** A whole cluster in one process, with no sockets, disks or threads, for tests and simulation. */
-package dev.weft.cluster.memory;
+package dev.weft.testkit;

@@ -1,4 +1,4 @@
-package dev.weft.cluster.memory;
+package dev.weft.testkit;
 
 import dev.weft.cluster.base.Registration;
 import dev.weft.cluster.catalog.Catalog;

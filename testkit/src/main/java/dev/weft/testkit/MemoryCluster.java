@@ -1,11 +1,10 @@
-package dev.weft.cluster.memory;
+package dev.weft.testkit;
 
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.Clock;
 import dev.weft.cluster.base.Listeners;
 import dev.weft.cluster.base.Registration;
 import dev.weft.cluster.catalog.Catalog;
-import dev.weft.cluster.catalog.MemoryCatalog;
 import dev.weft.cluster.membership.CatalogMembership;
 import dev.weft.cluster.membership.Liveness;
 import dev.weft.cluster.membership.Member;
@@ -15,7 +14,6 @@ import dev.weft.cluster.membership.Pulse;
 import dev.weft.cluster.membership.Reports;
 import dev.weft.cluster.membership.Roster;
 import dev.weft.cluster.rpc.Address;
-import dev.weft.cluster.rpc.MemoryNetwork;
 import dev.weft.cluster.rpc.Rpc;
 import dev.weft.cluster.rpc.Secret;
 import java.net.InetAddress;
