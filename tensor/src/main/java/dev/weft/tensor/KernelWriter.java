@@ -1,7 +1,6 @@
 package dev.weft.tensor;
 
 import static java.lang.constant.ConstantDescs.CD_Object;
-import static java.lang.constant.ConstantDescs.CD_float;
 import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_long;
 import static java.lang.constant.ConstantDescs.CD_void;
@@ -25,6 +24,7 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import jdk.incubator.vector.FloatVector;
+import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.Vector;
 import jdk.incubator.vector.VectorSpecies;
 
@@ -36,12 +36,12 @@ import jdk.incubator.vector.VectorSpecies;
  */
 final class KernelWriter {
     private static final ClassDesc FLOAT_VECTOR = describe(FloatVector.class);
+    private static final ClassDesc INT_VECTOR = describe(IntVector.class);
     private static final ClassDesc VECTOR = describe(Vector.class);
     private static final ClassDesc RAW = describe(Raw.class);
     private static final ClassDesc SPECIES = describe(VectorSpecies.class);
     private static final ClassDesc SEGMENT = describe(MemorySegment.class);
     private static final ClassDesc ORDER = describe(ByteOrder.class);
-    private static final ClassDesc FLOAT_LAYOUT = describe(ValueLayout.OfFloat.class);
     private static final ClassDesc INT_LAYOUT = describe(ValueLayout.OfInt.class);
 
     final CodeBuilder code;
@@ -112,22 +112,32 @@ final class KernelWriter {
         return keepAddress();
     }
 
-    /** Repeats the body while the long variable {@code at} is below {@code end}, and at least once. */
-    void doWhileBelow(int at, int end, Runnable body) {
+    /**
+     * Repeats the body until the address {@code at} is {@code end}, and at least once. The JIT cannot count such a loop,
+     * so it does not peel it or nest it in another.
+     */
+    void repeatUntil(int at, int end, Runnable body) {
         Label top = code.newBoundLabel();
         body.run();
-        code.lload(at).lload(end).lcmp().iflt(top);
+        // The low halves are enough, and a comparison of longs would leave its result in a register for the safepoint.
+        code.lload(at).l2i().lload(end).l2i().if_icmpne(top);
+    }
+
+    /** Moves an {@link #address} by the long on the stack. */
+    void advance(int address) {
+        code.lload(address).ladd().loadConstant(Raw.ADDRESS_MASK).land().lstore(address);
     }
 
     void advance(int address, long bytes) {
-        code.lload(address).loadConstant(bytes).ladd().lstore(address);
+        code.loadConstant(bytes);
+        advance(address);
     }
 
     /** Loads consecutive vectors into new variables. */
-    int[] loadVectors(int address, int count) {
+    int[] loadVectors(int address, long offset, int count) {
         int[] slots = new int[count];
         for (int i = 0; i < count; i++) {
-            pushVector(address, (long) i * Raw.VECTOR_BYTES);
+            pushVector(address, offset + (long) i * Raw.VECTOR_BYTES);
             slots[i] = keep();
         }
         return slots;
@@ -140,19 +150,22 @@ final class KernelWriter {
                 FLOAT_VECTOR, "fromMemorySegment", MethodTypeDesc.of(FLOAT_VECTOR, SPECIES, SEGMENT, CD_long, ORDER));
     }
 
-    /** Pushes a vector that has the float at this address in every lane. */
+    /**
+     * Pushes a vector that has the float at this address in every lane. A segment reads a float as an int and converts
+     * it, which the JIT does not always fold away. So we spread the int.
+     */
     void pushBroadcast(int address, long offset) {
-        species();
-        memory().getstatic(RAW, "FLOAT", FLOAT_LAYOUT)
+        code.getstatic(RAW, "INTS", SPECIES);
+        pushInt(address, offset);
+        code.invokestatic(INT_VECTOR, "broadcast", MethodTypeDesc.of(INT_VECTOR, SPECIES, CD_int));
+        code.invokevirtual(INT_VECTOR, "reinterpretAsFloats", MethodTypeDesc.of(FLOAT_VECTOR));
+    }
+
+    void pushInt(int address, long offset) {
+        memory().getstatic(RAW, "INT", INT_LAYOUT)
                 .lload(address)
                 .loadConstant(offset)
                 .ladd();
-        code.invokeinterface(SEGMENT, "get", MethodTypeDesc.of(CD_float, FLOAT_LAYOUT, CD_long));
-        code.invokestatic(FLOAT_VECTOR, "broadcast", MethodTypeDesc.of(FLOAT_VECTOR, SPECIES, CD_float));
-    }
-
-    void pushInt(int address) {
-        memory().getstatic(RAW, "INT", INT_LAYOUT).lload(address);
         code.invokeinterface(SEGMENT, "get", MethodTypeDesc.of(CD_int, INT_LAYOUT, CD_long));
     }
 

@@ -12,7 +12,7 @@ interface ProductKernel {
      *
      * @param from the tile's values so far
      * @param to where they go, last row first, so that a stride of 0 keeps only the first row
-     * @param ahead memory that a kernel which reads ahead touches, {@code aheadStep} further in each step
+     * @param ahead memory that a kernel which reads ahead touches, two cache lines at a time and {@code aheadStep} further in each round
      * @return rubbish, which keeps the JIT from dropping those reads
      */
     int run(
@@ -26,34 +26,39 @@ interface ProductKernel {
             long ahead,
             long aheadStep);
 
-    static ProductKernel of(int rows, int vectors, boolean readsAhead) {
+    /** @param steps of the inner index in each round of the loop; the slab's depth must be a multiple of it */
+    static ProductKernel of(int rows, int vectors, int steps, boolean readsAhead) {
         return KernelWriter.implement(
                 ProductKernel.class,
                 "ProductKernel" + rows + "x" + vectors,
-                writer -> write(writer, new int[rows][vectors], readsAhead));
+                writer -> write(writer, new int[rows][vectors], steps, readsAhead));
     }
 
     /** Fills {@code sums} with the variables that hold the tile. */
-    private static void write(KernelWriter writer, int[][] sums, boolean readsAhead) {
+    private static void write(KernelWriter writer, int[][] sums, int steps, boolean readsAhead) {
         CodeBuilder code = writer.code;
-        int left = code.parameterSlot(0);
-        int right = code.parameterSlot(1);
-        int ahead = code.parameterSlot(7);
+        int left = writer.address(code.parameterSlot(0));
+        int right = writer.address(code.parameterSlot(1));
+        int ahead = writer.address(code.parameterSlot(7));
         int rubbish = code.allocateLocal(TypeKind.INT);
         code.iconst_0().istore(rubbish);
         for (int row = 0; row < sums.length; row++) {
             int from = writer.rowAddress(code.parameterSlot(3), row, code.parameterSlot(4));
-            sums[row] = writer.loadVectors(from, sums[row].length);
+            sums[row] = writer.loadVectors(from, 0, sums[row].length);
         }
-        writer.doWhileBelow(right, code.parameterSlot(2), () -> {
+        writer.repeatUntil(right, code.parameterSlot(2), () -> {
             if (readsAhead) {
-                writer.pushInt(writer.address(ahead));
-                code.iload(rubbish).ixor().istore(rubbish);
-                code.lload(ahead).lload(code.parameterSlot(8)).ladd().lstore(ahead);
+                writer.pushInt(ahead, 0);
+                writer.pushInt(ahead, Matrix.ALIGNMENT);
+                code.ixor().iload(rubbish).ixor().istore(rubbish);
+                code.lload(code.parameterSlot(8));
+                writer.advance(ahead);
             }
-            writeStep(writer, sums, writer.address(left), writer.address(right));
-            writer.advance(left, Float.BYTES);
-            writer.advance(right, Packing.PANEL_ROW_BYTES);
+            for (int step = 0; step < steps; step++) {
+                writeStep(writer, sums, left, right, step);
+            }
+            writer.advance(left, (long) steps * Float.BYTES);
+            writer.advance(right, (long) steps * Packing.PANEL_ROW_BYTES);
         });
         for (int row = sums.length - 1; row >= 0; row--) {
             int to = writer.rowAddress(code.parameterSlot(5), row, code.parameterSlot(6));
@@ -66,14 +71,15 @@ interface ProductKernel {
     }
 
     /** sums[row][vector] += left[row] * right[vector] */
-    private static void writeStep(KernelWriter writer, int[][] sums, int left, int right) {
-        int[] columns = writer.loadVectors(right, sums[0].length);
+    private static void writeStep(KernelWriter writer, int[][] sums, int left, int right, long step) {
+        // The JIT would do all the loads first, and the registers cannot hold them beside the sums.
+        writer.keepLoadsInOrder();
+        int[] columns = writer.loadVectors(right, step * Packing.PANEL_ROW_BYTES, sums[0].length);
         for (int row = 0; row < sums.length; row++) {
-            if (row > 0 && Raw.LANES < 16) {
-                // The JIT would load all the factors first, and 16 registers cannot hold them beside the sums.
+            if (row > 0) {
                 writer.keepLoadsInOrder();
             }
-            writer.pushBroadcast(left, row * Packing.LEFT_ROW_BYTES);
+            writer.pushBroadcast(left, row * Packing.LEFT_ROW_BYTES + step * Float.BYTES);
             int factor = writer.keep();
             for (int vector = 0; vector < columns.length; vector++) {
                 writer.code.aload(factor).aload(columns[vector]).aload(sums[row][vector]);

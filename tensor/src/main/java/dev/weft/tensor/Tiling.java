@@ -18,9 +18,13 @@ import java.util.stream.Stream;
  * second-level cache while the right operand streams past it from memory, one panel at a time.
  */
 final class Tiling {
-    /** With 32 registers, 6 x 4 sums and their operands fill them. With 16, the JIT often spills 6 x 2. */
-    private static final int TALL_ROWS = LANES >= 16 ? 6 : 5;
+    /** Six rows of sums and their operands fill the registers: 32 with a panel of four vectors, 16 with two. */
+    private static final int TALL_ROWS = 6;
 
+    /** A core that is shared with another thread is short of instructions, so the loop's own are spread over several steps. */
+    private static final int TALL_STEPS = 4;
+
+    private static final int MIDDLE_ROWS = 4;
     private static final int SHORT_ROWS = 2;
     private static final int NARROW_ROWS = Products.ROW_ALIGN;
     private static final int BLOCK_ROWS = 528 / TALL_ROWS * TALL_ROWS;
@@ -29,20 +33,22 @@ final class Tiling {
     private static final int LINE_BYTES = 64;
 
     /**
-     * Java cannot prefetch, but a slow trickle of reads sets off the prefetcher of Intel's processors. On AMD's the same
-     * reads stall the kernel.
+     * Java cannot prefetch, but a slow trickle of reads sets off the processor's own prefetcher. On AMD's
+     * processors with AVX-512 the same reads stall the kernel.
      */
-    private static final boolean READS_AHEAD = isIntel();
+    private static final boolean READS_AHEAD = LANES < 16 || isIntel();
 
     /** The sums of this many rows are fetched at once, so that their cache misses overlap. */
-    private static final int FETCH_ROWS = (READS_AHEAD ? 2 : 8) * TALL_ROWS;
+    private static final int FETCH_ROWS = (READS_AHEAD ? 4 : 8) * TALL_ROWS;
 
-    private static final ProductKernel TALL = ProductKernel.of(TALL_ROWS, PANEL / LANES, READS_AHEAD);
-    private static final ProductKernel SHORT = ProductKernel.of(SHORT_ROWS, PANEL / LANES, false);
-    private static final ProductKernel NARROW = ProductKernel.of(NARROW_ROWS, 1, false);
+    private static final ProductKernel TALL = ProductKernel.of(TALL_ROWS, PANEL / LANES, TALL_STEPS, READS_AHEAD);
+    private static final ProductKernel MIDDLE = ProductKernel.of(MIDDLE_ROWS, PANEL / LANES, 1, false);
+    private static final ProductKernel SHORT = ProductKernel.of(SHORT_ROWS, PANEL / LANES, 1, false);
+    private static final ProductKernel NARROW = ProductKernel.of(NARROW_ROWS, 1, 1, false);
 
-    private static final long ZEROS =
-            Arena.global().allocate(PANEL_ROW_BYTES, Matrix.ALIGNMENT).address();
+    private static final long ZEROS = Arena.global()
+            .allocate(Math.max(PANEL_ROW_BYTES, 2 * LINE_BYTES), Matrix.ALIGNMENT)
+            .address();
     private static final long SINK =
             Arena.global().allocate(LINE_BYTES, LINE_BYTES).address();
     private static final Scratch EDGE = new Scratch();
@@ -99,30 +105,57 @@ final class Tiling {
     }
 
     private void panel(long a, int height, long b, int depth, long next, long c, long stride, boolean resume) {
+        int whole = depth / TALL_STEPS * TALL_STEPS;
+        if (whole > 0) {
+            tiles(a, height, b, whole, next, c, stride, resume);
+        }
+        if (whole < depth) {
+            long rest = b + (long) whole * PANEL_ROW_BYTES;
+            lowTiles(a + (long) whole * Float.BYTES, height, rest, depth - whole, c, stride, resume || whole > 0);
+        }
+    }
+
+    private void tiles(long a, int height, long b, int depth, long next, long c, long stride, boolean resume) {
         long bytes = (long) depth * PANEL_ROW_BYTES;
-        // The tall tiles share the reading of the next panel, which must not stray outside the operand.
-        long ahead = Math.min(next, right.data().address() + Packing.rightBytes(right.inner(), right.outer()) - bytes);
-        long step = PANEL_ROW_BYTES / Math.max(1, height / TALL_ROWS);
+        // Two middle tiles are faster than a tall and a short one.
+        int tall = Math.max(0, height / TALL_ROWS - (height % TALL_ROWS == SHORT_ROWS ? 1 : 0));
+        // The tall tiles share the reading of the next panel. At the operand's end they read zeros instead.
+        long end = right.data().address() + Packing.rightBytes(right.inner(), right.outer());
+        boolean inside = next + bytes + 2 * LINE_BYTES <= end;
+        long ahead = inside ? next : ZEROS;
+        long step = inside ? TALL_STEPS * PANEL_ROW_BYTES / Math.max(1, tall) : 0;
         int rubbish = 0;
+        for (int row = 0; row < tall * TALL_ROWS; row += TALL_ROWS) {
+            long to = c + row * stride;
+            if (resume && row % FETCH_ROWS == 0) {
+                rubbish ^= fetch(to, stride, Math.min(FETCH_ROWS, height - row));
+            }
+            long rows = a + (long) row * LEFT_ROW_BYTES;
+            rubbish ^= TALL.run(rows, b, b + bytes, resume ? to : ZEROS, resume ? stride : 0, to, stride, ahead, step);
+            ahead += step * (depth / TALL_STEPS);
+        }
+        // The JIT would drop reads that seem to be of no use.
+        Raw.ALL.set(Raw.INT, SINK, rubbish);
+        long done = (long) tall * TALL_ROWS;
+        lowTiles(a + done * LEFT_ROW_BYTES, (int) (height - done), b, depth, c + done * stride, stride, resume);
+    }
+
+    /** For the rows and steps that the tall tiles leave over. */
+    private static void lowTiles(long a, int height, long b, int depth, long c, long stride, boolean resume) {
+        long end = b + (long) depth * PANEL_ROW_BYTES;
         for (int row = 0; row < height; ) {
             long rows = a + (long) row * LEFT_ROW_BYTES;
             long to = c + row * stride;
             long from = resume ? to : ZEROS;
-            if (resume && row % FETCH_ROWS == 0) {
-                rubbish ^= fetch(to, stride, Math.min(FETCH_ROWS, height - row));
-            }
-            if (height - row >= TALL_ROWS) {
-                rubbish ^= TALL.run(rows, b, b + bytes, from, resume ? stride : 0, to, stride, ahead, step);
-                ahead += step * depth;
-                row += TALL_ROWS;
+            if (height - row >= MIDDLE_ROWS) {
+                MIDDLE.run(rows, b, end, from, resume ? stride : 0, to, stride, 0, 0);
+                row += MIDDLE_ROWS;
             } else {
                 long toStride = height - row >= SHORT_ROWS ? stride : 0;
-                SHORT.run(rows, b, b + bytes, from, resume ? toStride : 0, to, toStride, 0, 0);
+                SHORT.run(rows, b, end, from, resume ? toStride : 0, to, toStride, 0, 0);
                 row += SHORT_ROWS;
             }
         }
-        // The JIT would drop reads that seem to be of no use.
-        Raw.ALL.set(Raw.INT, SINK, rubbish);
     }
 
     /** Computes the last columns, which do not fill a panel, in a copy that does. */
