@@ -2,6 +2,7 @@ package dev.weft.sql.engine;
 
 import static io.trino.spi.type.VarcharType.VARCHAR;
 
+import dev.weft.sql.extension.Command;
 import dev.weft.sql.extension.Rows;
 import dev.weft.sql.extension.TableFunction;
 import io.airlift.slice.Slice;
@@ -39,7 +40,7 @@ final class CommandFunction extends AbstractConnectorTableFunction
     CommandFunction(Commands commands) {
         super(
                 SCHEMA,
-                Commands.ROUTINE,
+                Command.ROUTINE,
                 ARGUMENTS.stream()
                         .<ArgumentSpecification>map(name -> ScalarArgumentSpecification.builder()
                                 .name(name)

@@ -10,7 +10,6 @@ import dev.weft.sql.connector.Scope;
 import dev.weft.sql.connector.WeftConnector;
 import dev.weft.sql.extension.Command;
 import dev.weft.sql.extension.Extension;
-import dev.weft.sql.extension.Queries;
 import dev.weft.sql.extension.TableFunction;
 import dev.weft.sql.table.Tables;
 import dev.weft.store.Store;
@@ -34,7 +33,6 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** Runs the extensions' {@link Command}s, each once, on the gateway that received it. */
 final class Commands {
-    static final String ROUTINE = Command.ROUTINE;
 
     private final List<Extension> extensions;
     private final Store store;
@@ -43,7 +41,6 @@ final class Commands {
     private final Cache<String, Boolean> queriesOfCommands =
             CacheBuilder.newBuilder().maximumSize(10_000).build();
 
-    private volatile Queries queries;
     private volatile DispatchManager dispatcher;
 
     /** A statement's text, and the catalog and schema in which its names resolve. */
@@ -62,15 +59,15 @@ final class Commands {
         this.store = store;
     }
 
-    void gatewayStarted(Queries gatewayQueries, DispatchManager gatewayDispatcher) {
-        queries = gatewayQueries;
+    void gatewayStarted(DispatchManager gatewayDispatcher) {
+
         dispatcher = gatewayDispatcher;
     }
 
     /** The ordinary SQL that runs a statement, if it is a command. */
     Optional<String> asCall(String sql) {
         String call = "%s.%s.%s('%s', current_catalog, current_schema)"
-                .formatted(WeftConnector.NAME, TableFunction.SCHEMA, ROUTINE, sql.replace("'", "''"));
+                .formatted(WeftConnector.NAME, TableFunction.SCHEMA, Command.ROUTINE, sql.replace("'", "''"));
         return find(sql)
                 .map(command -> command.columns().isEmpty() ? "CALL " + call : "SELECT * FROM TABLE(" + call + ")");
     }
@@ -92,7 +89,7 @@ final class Commands {
                                     void.class, ConnectorSession.class, String.class, String.class, String.class));
             return new Procedure(
                     TableFunction.SCHEMA,
-                    ROUTINE,
+                    Command.ROUTINE,
                     CommandFunction.ARGUMENTS.stream()
                             .map(name -> new Procedure.Argument(name, VARCHAR))
                             .toList(),
@@ -146,8 +143,7 @@ final class Commands {
     private void run(ConnectorSession session, Call call, CompletableFuture<List<List<Object>>> result) {
         try (Scope scope = new Scope(store)) {
             scope.identify(session.getUser());
-            result.complete(
-                    parse(call.sql()).run(new Command.Context(session, call.catalog(), call.schema(), scope, queries)));
+            result.complete(parse(call.sql()).run(new Command.Context(session, call.catalog(), call.schema(), scope)));
         } catch (TrinoException e) {
             result.completeExceptionally(e);
         } catch (Throwable e) {

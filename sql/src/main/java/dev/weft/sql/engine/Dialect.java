@@ -1,10 +1,8 @@
 package dev.weft.sql.engine;
 
-import dev.weft.sql.extension.Extension;
 import io.trino.sql.parser.SqlParser;
 import io.trino.sql.tree.NodeLocation;
 import io.trino.sql.tree.Statement;
-import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -12,11 +10,10 @@ import java.util.regex.Pattern;
 final class Dialect extends SqlParser {
     private static final Pattern PREPARE = Pattern.compile("(?i)\\s*+PREPARE\\s++(\\w++|\"[^\"]*+\")\\s++FROM\\s");
 
-    private final List<Extension> extensions;
     private final Commands commands;
 
-    Dialect(List<Extension> extensions, Commands commands) {
-        this.extensions = extensions;
+    Dialect(Commands commands) {
+
         this.commands = commands;
     }
 
@@ -33,11 +30,7 @@ final class Dialect extends SqlParser {
     private String translate(String sql) {
         Matcher prepare = PREPARE.matcher(sql);
         int start = prepare.lookingAt() ? prepare.end() : 0;
-        String statement = sql.substring(start);
-        return extensions.stream()
-                .flatMap(extension -> extension.rewrite(statement).stream())
-                .findFirst()
-                .or(() -> commands.asCall(statement))
+        return commands.asCall(sql.substring(start))
                 .map(translated -> sql.substring(0, start) + translated)
                 .orElse(sql);
     }

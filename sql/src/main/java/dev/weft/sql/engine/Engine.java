@@ -97,7 +97,7 @@ public final class Engine implements AutoCloseable {
 
         if (node.self().gateway()) {
             engine.startGateway();
-            commands.gatewayStarted(engine.queries(), engine.part(DispatchManager.class));
+            commands.gatewayStarted(engine.part(DispatchManager.class));
             extensions.forEach(extension -> extension.gatewayStarted(engine.queries()));
         }
         // Trino turns every statement away until this is set. Any earlier, it would say that tables do not exist.

@@ -50,7 +50,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /** Runs the system's own queries through the same dispatcher, limits and access checks as a client's. */
@@ -99,11 +98,6 @@ final class GatewayQueries implements Queries {
                 transactions.asyncAbort(transaction);
             }
         });
-    }
-
-    @Override
-    public void run(Query query, Consumer<Page> pages) {
-        execute(query, (_, page) -> pages.accept(page));
     }
 
     @Override

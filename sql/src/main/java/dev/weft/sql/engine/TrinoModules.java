@@ -71,7 +71,7 @@ final class TrinoModules {
             CpuRation ration,
             List<Extension> extensions) {
         Module replacements = binder -> {
-            binder.bind(SqlParser.class).toInstance(new Dialect(extensions, commands));
+            binder.bind(SqlParser.class).toInstance(new Dialect(commands));
             binder.bind(LocalExecutionPlanner.class).to(StreamingPlanner.class).in(Singleton.class);
             Multibinder.newSetBinder(binder, SystemSessionPropertiesProvider.class)
                     .addBinding()

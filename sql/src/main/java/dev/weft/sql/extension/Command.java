@@ -26,5 +26,5 @@ public interface Command {
      * @param catalog the client's current catalog, against which unqualified names resolve
      * @param schema the client's current schema
      */
-    record Context(ConnectorSession session, String catalog, String schema, StatementScope scope, Queries queries) {}
+    record Context(ConnectorSession session, String catalog, String schema, StatementScope scope) {}
 }

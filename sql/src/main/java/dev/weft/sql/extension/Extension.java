@@ -8,14 +8,10 @@ import java.util.Optional;
 /** Adds to the SQL that the engine understands. Every node of a cluster must be given the same extensions. */
 public interface Extension {
     /**
-     * Turns a statement of ours into ordinary SQL, before Trino's grammar sees it. Called for every statement, perhaps
-     * more than once, so it must be quick and pure. Throw a {@link TrinoException} to report a syntax error.
+     * Recognises a statement that is run by our own code on the gateway, before Trino's grammar sees it. Called for every
+     * statement, perhaps more than once, so it must be quick and pure. Throw a {@link TrinoException} to report a syntax
+     * error.
      */
-    default Optional<String> rewrite(String sql) {
-        return Optional.empty();
-    }
-
-    /** Recognises a statement that is run by our own code on the gateway. The rules of {@link #rewrite} apply. */
     default Optional<Command> command(String sql) {
         return Optional.empty();
     }

@@ -37,7 +37,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongFunction;
 
-/** {@code system.jobs}, {@code system.trace}, and {@code system.placement}: where each tile of each kept version is. */
+/** The tables about training in the schema {@code system}: {@code jobs}, {@code placement}, {@code traffic} and {@code trace}. */
 public final class JobTables implements TableProvider {
     private static final List<ColumnMetadata> PLACEMENT = List.of(
             new ColumnMetadata("model", VARCHAR),

@@ -1,2 +1,2 @@
-/** The read-only tables of each model's schema, and {@code system.jobs} and {@code system.placement}. */
+/** The read-only tables of each model's schema, and those about training in the schema {@code system}. */
 package dev.weft.sql.model.tables;
