@@ -2,10 +2,10 @@ package dev.weft.sql.engine;
 
 import static io.trino.spi.type.VarcharType.VARCHAR;
 
+import dev.weft.sql.extension.Arguments;
 import dev.weft.sql.extension.Command;
 import dev.weft.sql.extension.Rows;
 import dev.weft.sql.extension.TableFunction;
-import io.airlift.slice.Slice;
 import io.trino.spi.connector.ColumnMetadata;
 import io.trino.spi.connector.ConnectorAccessControl;
 import io.trino.spi.connector.ConnectorSession;
@@ -14,12 +14,9 @@ import io.trino.spi.connector.ConnectorTableCredentials;
 import io.trino.spi.connector.ConnectorTransactionHandle;
 import io.trino.spi.function.table.AbstractConnectorTableFunction;
 import io.trino.spi.function.table.Argument;
-import io.trino.spi.function.table.ArgumentSpecification;
 import io.trino.spi.function.table.ConnectorTableFunctionHandle;
 import io.trino.spi.function.table.Descriptor;
 import io.trino.spi.function.table.ReturnTypeSpecification;
-import io.trino.spi.function.table.ScalarArgument;
-import io.trino.spi.function.table.ScalarArgumentSpecification;
 import io.trino.spi.function.table.TableFunctionAnalysis;
 import io.trino.spi.function.table.TableFunctionProcessorProvider;
 import io.trino.spi.function.table.TableFunctionProcessorState;
@@ -42,10 +39,7 @@ final class CommandFunction extends AbstractConnectorTableFunction
                 SCHEMA,
                 Command.ROUTINE,
                 ARGUMENTS.stream()
-                        .<ArgumentSpecification>map(name -> ScalarArgumentSpecification.builder()
-                                .name(name)
-                                .type(VARCHAR)
-                                .build())
+                        .map(name -> Arguments.required(name, VARCHAR))
                         .toList(),
                 ReturnTypeSpecification.GenericTable.GENERIC_TABLE,
                 "Runs one of Weft's own statements");
@@ -59,9 +53,7 @@ final class CommandFunction extends AbstractConnectorTableFunction
             Map<String, Argument> arguments,
             ConnectorAccessControl access) {
         List<String> values = ARGUMENTS.stream()
-                .map(name -> ((ScalarArgument) arguments.get(name)).getValue() instanceof Slice text
-                        ? text.toStringUtf8()
-                        : null)
+                .map(name -> Arguments.text(arguments, name).orElse(null))
                 .toList();
         List<Descriptor.Field> fields = commands.parse(values.get(0)).columns().stream()
                 .map(column -> new Descriptor.Field(column.getName(), Optional.of(column.getType())))

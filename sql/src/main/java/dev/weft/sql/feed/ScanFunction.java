@@ -8,13 +8,13 @@ import static io.trino.spi.type.BigintType.BIGINT;
 import static io.trino.spi.type.VarcharType.VARCHAR;
 
 import dev.weft.cluster.base.Json;
+import dev.weft.sql.extension.Arguments;
 import dev.weft.sql.extension.Processors;
 import dev.weft.sql.extension.Rows;
 import dev.weft.sql.extension.TableFunction;
 import dev.weft.trainer.feed.scan.Lane;
 import dev.weft.trainer.feed.scan.Scan;
 import dev.weft.trainer.feed.scan.Scanner;
-import io.airlift.slice.Slice;
 import io.trino.spi.Page;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ConnectorAccessControl;
@@ -25,8 +25,6 @@ import io.trino.spi.function.table.Argument;
 import io.trino.spi.function.table.ConnectorTableFunctionHandle;
 import io.trino.spi.function.table.Descriptor;
 import io.trino.spi.function.table.ReturnTypeSpecification.DescribedTable;
-import io.trino.spi.function.table.ScalarArgument;
-import io.trino.spi.function.table.ScalarArgumentSpecification;
 import io.trino.spi.function.table.TableArgument;
 import io.trino.spi.function.table.TableArgumentSpecification;
 import io.trino.spi.function.table.TableFunctionAnalysis;
@@ -62,10 +60,7 @@ public final class ScanFunction extends AbstractConnectorTableFunction implement
                 SCHEMA,
                 NAME,
                 List.of(
-                        ScalarArgumentSpecification.builder()
-                                .name(SCAN)
-                                .type(VARCHAR)
-                                .build(),
+                        Arguments.required(SCAN, VARCHAR),
                         TableArgumentSpecification.builder()
                                 .name(INPUT)
                                 .rowSemantics()
@@ -83,8 +78,8 @@ public final class ScanFunction extends AbstractConnectorTableFunction implement
             ConnectorTransactionHandle transaction,
             Map<String, Argument> arguments,
             ConnectorAccessControl accessControl) {
-        Scan scan = Optional.ofNullable((Slice) ((ScalarArgument) arguments.get(SCAN)).getValue())
-                .flatMap(id -> runningScans.apply(id.toStringUtf8()))
+        Scan scan = Arguments.text(arguments, SCAN)
+                .flatMap(runningScans)
                 .orElseThrow(() -> new TrinoException(PERMISSION_DENIED, NAME + " is for the database's own use"));
         InputColumns input = UserErrors.reported(() -> InputColumns.select(
                 (TableArgument) arguments.get(INPUT), scan.task().columns()));

@@ -8,6 +8,7 @@ import static io.trino.spi.type.BigintType.BIGINT;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.sql.access.TableGuard;
+import dev.weft.sql.extension.Arguments;
 import dev.weft.sql.extension.Processors;
 import dev.weft.sql.extension.StatementScope;
 import dev.weft.sql.extension.TableFunction;
@@ -27,8 +28,6 @@ import io.trino.spi.function.table.AbstractConnectorTableFunction;
 import io.trino.spi.function.table.Argument;
 import io.trino.spi.function.table.ConnectorTableFunctionHandle;
 import io.trino.spi.function.table.Descriptor;
-import io.trino.spi.function.table.ScalarArgument;
-import io.trino.spi.function.table.ScalarArgumentSpecification;
 import io.trino.spi.function.table.TableFunctionAnalysis;
 import io.trino.spi.function.table.TableFunctionProcessorProvider;
 import io.trino.spi.function.table.TableFunctionProcessorState;
@@ -54,12 +53,7 @@ public final class TrainingBatchFunction extends AbstractConnectorTableFunction 
         super(
                 SCHEMA,
                 "training_batch",
-                List.of(
-                        ModelArgument.SPECIFICATION,
-                        ScalarArgumentSpecification.builder()
-                                .name(ITERATION)
-                                .type(BIGINT)
-                                .build()),
+                List.of(ModelArgument.SPECIFICATION, Arguments.required(ITERATION, BIGINT)),
                 GENERIC_TABLE,
                 "Lists the examples that one iteration was trained on");
         this.store = store;
@@ -80,7 +74,7 @@ public final class TrainingBatchFunction extends AbstractConnectorTableFunction 
                     .id()
                     .orElseThrow(() -> ModelException.invalid(
                             "Model '%s' has no id option, so its batches cannot be listed", model.name()));
-            Long iteration = (Long) ((ScalarArgument) arguments.get(ITERATION)).getValue();
+            Long iteration = Arguments.value(arguments, ITERATION, Long.class).orElse(null);
             Recipe recipe = Optional.ofNullable(iteration)
                     .filter(number -> number >= 1)
                     .flatMap(number -> Versions.recipe(snapshot, model, number))

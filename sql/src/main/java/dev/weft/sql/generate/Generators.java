@@ -1,13 +1,13 @@
 package dev.weft.sql.generate;
 
+import static dev.weft.sql.extension.Arguments.optional;
+import static dev.weft.sql.extension.Arguments.required;
 import static io.trino.spi.type.BigintType.BIGINT;
 import static io.trino.spi.type.DoubleType.DOUBLE;
 
 import dev.weft.sql.extension.Extension;
 import dev.weft.sql.extension.TableFunction;
 import io.trino.spi.function.table.ArgumentSpecification;
-import io.trino.spi.function.table.ScalarArgumentSpecification;
-import io.trino.spi.type.Type;
 import java.util.List;
 import java.util.function.Function;
 
@@ -37,10 +37,7 @@ public final class Generators implements Extension {
         return new GeneratorFunction<>(
                 Examples.class,
                 List.of(
-                        ScalarArgumentSpecification.builder()
-                                .name("ROWS")
-                                .type(BIGINT)
-                                .build(),
+                        required("ROWS", BIGINT),
                         optional("INPUTS", BIGINT, 256L),
                         optional("CLASSES", BIGINT, 16L),
                         optional("KEYS", BIGINT, 1_000_000L),
@@ -53,13 +50,5 @@ public final class Generators implements Extension {
                         given.get("KEYS").longValue(),
                         given.get("FIRST_ID").longValue(),
                         given.get("SEED").longValue()));
-    }
-
-    private static ArgumentSpecification optional(String name, Type type, Object otherwise) {
-        return ScalarArgumentSpecification.builder()
-                .name(name)
-                .type(type)
-                .defaultValue(otherwise)
-                .build();
     }
 }

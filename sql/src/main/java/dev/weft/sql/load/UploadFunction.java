@@ -6,13 +6,13 @@ import static io.trino.spi.type.VarcharType.VARCHAR;
 
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.membership.Member;
+import dev.weft.sql.extension.Arguments;
 import dev.weft.sql.extension.Part;
 import dev.weft.sql.extension.Processors;
 import dev.weft.sql.extension.TableFunction;
 import dev.weft.sql.load.csv.CsvException;
 import dev.weft.store.FileRef;
 import dev.weft.store.Store;
-import io.airlift.slice.Slice;
 import io.trino.spi.Page;
 import io.trino.spi.TrinoException;
 import io.trino.spi.function.table.AbstractConnectorTableFunction;
@@ -20,8 +20,6 @@ import io.trino.spi.function.table.Argument;
 import io.trino.spi.function.table.ArgumentSpecification;
 import io.trino.spi.function.table.ConnectorTableFunctionHandle;
 import io.trino.spi.function.table.ReturnTypeSpecification.GenericTable;
-import io.trino.spi.function.table.ScalarArgument;
-import io.trino.spi.function.table.ScalarArgumentSpecification;
 import io.trino.spi.function.table.TableFunctionProcessorProvider;
 import io.trino.spi.function.table.TableFunctionProcessorState.Finished;
 import io.trino.spi.function.table.TableFunctionProcessorState.Processed;
@@ -63,13 +61,11 @@ abstract class UploadFunction extends AbstractConnectorTableFunction implements 
     }
 
     static ArgumentSpecification textArgument(String name) {
-        return ScalarArgumentSpecification.builder().name(name).type(VARCHAR).build();
+        return Arguments.required(name, VARCHAR);
     }
 
     static String text(Map<String, Argument> arguments, String name) {
-        if (((ScalarArgument) arguments.get(name)).getValue() instanceof Slice text) {
-            return text.toStringUtf8();
-        }
-        throw new TrinoException(INVALID_FUNCTION_ARGUMENT, name + " cannot be NULL");
+        return Arguments.text(arguments, name)
+                .orElseThrow(() -> new TrinoException(INVALID_FUNCTION_ARGUMENT, name + " cannot be NULL"));
     }
 }

@@ -3,7 +3,6 @@ package dev.weft.sql.score;
 import static io.trino.spi.type.VarbinaryType.VARBINARY;
 
 import dev.weft.cluster.base.Json;
-import dev.weft.sql.extension.Processors;
 import dev.weft.sql.extension.Rows;
 import dev.weft.sql.extension.TwoStepHandle;
 import dev.weft.sql.feed.InputColumns;
@@ -17,11 +16,9 @@ import dev.weft.trainer.score.Scorers;
 import dev.weft.trainer.score.Scorers.Subject;
 import dev.weft.trainer.score.metrics.Metrics;
 import io.trino.spi.Page;
-import io.trino.spi.function.table.ConnectorTableFunctionHandle;
 import io.trino.spi.function.table.TableArgument;
 import io.trino.spi.function.table.TableArgumentSpecification;
 import io.trino.spi.function.table.TableFunctionAnalysis;
-import io.trino.spi.function.table.TableFunctionProcessorProvider;
 import io.trino.spi.type.Type;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,15 +26,15 @@ import java.util.Optional;
 import java.util.function.Function;
 
 /** {@code evaluate(model, input, version)}: one row of metrics, or one for each partition of the input. */
-public final class EvaluateFunction extends ScoringFunction {
+public final class EvaluateFunction extends ScoringFunction<EvaluateFunction.Handle> {
     public enum Step {
         WHOLE,
         PARTIAL,
         FINAL
     }
 
-    /** @param subject as JSON */
-    public record Handle(String subject, InputColumns input, Type labelType, Step step) implements TwoStepHandle {
+    public record Handle(String subject, InputColumns input, Type labelType, Step step)
+            implements ScoringHandle, TwoStepHandle {
         @Override
         public Handle partialStep() {
             return new Handle(subject, input, labelType, Step.PARTIAL);
@@ -49,16 +46,14 @@ public final class EvaluateFunction extends ScoringFunction {
         }
     }
 
-    private final Scorers scorers;
-    private final Function<String, Type> types;
-
     EvaluateFunction(Scorers scorers, Function<String, Type> types) {
         super(
                 "evaluate",
                 TableArgumentSpecification.builder().keepWhenEmpty(),
-                "Measures how well one version of a model predicts labelled rows");
-        this.scorers = scorers;
-        this.types = types;
+                "Measures how well one version of a model predicts labelled rows",
+                Handle.class,
+                scorers,
+                types);
     }
 
     @Override
@@ -83,14 +78,8 @@ public final class EvaluateFunction extends ScoringFunction {
     }
 
     @Override
-    public Class<Handle> handleType() {
-        return Handle.class;
-    }
-
-    @Override
-    public TableFunctionProcessorProvider processors(ConnectorTableFunctionHandle handle) {
-        Subject subject = Json.read(((Handle) handle).subject(), Subject.class);
-        return Processors.streaming(() -> new Processor(subject, (Handle) handle));
+    PageProcessor processor(Subject subject, Handle handle) {
+        return new Processor(subject, handle);
     }
 
     private final class Processor extends PageProcessor {

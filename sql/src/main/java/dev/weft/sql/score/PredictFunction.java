@@ -4,7 +4,6 @@ import static io.trino.spi.type.BigintType.BIGINT;
 import static io.trino.spi.type.DoubleType.DOUBLE;
 
 import dev.weft.cluster.base.Json;
-import dev.weft.sql.extension.Processors;
 import dev.weft.sql.feed.InputColumns;
 import dev.weft.sql.feed.ScalarForm;
 import dev.weft.trainer.feed.encoding.Feature;
@@ -18,12 +17,10 @@ import io.trino.spi.Page;
 import io.trino.spi.block.ArrayBlockBuilder;
 import io.trino.spi.block.BlockBuilder;
 import io.trino.spi.block.RunLengthEncodedBlock;
-import io.trino.spi.function.table.ConnectorTableFunctionHandle;
 import io.trino.spi.function.table.Descriptor;
 import io.trino.spi.function.table.TableArgument;
 import io.trino.spi.function.table.TableArgumentSpecification;
 import io.trino.spi.function.table.TableFunctionAnalysis;
-import io.trino.spi.function.table.TableFunctionProcessorProvider;
 import io.trino.spi.type.ArrayType;
 import io.trino.spi.type.Type;
 import java.util.List;
@@ -31,23 +28,19 @@ import java.util.Optional;
 import java.util.function.Function;
 
 /** {@code predict(model, input, version)}: each row of the input, with its prediction. It runs where the rows are. */
-public final class PredictFunction extends ScoringFunction {
+public final class PredictFunction extends ScoringFunction<PredictFunction.Handle> {
     private static final ArrayType NUMBERS = new ArrayType(DOUBLE);
 
-    /** @param subject as JSON */
-    public record Handle(String subject, InputColumns input, Type predictionType)
-            implements ConnectorTableFunctionHandle {}
-
-    private final Scorers scorers;
-    private final Function<String, Type> types;
+    public record Handle(String subject, InputColumns input, Type predictionType) implements ScoringHandle {}
 
     PredictFunction(Scorers scorers, Function<String, Type> types) {
         super(
                 "predict",
                 TableArgumentSpecification.builder().rowSemantics().passThroughColumns(),
-                "Scores rows with one version of a model");
-        this.scorers = scorers;
-        this.types = types;
+                "Scores rows with one version of a model",
+                Handle.class,
+                scorers,
+                types);
     }
 
     @Override
@@ -70,14 +63,8 @@ public final class PredictFunction extends ScoringFunction {
     }
 
     @Override
-    public Class<Handle> handleType() {
-        return Handle.class;
-    }
-
-    @Override
-    public TableFunctionProcessorProvider processors(ConnectorTableFunctionHandle handle) {
-        Subject subject = Json.read(((Handle) handle).subject(), Subject.class);
-        return Processors.streaming(() -> new Processor(subject, (Handle) handle));
+    PageProcessor processor(Subject subject, Handle handle) {
+        return new Processor(subject, handle);
     }
 
     private final class Processor extends PageProcessor {

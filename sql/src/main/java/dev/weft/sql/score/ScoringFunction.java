@@ -3,13 +3,17 @@ package dev.weft.sql.score;
 import static io.trino.spi.function.table.ReturnTypeSpecification.GenericTable.GENERIC_TABLE;
 import static io.trino.spi.type.BigintType.BIGINT;
 
+import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.sql.access.TableGuard;
+import dev.weft.sql.extension.Arguments;
+import dev.weft.sql.extension.Processors;
 import dev.weft.sql.extension.StatementScope;
 import dev.weft.sql.extension.TableFunction;
 import dev.weft.sql.feed.ModelArgument;
 import dev.weft.sql.feed.UserErrors;
 import dev.weft.trainer.model.Model;
+import dev.weft.trainer.score.Scorers;
 import dev.weft.trainer.score.Scorers.Subject;
 import dev.weft.trainer.version.Versions;
 import io.trino.spi.connector.ConnectorAccessControl;
@@ -17,37 +21,68 @@ import io.trino.spi.connector.ConnectorSession;
 import io.trino.spi.connector.ConnectorTransactionHandle;
 import io.trino.spi.function.table.AbstractConnectorTableFunction;
 import io.trino.spi.function.table.Argument;
-import io.trino.spi.function.table.ScalarArgument;
-import io.trino.spi.function.table.ScalarArgumentSpecification;
+import io.trino.spi.function.table.ConnectorTableFunctionHandle;
 import io.trino.spi.function.table.TableArgument;
 import io.trino.spi.function.table.TableArgumentSpecification;
 import io.trino.spi.function.table.TableFunctionAnalysis;
+import io.trino.spi.function.table.TableFunctionProcessorProvider;
+import io.trino.spi.type.Type;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Function;
 
 /** A function of {@code (model, input, version)}. The version is fixed here, from the statement's one snapshot. */
-abstract class ScoringFunction extends AbstractConnectorTableFunction implements TableFunction {
+abstract class ScoringFunction<H extends ScoringFunction.ScoringHandle> extends AbstractConnectorTableFunction
+        implements TableFunction {
     static final String INPUT = "INPUT";
     private static final String VERSION = "VERSION";
 
-    ScoringFunction(String name, TableArgumentSpecification.Builder input, String description) {
+    interface ScoringHandle extends ConnectorTableFunctionHandle {
+        /** The model and its version, as JSON. */
+        String subject();
+    }
+
+    final Scorers scorers;
+    final Function<String, Type> types;
+    private final Class<H> handleType;
+
+    ScoringFunction(
+            String name,
+            TableArgumentSpecification.Builder input,
+            String description,
+            Class<H> handleType,
+            Scorers scorers,
+            Function<String, Type> types) {
         super(
                 SCHEMA,
                 name,
                 List.of(
                         ModelArgument.SPECIFICATION,
                         input.name(INPUT).build(),
-                        ScalarArgumentSpecification.builder()
-                                .name(VERSION)
-                                .type(BIGINT)
-                                .defaultValue(null)
-                                .build()),
+                        Arguments.optional(VERSION, BIGINT, null)),
                 GENERIC_TABLE,
                 description);
+        this.handleType = handleType;
+        this.scorers = scorers;
+        this.types = types;
     }
 
     abstract TableFunctionAnalysis analyze(Subject subject, TableArgument input);
+
+    abstract PageProcessor processor(Subject subject, H handle);
+
+    @Override
+    public final Class<H> handleType() {
+        return handleType;
+    }
+
+    @Override
+    public final TableFunctionProcessorProvider processors(ConnectorTableFunctionHandle handle) {
+        H ours = handleType.cast(handle);
+        Subject subject = Json.read(ours.subject(), Subject.class);
+        return Processors.streaming(() -> processor(subject, ours));
+    }
 
     @Override
     public final TableFunctionAnalysis analyze(
@@ -58,9 +93,9 @@ abstract class ScoringFunction extends AbstractConnectorTableFunction implements
         return UserErrors.reported(() -> {
             Snapshot snapshot = StatementScope.of(transaction).snapshot();
             Model model = ModelArgument.resolve(arguments, snapshot, accessControl, TableGuard.SCORES);
-            OptionalLong version = ((ScalarArgument) arguments.get(VERSION)).getValue() instanceof Long number
-                    ? OptionalLong.of(number)
-                    : OptionalLong.empty();
+            OptionalLong version = Arguments.value(arguments, VERSION, Long.class)
+                    .map(OptionalLong::of)
+                    .orElse(OptionalLong.empty());
             return analyze(
                     new Subject(model, Versions.get(snapshot, model, version)), (TableArgument) arguments.get(INPUT));
         });
