@@ -6,11 +6,9 @@ import static dev.weft.trainer.model.ModelException.invalid;
 import com.google.common.collect.Maps;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.Json;
-import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
 import dev.weft.store.OpenLease;
 import dev.weft.store.PinnedSnapshot;
-import dev.weft.store.Placement;
 import dev.weft.store.Store;
 import dev.weft.tensor.Matrix;
 import dev.weft.trainer.feed.Feeds;
@@ -24,7 +22,6 @@ import dev.weft.trainer.version.Recipe;
 import dev.weft.trainer.version.Version;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -63,10 +60,7 @@ record Import(ClusterNode cluster, Store store, Feeds feeds) {
     /** Weights mean nothing under other means and categories than those that they were trained with. */
     private Model withEncoding(Model model, Encoding theirs, Lease lease) {
         Encoding encoding = model.encoding(store).withFeaturesOf(theirs);
-        FileRef file = store.write(lease, Placement.table(), ByteBuffer.wrap(Json.toBytes(encoding)))
-                .ref();
-        Model.Inputs inputs = new Model.Inputs(
-                file, encoding.featureWidth(), encoding.labelWidth(), encoding.rows(), encoding.skippedRows());
+        Model.Inputs inputs = Model.Inputs.write(encoding, store, lease);
         return new Model(model.name(), model.id(), model.createdAt(), model.definition(), inputs);
     }
 

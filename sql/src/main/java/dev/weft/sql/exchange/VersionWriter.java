@@ -18,14 +18,10 @@ import dev.weft.trainer.version.Version;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.Stream;
 
 /** Stores a version 0 from one node, in files that are spread over the cluster. */
 final class VersionWriter implements AutoCloseable {
@@ -71,25 +67,13 @@ final class VersionWriter implements AutoCloseable {
     /** Returns once every copy is synced. */
     Version finish(Step initial) {
         parts.add(file.finish());
-        List<Tile> tiles = parts.stream().flatMap(part -> part.tiles().stream()).toList();
+        List<Tile> tiles = Part.tilesOf(parts);
         Coverage.check(initial, tiles);
         StoredFile manifest = store.writeManifest(
                 lease,
                 Placement.modelVersion(),
                 Contents.of(tiles, History.EMPTY).toManifest());
-        return new Version(
-                0,
-                Instant.now(),
-                HexFormat.of()
-                        .toHexDigits(parts.stream().mapToLong(Part::fingerprint).sum()),
-                Stream.concat(parts.stream().map(Part::stored), Stream.of(manifest))
-                        .mapToInt(stored -> Set.copyOf(stored.machines()).size())
-                        .min()
-                        .orElseThrow(),
-                tiles.stream().mapToLong(tile -> tile.rect().bytes()).sum(),
-                Optional.empty(),
-                Version.NO_JOB,
-                manifest.ref());
+        return Version.of(0, parts, manifest, Optional.empty(), Version.NO_JOB);
     }
 
     @Override

@@ -10,7 +10,6 @@ import static io.trino.spi.type.VarcharType.VARCHAR;
 import dev.weft.algebra.Program;
 import dev.weft.algebra.ProgramException;
 import dev.weft.algebra.Step;
-import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
@@ -24,9 +23,7 @@ import dev.weft.sql.model.syntax.Statement;
 import dev.weft.sql.model.syntax.Statement.Excerpt;
 import dev.weft.sql.model.syntax.Statement.IfExists;
 import dev.weft.sql.table.Tables;
-import dev.weft.store.FileRef;
 import dev.weft.store.OpenLease;
-import dev.weft.store.Placement;
 import dev.weft.store.Store;
 import dev.weft.trainer.feed.Feeds;
 import dev.weft.trainer.feed.Source;
@@ -44,7 +41,6 @@ import dev.weft.trainer.version.Versions;
 import io.trino.spi.Location;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ColumnMetadata;
-import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
@@ -99,10 +95,7 @@ final class DefiningStatements {
                         definition.options().encoding())
                 .holdingOut(definition.options().holdout());
         try (OpenLease open = store.openLease("CREATE MODEL " + create.model())) {
-            FileRef file = store.write(open.lease(), Placement.table(), ByteBuffer.wrap(Json.toBytes(encoding)))
-                    .ref();
-            Model.Inputs inputs = new Model.Inputs(
-                    file, encoding.featureWidth(), encoding.labelWidth(), encoding.rows(), encoding.skippedRows());
+            Model.Inputs inputs = Model.Inputs.write(encoding, store, open.lease());
             Model model = new Model(create.model(), UUID.randomUUID().toString(), Instant.now(), definition, inputs);
             bind(model, create.program());
             checkValidation(model);

@@ -11,8 +11,11 @@ import dev.weft.algebra.language.Programs;
 import dev.weft.algebra.language.StandardNetwork;
 import dev.weft.cluster.base.Json;
 import dev.weft.store.FileRef;
+import dev.weft.store.Lease;
+import dev.weft.store.Placement;
 import dev.weft.store.Store;
 import dev.weft.trainer.feed.encoding.Encoding;
+import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.Map;
 
@@ -33,7 +36,14 @@ public record Model(String name, String id, Instant createdAt, Definition defini
      *
      * @param skippedRows those left out for their NULL label
      */
-    public record Inputs(FileRef encoding, int featureWidth, int labelWidth, long rows, long skippedRows) {}
+    public record Inputs(FileRef encoding, int featureWidth, int labelWidth, long rows, long skippedRows) {
+        public static Inputs write(Encoding encoding, Store store, Lease lease) {
+            FileRef file = store.write(lease, Placement.table(), ByteBuffer.wrap(Json.toBytes(encoding)))
+                    .ref();
+            return new Inputs(
+                    file, encoding.featureWidth(), encoding.labelWidth(), encoding.rows(), encoding.skippedRows());
+        }
+    }
 
     public ModelOptions options() {
         return definition.options();

@@ -12,4 +12,8 @@ public record Part(StoredFile stored, List<Tile> tiles, long fingerprint) {
     public Part {
         tiles = List.copyOf(tiles);
     }
+
+    public static List<Tile> tilesOf(List<Part> parts) {
+        return parts.stream().flatMap(part -> part.tiles.stream()).toList();
+    }
 }

@@ -1,8 +1,13 @@
 package dev.weft.trainer.version;
 
 import dev.weft.store.FileRef;
+import dev.weft.store.StoredFile;
 import java.time.Instant;
+import java.util.HexFormat;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The commit record of the state after one iteration.
@@ -35,6 +40,27 @@ public record Version(
             long job,
             FileRef manifest) {
         this(number, committedAt, fingerprint, minCopies, bytes, loss, job, manifest, Optional.empty());
+    }
+
+    /** The record of a version whose parts and manifest are synced, as of now. */
+    public static Version of(long number, List<Part> parts, StoredFile manifest, Optional<Float> loss, long job) {
+        long fingerprint = parts.stream().mapToLong(Part::fingerprint).sum();
+        int minCopies = Stream.concat(parts.stream().map(Part::stored), Stream.of(manifest))
+                .mapToInt(file -> Set.copyOf(file.machines()).size())
+                .min()
+                .orElseThrow();
+        long bytes = Part.tilesOf(parts).stream()
+                .mapToLong(tile -> tile.rect().bytes())
+                .sum();
+        return new Version(
+                number,
+                Instant.now(),
+                HexFormat.of().toHexDigits(fingerprint),
+                minCopies,
+                bytes,
+                loss,
+                job,
+                manifest.ref());
     }
 
     public Optional<Float> heldOutLoss() {

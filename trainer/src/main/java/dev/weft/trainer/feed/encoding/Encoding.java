@@ -36,16 +36,6 @@ public record Encoding(
      */
     public record Input(int position, String column, Optional<String> category, double mean, double scale) {}
 
-    public Encoding(
-            List<Feature> features,
-            Optional<Target> target,
-            Optional<Id> id,
-            long rows,
-            long skippedRows,
-            long storedRows) {
-        this(features, target, id, rows, skippedRows, storedRows, Optional.empty());
-    }
-
     public Encoding holdingOut(Optional<Holdout> split) {
         return new Encoding(features, target, id, rows, skippedRows, storedRows, split);
     }

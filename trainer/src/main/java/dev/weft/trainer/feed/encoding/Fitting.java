@@ -55,7 +55,7 @@ public final class Fitting {
                 ? Optional.of(new Encoding.Id(
                         column(roles.id()).name(), column(roles.id()).type()))
                 : Optional.empty();
-        return new Encoding(features, target, id, profile.rows(), profile.skippedRows(), storedRows);
+        return new Encoding(features, target, id, profile.rows(), profile.skippedRows(), storedRows, Optional.empty());
     }
 
     private Column column(int position) {

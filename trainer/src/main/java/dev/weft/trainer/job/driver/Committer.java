@@ -23,13 +23,9 @@ import dev.weft.trainer.version.Tile;
 import dev.weft.trainer.version.Trend;
 import dev.weft.trainer.version.Version;
 import io.airlift.log.Logger;
-import java.time.Instant;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
-import java.util.stream.Stream;
 
 /** Commits an epoch's versions, one at a time, from parts that are already synced. */
 final class Committer {
@@ -69,8 +65,7 @@ final class Committer {
             // A replay from nothing passes through version 0, which needs no second record.
             return;
         }
-        List<Tile> tiles =
-                commit.parts().stream().flatMap(part -> part.tiles().stream()).toList();
+        List<Tile> tiles = Part.tilesOf(commit.parts());
         Coverage.check(footing.recipe().model().program().step(commit.version()), tiles);
         Optional<Float> heldOut = footing.restoring().isPresent()
                 ? footing.restoring().get().heldOutLoss()
@@ -86,7 +81,7 @@ final class Committer {
         Snapshot snapshot = cluster.catalog().latest();
         for (int attempt = 1; attempt <= ATTEMPTS_MAX; attempt++) {
             cluster.membership().probeMajority(snapshot);
-            Version version = record(commit, tiles, manifest).withTrend(trend);
+            Version version = record(commit, manifest).withTrend(trend);
             Transaction transaction = footing.restoring().isPresent()
                     ? Jobs.restore(snapshot, run, version, lease)
                     : Jobs.commit(snapshot, run, commit.parent(), version, lease);
@@ -116,7 +111,7 @@ final class Committer {
         }
         StoredFile draft = store.writeManifest(
                 lease, SMALL_FILES, Contents.of(tiles, History.EMPTY).toManifest());
-        float loss = validator.heldOutLoss(footing.recipe(), record(commit, tiles, draft));
+        float loss = validator.heldOutLoss(footing.recipe(), record(commit, draft));
         if (!Float.isFinite(loss)) {
             throw ModelException.invalid(
                     "Training diverged: the held-out loss is NaN or infinite at iteration %d", commit.version());
@@ -126,24 +121,10 @@ final class Committer {
         return Optional.of(loss);
     }
 
-    private Version record(Commit commit, List<Tile> tiles, StoredFile manifest) {
-        int minCopies = Stream.concat(commit.parts().stream().map(Part::stored), Stream.of(manifest))
-                .mapToInt(file -> Set.copyOf(file.machines()).size())
-                .min()
-                .orElseThrow();
-        return new Version(
-                commit.version(),
-                Instant.now(),
-                HexFormat.of()
-                        .toHexDigits(commit.parts().stream()
-                                .mapToLong(Part::fingerprint)
-                                .sum()),
-                minCopies,
-                tiles.stream().mapToLong(tile -> tile.rect().bytes()).sum(),
-                commit.losses().isEmpty()
-                        ? Optional.empty()
-                        : Optional.of(commit.losses().getLast().value()),
-                run.job(),
-                manifest.ref());
+    private Version record(Commit commit, StoredFile manifest) {
+        Optional<Float> loss = commit.losses().isEmpty()
+                ? Optional.empty()
+                : Optional.of(commit.losses().getLast().value());
+        return Version.of(commit.version(), commit.parts(), manifest, loss, run.job());
     }
 }
