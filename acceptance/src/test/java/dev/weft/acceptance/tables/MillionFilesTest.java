@@ -10,14 +10,15 @@ import dev.weft.cluster.rpc.Secret;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.PortRange;
 import dev.weft.harness.Sql;
-import dev.weft.sql.table.ColumnSummary;
 import dev.weft.sql.table.Committer;
-import dev.weft.sql.table.DistinctCounts;
-import dev.weft.sql.table.FileChanges;
-import dev.weft.sql.table.ManifestEntry;
-import dev.weft.sql.table.Manifests;
+import dev.weft.sql.table.Operation;
 import dev.weft.sql.table.Relation;
 import dev.weft.sql.table.Tables;
+import dev.weft.sql.table.manifest.ColumnSummary;
+import dev.weft.sql.table.manifest.DistinctCounts;
+import dev.weft.sql.table.manifest.FileChanges;
+import dev.weft.sql.table.manifest.ManifestEntry;
+import dev.weft.sql.table.manifest.Manifests;
 import dev.weft.store.FileId;
 import dev.weft.store.FileRef;
 import dev.weft.store.OpenLease;
@@ -96,7 +97,7 @@ final class MillionFilesTest {
                     .change(
                             NAME,
                             table,
-                            "INSERT",
+                            Operation.INSERT,
                             open.lease(),
                             new FileChanges(files, DistinctCounts.NONE, List.of()),
                             _ -> false);

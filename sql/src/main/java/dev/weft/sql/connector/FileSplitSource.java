@@ -1,8 +1,8 @@
 package dev.weft.sql.connector;
 
-import dev.weft.sql.table.ManifestEntry;
-import dev.weft.sql.table.Manifests;
 import dev.weft.sql.table.TableVersion;
+import dev.weft.sql.table.manifest.ManifestEntry;
+import dev.weft.sql.table.manifest.Manifests;
 import dev.weft.store.FileRef;
 import io.trino.spi.HostAddress;
 import io.trino.spi.connector.ConnectorSplit;
@@ -43,7 +43,7 @@ final class FileSplitSource implements ConnectorSplitSource {
             Executor executor) {
         this.scan = scan;
         this.version = version;
-        this.cursor = manifests.files(version);
+        this.cursor = manifests.files(version.roots());
         this.holders = holders;
         this.placer = placer;
         this.executor = executor;

@@ -2,8 +2,8 @@ package dev.weft.sql.connector;
 
 import com.google.common.collect.Lists;
 import dev.weft.cluster.base.Json;
-import dev.weft.sql.table.DistinctCounts;
-import dev.weft.sql.table.FileChanges;
+import dev.weft.sql.table.manifest.DistinctCounts;
+import dev.weft.sql.table.manifest.FileChanges;
 import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
 import java.util.Collection;

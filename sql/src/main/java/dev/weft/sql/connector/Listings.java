@@ -8,10 +8,10 @@ import static io.trino.spi.type.VarcharType.VARCHAR;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.membership.Member;
 import dev.weft.sql.extension.ProvidedTable;
-import dev.weft.sql.table.Manifests;
 import dev.weft.sql.table.Relation;
 import dev.weft.sql.table.TableVersion;
 import dev.weft.sql.table.Tables;
+import dev.weft.sql.table.manifest.Manifests;
 import dev.weft.store.Store;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ColumnMetadata;
@@ -59,7 +59,7 @@ record Listings(Store store, Manifests manifests) {
                 .map(version -> List.<Object>of(
                         version.number(),
                         version.committedAt(),
-                        version.operation(),
+                        version.operation().name(),
                         version.rows(),
                         version.files(),
                         version.bytes()))
@@ -67,7 +67,7 @@ record Listings(Store store, Manifests manifests) {
     }
 
     private List<List<Object>> files(TableVersion version) {
-        return manifests.files(version).stream(_ -> true)
+        return manifests.files(version.roots()).stream(_ -> true)
                 .map(file -> List.<Object>of(
                         file.ref().toString(),
                         file.firstBucket(),

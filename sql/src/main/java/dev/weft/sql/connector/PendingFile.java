@@ -1,9 +1,9 @@
 package dev.weft.sql.connector;
 
 import dev.weft.sql.parquet.DataFileWriter;
-import dev.weft.sql.table.ColumnSummarizer;
-import dev.weft.sql.table.ColumnSummary;
-import dev.weft.sql.table.ManifestEntry;
+import dev.weft.sql.table.manifest.ColumnSummarizer;
+import dev.weft.sql.table.manifest.ColumnSummary;
+import dev.weft.sql.table.manifest.ManifestEntry;
 import io.airlift.stats.cardinality.HyperLogLog;
 import io.trino.spi.Page;
 import io.trino.spi.PageBuilder;

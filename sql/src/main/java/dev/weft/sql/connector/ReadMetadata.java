@@ -7,12 +7,12 @@ import static io.trino.spi.type.SmallintType.SMALLINT;
 import static io.trino.spi.type.TinyintType.TINYINT;
 
 import dev.weft.sql.extension.ProvidedTable;
-import dev.weft.sql.table.Manifests;
 import dev.weft.sql.table.Relation;
-import dev.weft.sql.table.Statistics;
 import dev.weft.sql.table.TableVersion;
 import dev.weft.sql.table.Tables;
-import dev.weft.sql.table.ValueHash;
+import dev.weft.sql.table.manifest.Manifests;
+import dev.weft.sql.table.manifest.Statistics;
+import dev.weft.sql.table.manifest.ValueHash;
 import io.airlift.json.JsonCodec;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.Assignment;
@@ -222,7 +222,7 @@ abstract class ReadMetadata implements ConnectorMetadata {
     private TableStatistics statistics(TableVersion version, ScanHandle scan) {
         Statistics known = new Statistics(
                 manifests,
-                version,
+                version.roots(),
                 scan.predicate().isAll() ? Optional.empty() : Optional.of(scan.files(version, TupleDomain.all())));
         TableStatistics.Builder statistics = TableStatistics.builder().setRowCount(Estimate.of(known.rows()));
         definitions

@@ -3,7 +3,7 @@ package dev.weft.sql.connector;
 import static io.trino.spi.type.VarcharType.VARCHAR;
 
 import dev.weft.sql.table.Definition;
-import dev.weft.sql.table.ValueHash;
+import dev.weft.sql.table.manifest.ValueHash;
 import io.airlift.slice.XxHash64;
 import io.trino.spi.Page;
 import io.trino.spi.block.SqlRow;

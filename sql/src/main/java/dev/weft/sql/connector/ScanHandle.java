@@ -1,9 +1,9 @@
 package dev.weft.sql.connector;
 
-import dev.weft.sql.table.ColumnSummary;
 import dev.weft.sql.table.FileFilter;
-import dev.weft.sql.table.ManifestEntry;
 import dev.weft.sql.table.TableVersion;
+import dev.weft.sql.table.manifest.ColumnSummary;
+import dev.weft.sql.table.manifest.ManifestEntry;
 import io.trino.spi.connector.ColumnHandle;
 import io.trino.spi.connector.ConnectorTableHandle;
 import io.trino.spi.connector.SchemaTableName;

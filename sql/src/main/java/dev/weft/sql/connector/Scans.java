@@ -6,7 +6,7 @@ import dev.weft.sql.extension.Part;
 import dev.weft.sql.extension.ProvidedTable;
 import dev.weft.sql.extension.Rows;
 import dev.weft.sql.parquet.DataFileReader;
-import dev.weft.sql.table.Manifests;
+import dev.weft.sql.table.manifest.Manifests;
 import dev.weft.store.Store;
 import io.trino.spi.HostAddress;
 import io.trino.spi.Page;

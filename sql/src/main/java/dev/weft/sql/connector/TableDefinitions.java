@@ -6,9 +6,10 @@ import static io.trino.spi.type.VarcharType.VARCHAR;
 import dev.weft.sql.parquet.StoredType;
 import dev.weft.sql.table.Column;
 import dev.weft.sql.table.Definition;
+import dev.weft.sql.table.Operation;
 import dev.weft.sql.table.Relation;
 import dev.weft.sql.table.TableVersion;
-import dev.weft.sql.table.ValueHash;
+import dev.weft.sql.table.manifest.ValueHash;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ColumnMetadata;
 import io.trino.spi.connector.ConnectorTableMetadata;
@@ -62,7 +63,7 @@ final class TableDefinitions {
     }
 
     static Relation.Table emptyTable(ConnectorTableMetadata table) {
-        TableVersion empty = new TableVersion(1, Instant.EPOCH, "CREATE", definition(table), List.of());
+        TableVersion empty = new TableVersion(1, Instant.EPOCH, Operation.CREATE, definition(table), List.of());
         return new Relation.Table(
                 UUID.randomUUID().toString(),
                 1,

@@ -1,9 +1,9 @@
 package dev.weft.sql.connector;
 
-import dev.weft.sql.table.DistinctCounts;
-import dev.weft.sql.table.FileChanges;
-import dev.weft.sql.table.ManifestEntry;
-import dev.weft.sql.table.ValueHash;
+import dev.weft.sql.table.manifest.DistinctCounts;
+import dev.weft.sql.table.manifest.FileChanges;
+import dev.weft.sql.table.manifest.ManifestEntry;
+import dev.weft.sql.table.manifest.ValueHash;
 import dev.weft.store.FileRef;
 import dev.weft.store.Placement;
 import dev.weft.store.Store;

@@ -7,7 +7,7 @@ import dev.weft.sql.access.TableGuard;
 import dev.weft.sql.extension.TableFunction;
 import dev.weft.sql.extension.TableProvider;
 import dev.weft.sql.table.Committer;
-import dev.weft.sql.table.Manifests;
+import dev.weft.sql.table.manifest.Manifests;
 import dev.weft.store.Store;
 import io.trino.spi.HostAddress;
 import io.trino.spi.connector.Connector;

@@ -10,12 +10,13 @@ import dev.weft.sql.parquet.DataFileReader;
 import dev.weft.sql.table.Column;
 import dev.weft.sql.table.Committer;
 import dev.weft.sql.table.Definition;
-import dev.weft.sql.table.FileChanges;
-import dev.weft.sql.table.ManifestEntry;
-import dev.weft.sql.table.Manifests;
+import dev.weft.sql.table.Operation;
 import dev.weft.sql.table.Relation;
 import dev.weft.sql.table.TableRules;
 import dev.weft.sql.table.Tables;
+import dev.weft.sql.table.manifest.FileChanges;
+import dev.weft.sql.table.manifest.ManifestEntry;
+import dev.weft.sql.table.manifest.Manifests;
 import io.airlift.slice.Slice;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.BeginTableExecuteResult;
@@ -285,7 +286,8 @@ final class WeftMetadata extends ReadMetadata {
             Collection<Slice> fragments,
             Collection<ComputedStatistics> statistics) {
         WriteHandle write = (WriteHandle) handle;
-        committer.change(write.name(), write.table(), "INSERT", write.lease(), Fragments.decode(fragments), _ -> false);
+        committer.change(
+                write.name(), write.table(), Operation.INSERT, write.lease(), Fragments.decode(fragments), _ -> false);
         return Optional.empty();
     }
 
@@ -326,7 +328,7 @@ final class WeftMetadata extends ReadMetadata {
         committer.change(
                 write.name(),
                 write.table(),
-                TableRules.CHANGE,
+                Operation.CHANGE,
                 write.lease(),
                 Fragments.decode(fragments),
                 write.scannedFiles());
@@ -385,7 +387,7 @@ final class WeftMetadata extends ReadMetadata {
             List<Object> state) {
         WriteHandle write = (WriteHandle) handle;
         FileChanges written = Fragments.decode(fragments);
-        List<ManifestEntry> read = manifests.files(write.table().current()).stream(write.scannedFiles())
+        List<ManifestEntry> read = manifests.files(write.table().current().roots()).stream(write.scannedFiles())
                 .toList();
         if (rows(read) != rows(written.added())) {
             throw new TrinoException(NOT_SUPPORTED, "OPTIMIZE must keep every row; nothing was changed");
@@ -394,7 +396,7 @@ final class WeftMetadata extends ReadMetadata {
                 written.added(),
                 written.distinct(),
                 read.stream().map(ManifestEntry::ref).toList());
-        committer.change(write.name(), write.table(), "OPTIMIZE", write.lease(), changes, write.scannedFiles());
+        committer.change(write.name(), write.table(), Operation.OPTIMIZE, write.lease(), changes, write.scannedFiles());
         return Map.of("files_read", (long) read.size(), "files_written", (long)
                 written.added().size());
     }

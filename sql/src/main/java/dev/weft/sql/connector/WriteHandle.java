@@ -1,8 +1,8 @@
 package dev.weft.sql.connector;
 
 import dev.weft.sql.table.Definition;
-import dev.weft.sql.table.ManifestEntry;
 import dev.weft.sql.table.Relation;
+import dev.weft.sql.table.manifest.ManifestEntry;
 import dev.weft.store.Lease;
 import io.trino.spi.connector.ConnectorInsertTableHandle;
 import io.trino.spi.connector.ConnectorMergeTableHandle;

@@ -11,6 +11,11 @@ import dev.weft.cluster.catalog.Outcome;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.sql.table.Relation.Table;
+import dev.weft.sql.table.manifest.FileChanges;
+import dev.weft.sql.table.manifest.ManifestEntry;
+import dev.weft.sql.table.manifest.Manifests;
+import dev.weft.sql.table.manifest.Subtree;
+import dev.weft.sql.table.manifest.TreeWriter;
 import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
 import dev.weft.store.PinnedSnapshot;
@@ -97,7 +102,7 @@ public final class Committer {
     }
 
     /**
-     * Adds a version. Removing a file that another commit has removed is a conflict. So is a {@link TableRules#CHANGE}
+     * Adds a version. Removing a file that another commit has removed is a conflict. So is a {@link Operation#CHANGE}
      * that another has overtaken, unless it would still read the same files. Nothing else is.
      *
      * @param seen the table as the statement saw it
@@ -106,7 +111,7 @@ public final class Committer {
     public void change(
             SchemaTableName name,
             Table seen,
-            String operation,
+            Operation operation,
             Lease lease,
             FileChanges changes,
             Predicate<ManifestEntry> scanned) {
@@ -134,7 +139,7 @@ public final class Committer {
                 }
                 boolean removedTwice = roots.stream().mapToLong(Subtree::files).sum()
                         != table.current().files() - changes.removed().size();
-                if (removedTwice || (operation.equals(TableRules.CHANGE) && isOvertaken(seen, table, scanned))) {
+                if (removedTwice || (operation == Operation.CHANGE && isOvertaken(seen, table, scanned))) {
                     throw new TrinoException(
                             TRANSACTION_CONFLICT,
                             "Another statement changed the same files of '%s' meanwhile; nothing was changed, try again"
@@ -180,7 +185,7 @@ public final class Committer {
                     change,
                     name,
                     table,
-                    TableRules.DELETE,
+                    Operation.DELETE,
                     Instant.now(),
                     table.current().definition(),
                     List.of());
@@ -201,7 +206,7 @@ public final class Committer {
                     change,
                     name,
                     table,
-                    "ALTER",
+                    Operation.ALTER,
                     Instant.now(),
                     definition,
                     table.current().roots());
@@ -214,7 +219,8 @@ public final class Committer {
                 1,
                 0,
                 empty.keepVersions(),
-                new TableVersion(1, Instant.now(), "CREATE", empty.current().definition(), roots));
+                new TableVersion(
+                        1, Instant.now(), Operation.CREATE, empty.current().definition(), roots));
     }
 
     private TreeWriter writer(Table table, Lease lease) {

@@ -1,5 +1,8 @@
 package dev.weft.sql.table;
 
+import dev.weft.sql.table.manifest.ColumnSummary;
+import dev.weft.sql.table.manifest.ManifestEntry;
+import dev.weft.sql.table.manifest.ValueHash;
 import io.trino.spi.predicate.Domain;
 import io.trino.spi.predicate.TupleDomain;
 import java.util.ArrayList;

@@ -11,6 +11,7 @@ import dev.weft.cluster.catalog.Transaction;
 import dev.weft.sql.access.ledger.Rights;
 import dev.weft.sql.table.Relation.Table;
 import dev.weft.sql.table.Relation.View;
+import dev.weft.sql.table.manifest.Subtree;
 import dev.weft.trainer.model.Models;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.SchemaNotFoundException;
@@ -25,12 +26,6 @@ import java.util.Set;
  * writes to a transaction, or refuses by throwing; after a conflict it is simply applied again to a newer snapshot.
  */
 public final class TableRules {
-    /** The operation of a DELETE, UPDATE or MERGE that reads the table to decide what to write. */
-    public static final String CHANGE = "CHANGE";
-
-    /** The operation that removes all rows. */
-    static final String DELETE = "DELETE";
-
     private TableRules() {}
 
     private record SchemaRecord(int format, String owner) {}
@@ -74,8 +69,8 @@ public final class TableRules {
             when replace -> {
                 TableVersion first = created.current();
                 long number = old.current().number() + 1;
-                TableVersion next =
-                        new TableVersion(number, first.committedAt(), "REPLACE", first.definition(), first.roots());
+                TableVersion next = new TableVersion(
+                        number, first.committedAt(), Operation.REPLACE, first.definition(), first.roots());
                 succeed(change, name, old, new Table(old.id(), number, 0, created.keepVersions(), next));
             }
             default -> throw exists(name);
@@ -106,12 +101,12 @@ public final class TableRules {
             Transaction.Builder change,
             SchemaTableName name,
             Table table,
-            String operation,
+            Operation operation,
             Instant now,
             Definition definition,
             List<Subtree> roots) {
         TableVersion next = new TableVersion(table.current().number() + 1, now, operation, definition, roots);
-        long changedAt = operation.equals(CHANGE) || operation.equals(DELETE) ? next.number() : table.changedAt();
+        long changedAt = operation.changesRows() ? next.number() : table.changedAt();
         succeed(change, name, table, new Table(table.id(), table.definedAt(), changedAt, table.keepVersions(), next));
     }
 

@@ -1,5 +1,6 @@
 package dev.weft.sql.table;
 
+import dev.weft.sql.table.manifest.Subtree;
 import dev.weft.store.FileRef;
 import java.time.Instant;
 import java.util.List;
@@ -10,7 +11,7 @@ import java.util.List;
  * @param roots a few dozen manifests at most, which together list every file
  */
 public record TableVersion(
-        long number, Instant committedAt, String operation, Definition definition, List<Subtree> roots) {
+        long number, Instant committedAt, Operation operation, Definition definition, List<Subtree> roots) {
     public TableVersion {
         roots = List.copyOf(roots);
     }

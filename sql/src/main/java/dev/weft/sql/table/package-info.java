@@ -1,2 +1,2 @@
-/** The table format: records in the catalog, the tree of manifests below each, and the rules by which they change. */
+/** Schemas, tables and views as the catalog records them, and the rules by which they change. */
 package dev.weft.sql.table;

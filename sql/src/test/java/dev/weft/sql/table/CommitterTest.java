@@ -6,6 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.cluster.ClusterNode;
 import dev.weft.sql.table.Relation.Table;
+import dev.weft.sql.table.manifest.ColumnSummary;
+import dev.weft.sql.table.manifest.DistinctCounts;
+import dev.weft.sql.table.manifest.FileChanges;
+import dev.weft.sql.table.manifest.ManifestEntry;
+import dev.weft.sql.table.manifest.Manifests;
+import dev.weft.sql.table.manifest.Subtree;
 import dev.weft.store.FileId;
 import dev.weft.store.FileRef;
 import dev.weft.store.OpenLease;
@@ -150,7 +156,7 @@ final class CommitterTest {
                 Optional.empty());
         committer.createEmpty(
                 NAME,
-                new Table("id", 1, 0, 3, new TableVersion(1, Instant.EPOCH, "CREATE", definition, List.of())),
+                new Table("id", 1, 0, 3, new TableVersion(1, Instant.EPOCH, Operation.CREATE, definition, List.of())),
                 replace,
                 _ -> {});
     }
@@ -160,19 +166,19 @@ final class CommitterTest {
     }
 
     private void change(Table seen, int added, List<Long> removed) {
-        change(seen, TableRules.CHANGE, added, removed, among(removed));
+        change(seen, Operation.CHANGE, added, removed, among(removed));
     }
 
     /** Reads the whole table, matches nothing, and inserts a row. */
     private void merge(Table seen) {
-        change(seen, TableRules.CHANGE, 1, List.of(), TupleDomain.all());
+        change(seen, Operation.CHANGE, 1, List.of(), TupleDomain.all());
     }
 
     private void insert() {
-        change(table(), "INSERT", 1, List.of(), TupleDomain.none());
+        change(table(), Operation.INSERT, 1, List.of(), TupleDomain.none());
     }
 
-    private void change(Table seen, String operation, int added, List<Long> removed, TupleDomain<String> read) {
+    private void change(Table seen, Operation operation, int added, List<Long> removed, TupleDomain<String> read) {
         try (OpenLease open = store.openLease("test")) {
             int group = store.write(open.lease(), Placement.table(), ByteBuffer.allocate(1))
                     .ref()
@@ -210,6 +216,6 @@ final class CommitterTest {
         TableVersion version = table().current();
         FileFilter filter = new FileFilter(version.definition(), predicate);
         return new Manifests(store, 0)
-                .files(version).stream(filter).map(ManifestEntry::ref).toList();
+                .files(version.roots()).stream(filter).map(ManifestEntry::ref).toList();
     }
 }

@@ -1,4 +1,4 @@
-package dev.weft.sql.table;
+package dev.weft.sql.table.manifest;
 
 import io.trino.spi.predicate.Domain;
 import io.trino.spi.predicate.Range;
@@ -38,7 +38,7 @@ public record ColumnSummary(long values, long nulls, long bytes, byte[] min, byt
         return min != null && max != null;
     }
 
-    boolean mayOverlap(Domain wanted) {
+    public boolean mayOverlap(Domain wanted) {
         if (nulls > 0 && wanted.isNullAllowed()) {
             return true;
         }

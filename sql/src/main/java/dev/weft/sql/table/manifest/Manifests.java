@@ -1,4 +1,4 @@
-package dev.weft.sql.table;
+package dev.weft.sql.table.manifest;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
@@ -27,12 +27,8 @@ public final class Manifests {
                 .build();
     }
 
-    /** Lists a version's files, reading only the manifests that it must, and only as they are needed. */
-    public Cursor files(TableVersion version) {
-        return new Cursor(version.roots());
-    }
-
-    Cursor files(List<Subtree> roots) {
+    /** Lists the files below some roots, reading only the manifests that it must, and only as they are needed. */
+    public Cursor files(List<Subtree> roots) {
         return new Cursor(roots);
     }
 

@@ -1,4 +1,4 @@
-package dev.weft.sql.table;
+package dev.weft.sql.table.manifest;
 
 import io.airlift.slice.Slices;
 import io.airlift.stats.cardinality.HyperLogLog;

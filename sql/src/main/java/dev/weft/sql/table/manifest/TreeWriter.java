@@ -1,4 +1,4 @@
-package dev.weft.sql.table;
+package dev.weft.sql.table.manifest;
 
 import com.google.common.collect.Lists;
 import com.google.common.math.LongMath;
@@ -16,7 +16,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Writes the manifests of one commit. Whatever it does not change is shared with the tree before. */
-final class TreeWriter {
+public final class TreeWriter {
     static final int FANOUT = 512;
     /** Roots of about the same size are merged when there are this many, so each entry is rewritten only a few times. */
     private static final int ROOTS_PER_TIER = 8;
@@ -25,16 +25,16 @@ final class TreeWriter {
     private final Lease lease;
     private final Placement placement;
 
-    TreeWriter(Manifests manifests, Lease lease, Placement placement) {
+    public TreeWriter(Manifests manifests, Lease lease, Placement placement) {
         this.manifests = manifests;
         this.lease = lease;
         this.placement = placement;
     }
 
     /** Several roots, and one that lists the same files. */
-    record Merger(List<Subtree> parts, Subtree whole) {
+    public record Merger(List<Subtree> parts, Subtree whole) {
         /** Does nothing if another commit has changed one of the parts. */
-        List<Subtree> applyTo(List<Subtree> roots) {
+        public List<Subtree> applyTo(List<Subtree> roots) {
             return roots.containsAll(parts)
                     ? Stream.concat(roots.stream().filter(root -> !parts.contains(root)), Stream.of(whole))
                             .toList()
@@ -43,7 +43,7 @@ final class TreeWriter {
     }
 
     /** Builds a tree over entries, of which there is at least one. Neighbours share manifests, so sort them first. */
-    Subtree build(List<ManifestEntry> entries, DistinctCounts distinct) {
+    public Subtree build(List<ManifestEntry> entries, DistinctCounts distinct) {
         List<ManifestEntry> level = entries;
         while (level.size() > FANOUT) {
             level = Lists.partition(level, FANOUT).stream()
@@ -53,7 +53,7 @@ final class TreeWriter {
         return write(level, distinct).tree();
     }
 
-    Optional<Merger> mergeCrowdedTier(List<Subtree> roots) {
+    public Optional<Merger> mergeCrowdedTier(List<Subtree> roots) {
         Map<Integer, List<Subtree>> tiers = roots.stream().collect(Collectors.groupingBy(TreeWriter::tier));
         return tiers.values().stream()
                 .filter(tier -> tier.size() >= ROOTS_PER_TIER)
@@ -79,7 +79,7 @@ final class TreeWriter {
      *
      * @param filter passes at least those files, and saves reading the rest of the tree
      */
-    Optional<Subtree> without(Subtree root, Set<FileRef> files, Predicate<ManifestEntry> filter) {
+    public Optional<Subtree> without(Subtree root, Set<FileRef> files, Predicate<ManifestEntry> filter) {
         return without(new ManifestEntry(root, 0, 0, Map.of()), files, filter).map(ManifestEntry::tree);
     }
 

@@ -1,4 +1,4 @@
-package dev.weft.sql.table;
+package dev.weft.sql.table.manifest;
 
 import dev.weft.store.FileRef;
 import java.util.List;

@@ -1,4 +1,4 @@
-package dev.weft.sql.table;
+package dev.weft.sql.table.manifest;
 
 import io.trino.spi.statistics.ColumnStatistics;
 import io.trino.spi.statistics.DoubleRange;
@@ -25,9 +25,9 @@ public final class Statistics {
     private final DistinctCounts distinct;
 
     /** @param filter absent if every file is read */
-    public Statistics(Manifests manifests, TableVersion version, Optional<Predicate<ManifestEntry>> filter) {
+    public Statistics(Manifests manifests, List<Subtree> trees, Optional<Predicate<ManifestEntry>> filter) {
         List<ManifestNode> roots =
-                version.roots().stream().map(root -> manifests.read(root.ref())).toList();
+                trees.stream().map(root -> manifests.read(root.ref())).toList();
         Deque<ManifestEntry> pending = new ArrayDeque<>();
         roots.forEach(root -> pending.addAll(root.entries()));
         List<ManifestEntry> matching = new ArrayList<>();
