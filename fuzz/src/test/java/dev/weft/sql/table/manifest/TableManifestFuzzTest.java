@@ -1,4 +1,4 @@
-package dev.weft.sql.table;
+package dev.weft.sql.table.manifest;
 
 import dev.weft.fuzz.Fuzzer;
 import dev.weft.store.FileId;
