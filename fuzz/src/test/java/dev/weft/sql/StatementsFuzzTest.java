@@ -9,6 +9,7 @@ import dev.weft.sql.access.syntax.AccessParser;
 import dev.weft.sql.model.syntax.Parser;
 import dev.weft.sql.model.syntax.Printer;
 import dev.weft.sql.model.syntax.Statement;
+import dev.weft.sql.syntax.Excerpt;
 import dev.weft.trainer.feed.SourceQuery;
 import dev.weft.trainer.model.Definition;
 import dev.weft.trainer.model.ModelException;
@@ -67,6 +68,6 @@ final class StatementsFuzzTest {
     }
 
     private static Definition define(Statement.CreateModel create) {
-        return Definition.of(create.options(), SOURCE, create.program().map(Statement.Excerpt::text));
+        return Definition.of(create.options(), SOURCE, create.program().map(Excerpt::text));
     }
 }

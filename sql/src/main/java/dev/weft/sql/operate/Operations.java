@@ -6,17 +6,13 @@ import dev.weft.sql.access.Access;
 import dev.weft.sql.extension.Command;
 import dev.weft.sql.extension.Extension;
 import dev.weft.sql.extension.TableProvider;
+import dev.weft.sql.syntax.Tokens;
 import dev.weft.store.Store;
 import java.util.List;
 import java.util.Optional;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /** The operator's table and statements. */
 public record Operations(Membership membership, Store store, Access access) implements Extension {
-    private static final Pattern DRAIN =
-            Pattern.compile("\\s*(UN)?DRAIN\\s+NODE\\s+'([^']*)'\\s*", Pattern.CASE_INSENSITIVE);
-
     @Override
     public List<TableProvider> tableProviders() {
         return List.of(new NodesTable(membership, store));
@@ -24,11 +20,16 @@ public record Operations(Membership membership, Store store, Access access) impl
 
     @Override
     public Optional<Command> command(String sql) {
-        Matcher drain = DRAIN.matcher(sql);
-        if (!drain.matches()) {
+        Tokens tokens = new Tokens(sql);
+        boolean drain = tokens.accept("DRAIN");
+        if (!drain && !tokens.accept("UNDRAIN")) {
             return Optional.empty();
         }
-        Member.State state = drain.group(1) == null ? Member.State.DRAINING : Member.State.ACTIVE;
-        return Optional.of(new DrainNode(membership, access, drain.group(2), state));
+        tokens.expect("NODE");
+        String node = tokens.expect(Tokens.Kind.STRING, "a node's id, address or machine in quotes")
+                .text();
+        tokens.expectEnd();
+        return Optional.of(
+                new DrainNode(membership, access, node, drain ? Member.State.DRAINING : Member.State.ACTIVE));
     }
 }

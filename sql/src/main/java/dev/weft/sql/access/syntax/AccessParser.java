@@ -4,9 +4,9 @@ import dev.weft.sql.access.ledger.Account;
 import dev.weft.sql.access.ledger.PasswordHash;
 import dev.weft.sql.access.ledger.Privilege;
 import dev.weft.sql.access.syntax.AccessStatement.Password;
-import dev.weft.sql.model.syntax.Tokens;
-import dev.weft.sql.model.syntax.Tokens.Kind;
-import dev.weft.sql.model.syntax.Tokens.Token;
+import dev.weft.sql.syntax.Tokens;
+import dev.weft.sql.syntax.Tokens.Kind;
+import dev.weft.sql.syntax.Tokens.Token;
 import io.trino.spi.connector.SchemaTableName;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -34,8 +34,7 @@ public final class AccessParser {
         AccessParser parser = new AccessParser(sql, currentSchema);
         Optional<AccessStatement> statement = Optional.ofNullable(parser.statement());
         if (statement.isPresent()) {
-            parser.tokens.accept(";");
-            parser.tokens.expect(Kind.END, "the end of the statement");
+            parser.tokens.expectEnd();
         }
         return statement;
     }

@@ -1,9 +1,10 @@
 package dev.weft.sql.model.syntax;
 
-import dev.weft.sql.model.syntax.Statement.Excerpt;
 import dev.weft.sql.model.syntax.Statement.IfExists;
-import dev.weft.sql.model.syntax.Tokens.Kind;
-import dev.weft.sql.model.syntax.Tokens.Token;
+import dev.weft.sql.syntax.Excerpt;
+import dev.weft.sql.syntax.Tokens;
+import dev.weft.sql.syntax.Tokens.Kind;
+import dev.weft.sql.syntax.Tokens.Token;
 import dev.weft.trainer.job.ledger.Order;
 import dev.weft.trainer.job.ledger.Timetable;
 import java.time.Duration;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
+/** Reads the statements about models. */
 public final class Parser {
     /** Far beyond any run, and far from overflowing. */
     private static final long COUNT_MAX = 1L << 48;
@@ -35,8 +37,7 @@ public final class Parser {
         Parser parser = new Parser(sql);
         Optional<Statement> statement = parser.statement();
         if (statement.isPresent()) {
-            parser.tokens.accept(";");
-            parser.tokens.expect(Kind.END, "the end of the statement");
+            parser.tokens.expectEnd();
         }
         return statement;
     }

@@ -1,8 +1,8 @@
 package dev.weft.sql.model.syntax;
 
+import dev.weft.sql.syntax.Excerpt;
 import dev.weft.trainer.job.ledger.Order.Extent;
 import dev.weft.trainer.job.ledger.Timetable;
-import io.trino.spi.Location;
 import java.util.Map;
 import java.util.Optional;
 
@@ -36,13 +36,5 @@ public sealed interface Statement {
         FAIL,
         REPLACE,
         KEEP
-    }
-
-    /** A part of the statement, and where in the statement it begins. */
-    record Excerpt(String text, int line, int column) {
-        /** Where in the statement a place in this text is. */
-        public Location locate(int lineInText, int columnInText) {
-            return new Location(line + lineInText - 1, lineInText == 1 ? column + columnInText - 1 : columnInText);
-        }
     }
 }

@@ -1,8 +1,7 @@
-package dev.weft.sql.model.syntax;
+package dev.weft.sql.syntax;
 
 import static io.trino.spi.StandardErrorCode.SYNTAX_ERROR;
 
-import dev.weft.sql.model.syntax.Statement.Excerpt;
 import io.trino.spi.Location;
 import io.trino.spi.TrinoException;
 import java.util.Locale;
@@ -26,7 +25,7 @@ public final class Tokens {
 
     /** @param text without its quotes */
     public record Token(Kind kind, String text, int start, int end) {
-        boolean is(String keywordOrSymbol) {
+        public boolean is(String keywordOrSymbol) {
             return (kind == Kind.WORD || kind == Kind.SYMBOL) && text.equalsIgnoreCase(keywordOrSymbol);
         }
     }
@@ -52,7 +51,7 @@ public final class Tokens {
         return peeked;
     }
 
-    Token next() {
+    public Token next() {
         Token token = peek();
         position = token.end;
         return token;
@@ -84,6 +83,12 @@ public final class Tokens {
         return next();
     }
 
+    /** Passes the end of the statement, which may have a semicolon. */
+    public void expectEnd() {
+        accept(";");
+        expect(Kind.END, "the end of the statement");
+    }
+
     public String name(String what) {
         if ((peek().kind != Kind.WORD && peek().kind != Kind.QUOTED_NAME)
                 || peek().text.isEmpty()) {
@@ -93,7 +98,7 @@ public final class Tokens {
     }
 
     /** Passes everything up to the end, a semicolon, or the given words outside parentheses. */
-    Excerpt excerpt(String what, String... stop) {
+    public Excerpt excerpt(String what, String... stop) {
         int start = position;
         while (start < sql.length() && Character.isWhitespace(sql.charAt(start))) {
             start++;
@@ -119,7 +124,7 @@ public final class Tokens {
         return found;
     }
 
-    TrinoException expected(String what) {
+    public TrinoException expected(String what) {
         Token found = peek();
         String seen = found.kind == Kind.END ? "the end of the statement" : "'" + found.text + "'";
         return error(found, "Expected %s, but found %s".formatted(what, seen));
