@@ -8,7 +8,6 @@ import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.catalog.Outcome;
-import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.sql.table.Relation.Table;
 import dev.weft.sql.table.manifest.FileChanges;
@@ -39,6 +38,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** Turns a statement's changes into manifests and one record in the catalog. */
 public final class Committer {
@@ -61,7 +61,7 @@ public final class Committer {
     public void apply(Consumer<Transaction.Builder> rule) {
         Deadline deadline = Deadline.after(PATIENCE);
         for (int attempt = 1; ; attempt++) {
-            Transaction.Builder change = Transaction.on(snapshot(deadline));
+            Transaction.Builder change = Transaction.on(patiently(catalog::snapshot, deadline));
             rule.accept(change);
             if (decide(change.build()).committed()) {
                 return;
@@ -124,7 +124,7 @@ public final class Committer {
         Map<Subtree, Optional<Subtree>> rewritten = new HashMap<>();
         Lock turn = turns.get(seen.id());
         turn.lock();
-        try (PinnedSnapshot pin = store.pin()) {
+        try (PinnedSnapshot pin = patiently(store::pin, Deadline.after(PATIENCE))) {
             Optional<TreeWriter.Merger> merger = writer.mergeCrowdedTier(
                     TableRules.stillThere(pin.snapshot(), name, seen).current().roots());
             apply(change -> {
@@ -239,10 +239,11 @@ public final class Committer {
         return sorted.isEmpty() ? List.of() : List.of(writer.build(sorted, changes.distinct()));
     }
 
-    private Snapshot snapshot(Deadline deadline) {
+    /** Waits for a majority of the gateways, in a call that commits nothing of the statement. */
+    private static <T> T patiently(Supplier<T> call, Deadline deadline) {
         while (true) {
             try {
-                return catalog.snapshot();
+                return call.get();
             } catch (CatalogUnavailable e) {
                 if (deadline.passed()) {
                     throw WeftError.CATALOG_UNAVAILABLE.because("Nothing was changed: " + e.getMessage(), e);

@@ -4,7 +4,9 @@ import static io.trino.spi.type.BigintType.BIGINT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.sql.table.Relation.Table;
 import dev.weft.sql.table.manifest.ColumnSummary;
 import dev.weft.sql.table.manifest.DistinctCounts;
@@ -32,6 +34,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -42,7 +45,7 @@ final class CommitterTest {
 
     private final ClusterNode node = new MemoryCluster().addNode();
     private final Store store;
-    private final Committer committer;
+    private Committer committer;
     private final Map<Long, FileRef> files = new TreeMap<>();
     private long written;
 
@@ -145,6 +148,22 @@ final class CommitterTest {
         committer.apply(change -> TableRules.drop(change, NAME));
 
         assertThat(node.catalog().snapshot().scan("table")).isEmpty();
+    }
+
+    @Test
+    void aWriteWhoseRowsAreAllStoredOutlastsAnElection() {
+        AtomicInteger refusals = new AtomicInteger(2);
+        Store duringAnElection = Reflection.newProxy(Store.class, (_, method, arguments) -> {
+            if (method.getName().equals("pin") && refusals.getAndDecrement() > 0) {
+                throw new CatalogUnavailable("No majority answers");
+            }
+            return method.invoke(store, arguments);
+        });
+        committer = new Committer(node.catalog(), duringAnElection, new Manifests(store, 1 << 24));
+
+        insert();
+
+        assertThat(table().current().files()).isEqualTo(1);
     }
 
     private void create(boolean replace) {
