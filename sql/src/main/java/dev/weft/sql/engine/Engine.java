@@ -9,6 +9,9 @@ import dev.weft.sql.connector.Scopes;
 import dev.weft.sql.connector.WeftConnector;
 import dev.weft.sql.engine.admission.CpuRation;
 import dev.weft.sql.engine.guard.SystemGuard;
+import dev.weft.sql.engine.nodes.LiveNodes;
+import dev.weft.sql.engine.task.RunningTasks;
+import dev.weft.sql.engine.task.TaskService;
 import dev.weft.sql.extension.Extension;
 import dev.weft.sql.extension.Queries;
 import dev.weft.sql.extension.TableFunction;
@@ -95,6 +98,7 @@ public final class Engine implements AutoCloseable {
                 access,
                 settings.exposure()::internalAddress)));
 
+        engine.part(TaskService.class).serve(node.rpc());
         if (node.self().gateway()) {
             engine.startGateway();
             commands.gatewayStarted(engine.part(DispatchManager.class));

@@ -59,10 +59,8 @@ final class TrinoConfig {
         // A join spills one partition at a time, and with only one it does not spill at all.
         set("task.concurrency", Math.max(2, concurrency));
         set("task.max-writer-count", Math.min(concurrency, 8));
-        set("task.http-response-threads", 4 + 2 * cores);
         set("task.task-notification-threads", 2 + cores / 4);
         set("exchange.client-threads", 2 + cores);
-        set("exchange.page-buffer-client.max-callback-threads", 2 + cores);
         // Each runnable thread gets as much of a core as training does.
         set("http-server.threads.max", 12 + 4 * cores);
     }
@@ -90,15 +88,12 @@ final class TrinoConfig {
         set("task.info.max-age", "1m");
     }
 
-    /** Tasks on a dead node fail as soon as membership says so. These limits can therefore be patient with a busy one. */
     private void failures() {
         set("retry-policy", "QUERY");
         set("retry-policy.allowed", "QUERY,NONE");
         set("retry-initial-delay", "200ms");
         set("retry-max-delay", "3s");
         set("query-retry-attempts", 5);
-        set("query.remote-task.max-error-duration", "30s");
-        set("exchange.max-error-duration", "30s");
         // How long the tasks of a dead gateway go on.
         set("task.client.timeout", "1m");
     }

@@ -17,9 +17,12 @@ import dev.weft.sql.engine.admission.RequestMeter;
 import dev.weft.sql.engine.admission.YoungestYields;
 import dev.weft.sql.engine.guard.Doorman;
 import dev.weft.sql.engine.guard.Exposure;
+import dev.weft.sql.engine.nodes.LiveNodes;
+import dev.weft.sql.engine.nodes.WarmNodeSelector;
 import dev.weft.sql.engine.plan.Optimizers;
 import dev.weft.sql.engine.plan.RepeatableProperty;
 import dev.weft.sql.engine.plan.StreamingPlanner;
+import dev.weft.sql.engine.task.TaskModule;
 import dev.weft.sql.extension.Extension;
 import io.airlift.configuration.ConfigurationAwareModule;
 import io.airlift.configuration.ConfigurationFactory;
@@ -33,7 +36,6 @@ import io.trino.SystemSessionPropertiesProvider;
 import io.trino.connector.CatalogManagerModule;
 import io.trino.eventlistener.EventListenerModule;
 import io.trino.exchange.ExchangeManagerModule;
-import io.trino.execution.NodeTaskMap;
 import io.trino.execution.executor.TaskExecutor;
 import io.trino.execution.scheduler.NodeSelectorFactory;
 import io.trino.execution.scheduler.UniformNodeSelectorFactory;
@@ -41,8 +43,6 @@ import io.trino.execution.warnings.WarningCollectorModule;
 import io.trino.memory.ClusterMemoryManager;
 import io.trino.node.InternalNodeManager;
 import io.trino.node.WorkerInternalNodeManager;
-import io.trino.operator.DirectExchangeClientFactory;
-import io.trino.operator.DirectExchangeClientSupplier;
 import io.trino.security.AccessControlModule;
 import io.trino.server.NodeStateManagerModule;
 import io.trino.server.PrefixObjectNameGeneratorModule;
@@ -50,6 +50,7 @@ import io.trino.server.QuerySessionSupplier;
 import io.trino.server.ServerMainModule;
 import io.trino.server.SessionSupplier;
 import io.trino.server.security.ServerSecurityModule;
+import io.trino.spi.NodeVersion;
 import io.trino.sql.parser.SqlParser;
 import io.trino.sql.planner.LocalExecutionPlanner;
 import io.trino.sql.planner.PlanOptimizers;
@@ -77,6 +78,8 @@ final class TrinoModules {
                     .addBinding()
                     .to(RepeatableProperty.class);
             jaxrsBinder(binder).bindInstance(new Probes(extensions));
+            binder.bind(ClusterNode.class).toInstance(node);
+            binder.install(new TaskModule(node.self().gateway()));
             binder.bind(CpuRation.class).toInstance(ration);
             binder.bind(TaskExecutor.class).to(RationedExecutor.class).in(Singleton.class);
             Multibinder.newSetBinder(binder, Filter.class)
@@ -90,6 +93,7 @@ final class TrinoModules {
                 bindGateway(binder, node, exposure, scopes);
                 binder.install(WebResource.serving(extensions));
                 jaxrsBinder(binder).bindInstance(new LateColumns(commands));
+                jaxrsBinder(binder).bind(Porch.class);
             } else {
                 binder.bind(InternalNodeManager.class).toInstance(new WorkerInternalNodeManager());
             }
@@ -116,18 +120,12 @@ final class TrinoModules {
 
     private static void bindGateway(Binder binder, ClusterNode node, Exposure exposure, Scopes scopes) {
         binder.bind(Scopes.class).toInstance(scopes);
-        binder.bind(LiveNodes.class).toInstance(new LiveNodes(node, exposure));
+        binder.bind(LiveNodes.class).toInstance(new LiveNodes(node, exposure, new NodeVersion(Engine.TRINO_VERSION)));
         binder.bind(InternalNodeManager.class).to(LiveNodes.class);
-        binder.bind(RunningTasks.class).in(Singleton.class);
-        binder.bind(NodeTaskMap.class).to(RunningTasks.class);
         binder.bind(ClusterMemoryManager.class).to(QuietMemoryManager.class).in(Singleton.class);
         binder.bind(UniformNodeSelectorFactory.class).in(Singleton.class);
         binder.bind(NodeSelectorFactory.class)
                 .to(WarmNodeSelector.Factory.class)
-                .in(Singleton.class);
-        binder.bind(DirectExchangeClientFactory.class).in(Singleton.class);
-        binder.bind(DirectExchangeClientSupplier.class)
-                .to(ResultExchanges.class)
                 .in(Singleton.class);
         binder.bind(QuerySessionSupplier.class).in(Singleton.class);
         OptionalBinder.newOptionalBinder(binder, SessionSupplier.class)

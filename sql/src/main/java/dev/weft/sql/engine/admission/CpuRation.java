@@ -1,5 +1,6 @@
 package dev.weft.sql.engine.admission;
 
+import dev.weft.sql.extension.CpuAccount;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
@@ -32,6 +33,11 @@ public final class CpuRation {
         this.shared = new Balance(SHARE * cores);
         this.reserved = new Balance(RESERVED_SHARE * cores);
         this.refilledAt = nanoClock.getAsLong();
+    }
+
+    /** For starting, watching and ending tasks, which is charged but never held back. */
+    public CpuAccount forOverhead() {
+        return cpuNanos -> charge(cpuNanos, true);
     }
 
     synchronized void charge(long cpuNanos, boolean brief) {

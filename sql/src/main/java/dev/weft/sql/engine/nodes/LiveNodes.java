@@ -1,4 +1,4 @@
-package dev.weft.sql.engine;
+package dev.weft.sql.engine.nodes;
 
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.Listeners;
@@ -6,6 +6,7 @@ import dev.weft.cluster.base.Registration;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.Membership;
 import dev.weft.cluster.membership.Pulse;
+import dev.weft.cluster.rpc.Address;
 import dev.weft.sql.engine.guard.Exposure;
 import io.trino.node.AllNodes;
 import io.trino.node.InternalNode;
@@ -17,6 +18,7 @@ import java.net.URI;
 import java.net.UnknownHostException;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -25,28 +27,32 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /** Trino's list of nodes on a gateway: the live members whose engines have said that they are up. */
-final class LiveNodes implements InternalNodeManager {
+public final class LiveNodes implements InternalNodeManager {
     private static final String REPORT = "sql";
 
     private final ClusterNode node;
     private final Exposure exposure;
+    private final NodeVersion version;
+    private final BrokenLinks brokenLinks;
     private final Listeners<AllNodes> listeners = new Listeners<>();
     private final Map<Consumer<AllNodes>, Registration> registrations = new ConcurrentHashMap<>();
     private volatile Map<String, String> bootIds = Map.of();
     private volatile AllNodes view;
 
-    LiveNodes(ClusterNode node, Exposure exposure) {
+    public LiveNodes(ClusterNode node, Exposure exposure, NodeVersion version) {
+        this.version = version;
+        this.brokenLinks = new BrokenLinks(node.self().address(), node.clock());
         this.node = node;
         this.exposure = exposure;
         refreshNodes(true);
     }
 
     /** A member is alive some seconds before its engine is, so the engine speaks for itself. */
-    static void announce(Membership membership) {
+    public static void announce(Membership membership) {
         membership.publish(REPORT, () -> true);
     }
 
-    static boolean isServing(Membership membership, String nodeId) {
+    public static boolean isServing(Membership membership, String nodeId) {
         return membership
                 .pulse(nodeId)
                 .filter(pulse -> pulse.reports().containsKey(REPORT))
@@ -54,8 +60,24 @@ final class LiveNodes implements InternalNodeManager {
     }
 
     /** Tells one run of a node's process from the next. Empty while the node takes no tasks. */
-    Optional<String> bootId(String nodeId) {
+    public Optional<String> bootId(String nodeId) {
         return Optional.ofNullable(bootIds.get(nodeId));
+    }
+
+    public Address self() {
+        return node.self().address();
+    }
+
+    public Address addressOf(InternalNode each) {
+        return each instanceof Other other ? other.member : self();
+    }
+
+    /** For a while, one of the two gets no new tasks. */
+    public synchronized void noteBrokenLink(Address caller, Address silent) {
+        if (!caller.equals(silent)) {
+            brokenLinks.add(caller, silent);
+            refreshNodes(true);
+        }
     }
 
     @Override
@@ -75,6 +97,10 @@ final class LiveNodes implements InternalNodeManager {
                     .filter(last -> last.reports().containsKey(REPORT));
             pulse.ifPresent(last -> boots.put(member.id(), last.bootId()));
             (pulse.isEmpty() ? down : member.state() == Member.State.DRAINING ? draining : active).add(toTrino(member));
+        }
+        for (InternalNode avoided : toAvoid(active)) {
+            active.remove(avoided);
+            down.add(avoided);
         }
         Set<InternalNode> gateways =
                 active.stream().filter(InternalNode::isCoordinator).collect(Collectors.toSet());
@@ -109,23 +135,31 @@ final class LiveNodes implements InternalNodeManager {
         Optional.ofNullable(registrations.remove(listener)).ifPresent(Registration::close);
     }
 
+    private List<InternalNode> toAvoid(Set<InternalNode> active) {
+        Set<Address> avoided = brokenLinks.toAvoid(
+                active.stream().map(this::addressOf).collect(Collectors.toSet()),
+                active.size() - (node.self().computes() ? 0 : 1));
+        return active.stream().filter(each -> avoided.contains(addressOf(each))).toList();
+    }
+
     private InternalNode toTrino(Member member) {
         URI uri = exposure.internalUri(member);
-        NodeVersion version = new NodeVersion(Engine.TRINO_VERSION);
         // Trino has its own record of this node, which would not equal a subclass.
         return member.id().equals(node.self().id())
                 ? new InternalNode(member.id(), uri, version, member.gateway())
-                : new ResolvedOnce(member.id(), uri, version, member.gateway());
+                : new Other(member, uri, version);
     }
 
-    /** Trino looks up every node's name for every stage of every query. */
-    private static final class ResolvedOnce extends InternalNode {
+    private static final class Other extends InternalNode {
+        private final Address member;
         private volatile InetAddress address;
 
-        ResolvedOnce(String id, URI uri, NodeVersion version, boolean gateway) {
-            super(id, uri, version, gateway);
+        Other(Member member, URI uri, NodeVersion version) {
+            super(member.id(), uri, version, member.gateway());
+            this.member = member.address();
         }
 
+        /** Trino would look up every node's name for every stage of every query. */
         @Override
         public InetAddress getInternalAddress() throws UnknownHostException {
             if (address == null) {

@@ -1,4 +1,4 @@
-package dev.weft.sql.engine;
+package dev.weft.sql.engine.nodes;
 
 import com.google.inject.Inject;
 import io.airlift.slice.XxHash64;
@@ -22,12 +22,12 @@ import java.util.stream.Collectors;
  * Gathers results on the gateway, and runs narrow stages on the same few workers each time. A worker picked at random
  * has cold code and no open connections, and can take seconds to collect what the scans produced in a fraction of one.
  */
-record WarmNodeSelector(NodeSelector uniform) implements NodeSelector {
+public record WarmNodeSelector(NodeSelector uniform) implements NodeSelector {
     private static final int WARM_NODES_MIN = 8;
 
-    record Factory(UniformNodeSelectorFactory uniform) implements NodeSelectorFactory {
+    public record Factory(UniformNodeSelectorFactory uniform) implements NodeSelectorFactory {
         @Inject
-        Factory {}
+        public Factory {}
 
         @Override
         public NodeSelector createNodeSelector(Session session) {

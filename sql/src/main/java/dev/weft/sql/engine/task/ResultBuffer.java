@@ -1,4 +1,4 @@
-package dev.weft.sql.engine;
+package dev.weft.sql.engine.task;
 
 import static io.trino.spi.StandardErrorCode.REMOTE_TASK_FAILED;
 

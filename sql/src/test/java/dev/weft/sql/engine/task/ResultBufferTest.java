@@ -1,4 +1,4 @@
-package dev.weft.sql.engine;
+package dev.weft.sql.engine.task;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

@@ -1,0 +1,82 @@
+package dev.weft.sql.engine.task;
+
+import com.google.inject.Inject;
+import dev.weft.cluster.ClusterNode;
+import io.airlift.units.DataSize;
+import io.opentelemetry.api.trace.Span;
+import io.trino.FeaturesConfig.DataIntegrityVerification;
+import io.trino.execution.TaskFailureListener;
+import io.trino.memory.context.LocalMemoryContext;
+import io.trino.operator.DirectExchangeBuffer;
+import io.trino.operator.DirectExchangeClient;
+import io.trino.operator.DirectExchangeClientConfig;
+import io.trino.operator.DirectExchangeClientSupplier;
+import io.trino.operator.ForExchange;
+import io.trino.operator.RetryPolicy;
+import io.trino.operator.StreamingDirectExchangeBuffer;
+import io.trino.spi.QueryId;
+import io.trino.spi.exchange.ExchangeId;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+
+/**
+ * The readers of tasks' output. Those that outlive a restart of their query get a {@link ResultBuffer}, since Trino's own
+ * needs an external store for large results.
+ */
+final class Exchanges implements DirectExchangeClientSupplier {
+    private final String self;
+    private final DirectExchangeClientConfig config;
+    private final PageCalls calls;
+    private final ScheduledExecutorService scheduler;
+    private final Executor callbacks;
+
+    @Inject
+    Exchanges(
+            ClusterNode node,
+            Hosts hosts,
+            DirectExchangeClientConfig config,
+            @ForExchange ScheduledExecutorService scheduler) {
+        this.self = node.self().address().toString();
+        this.config = config;
+        this.calls = new PageCalls(hosts, config.getMaxResponseSize().toBytes() / 2);
+        this.scheduler = scheduler;
+        this.callbacks = Executors.newFixedThreadPool(
+                2 + node.self().cores(),
+                Thread.ofPlatform().daemon().name("exchange-", 0).factory());
+    }
+
+    @Override
+    public DirectExchangeClient get(
+            QueryId query,
+            ExchangeId exchange,
+            Span span,
+            LocalMemoryContext memory,
+            TaskFailureListener failures,
+            RetryPolicy retries) {
+        boolean outlivesRestarts = retries == RetryPolicy.QUERY;
+        DirectExchangeBuffer buffer = outlivesRestarts
+                ? new ResultBuffer(scheduler, config.getMaxBufferSize().toBytes())
+                : new StreamingDirectExchangeBuffer(scheduler, config.getMaxBufferSize());
+        // Wire checks the pages, and each read acknowledges the one before.
+        return new DirectExchangeClient(
+                self,
+                DataIntegrityVerification.NONE,
+                buffer,
+                DataSize.ofBytes(calls.bytesMax()),
+                config.getConcurrentRequestMultiplier(),
+                config.getMaxErrorDuration(),
+                false,
+                calls,
+                scheduler,
+                memory,
+                callbacks,
+                failures) {
+            /** Does not wait until the reads of an earlier attempt have given up on their dead node. */
+            @Override
+            public boolean isFinished() {
+                return outlivesRestarts ? buffer.isFinished() : super.isFinished();
+            }
+        };
+    }
+}

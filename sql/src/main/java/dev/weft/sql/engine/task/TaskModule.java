@@ -1,0 +1,26 @@
+package dev.weft.sql.engine.task;
+
+import com.google.inject.Binder;
+import com.google.inject.Module;
+import com.google.inject.Singleton;
+import io.trino.execution.LocationFactory;
+import io.trino.execution.RemoteTaskFactory;
+import io.trino.operator.DirectExchangeClientSupplier;
+
+/** Puts this package in the place of Trino's own transport. */
+public record TaskModule(boolean gateway) implements Module {
+    @Override
+    public void configure(Binder binder) {
+        binder.bind(HeavyWork.class);
+        binder.bind(Wire.class);
+        binder.bind(LocalHost.class);
+        binder.bind(Hosts.class);
+        binder.bind(TaskService.class).in(Singleton.class);
+        binder.bind(LocationFactory.class).to(TaskLocations.class).in(Singleton.class);
+        binder.bind(DirectExchangeClientSupplier.class).to(Exchanges.class).in(Singleton.class);
+        if (gateway) {
+            binder.bind(RunningTasks.class);
+            binder.bind(RemoteTaskFactory.class).to(RunningTasks.class);
+        }
+    }
+}

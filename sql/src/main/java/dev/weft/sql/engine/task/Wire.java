@@ -1,0 +1,102 @@
+package dev.weft.sql.engine.task;
+
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.google.inject.Inject;
+import com.google.inject.Singleton;
+import dev.weft.cluster.rpc.Endpoint;
+import dev.weft.cluster.rpc.Parcel;
+import dev.weft.sql.engine.task.TaskHost.Cursor;
+import dev.weft.sql.engine.task.TaskHost.Output;
+import dev.weft.sql.engine.task.TaskHost.Progress;
+import dev.weft.sql.engine.task.TaskHost.Seen;
+import dev.weft.sql.table.WeftError;
+import io.airlift.slice.Slice;
+import io.airlift.slice.Slices;
+import io.trino.operator.PageTooLargeException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/** The calls about tasks. Trino's own records travel beside ours, in its JSON. The names carry the format's version. */
+@Singleton
+final class Wire {
+    static final Endpoint<String, Void> UPDATE = new Endpoint<>("task.1.update", String.class, Void.class);
+    static final Endpoint<Watch, Void> WATCH = new Endpoint<>("task.1.watch", Watch.class, Void.class);
+    static final Endpoint<String, Void> END = new Endpoint<>("task.1.end", String.class, Void.class);
+    static final Endpoint<Read, Pages> READ = new Endpoint<>("task.1.read", Read.class, Pages.class);
+    static final Endpoint<Release, Void> RELEASE = new Endpoint<>("task.1.release", Release.class, Void.class);
+    static final Endpoint<Void, Void> PING = new Endpoint<>("task.1.ping", Void.class, Void.class);
+
+    private final JsonMapper json;
+    private final HeavyWork heavy;
+
+    record Watch(String task, Seen seen) {}
+
+    record Read(String task, Cursor cursor) {}
+
+    record Release(String task, int buffer) {}
+
+    /** @param checksum of the pages' bytes, since TCP's own is too weak */
+    record Pages(Progress progress, List<Integer> lengths, long checksum) {}
+
+    @Inject
+    Wire(JsonMapper json, HeavyWork heavy) {
+        this.json = json;
+        this.heavy = heavy;
+    }
+
+    ByteBuffer encode(Object value) {
+        return heavy.get(() -> {
+            try {
+                return ByteBuffer.wrap(json.writeValueAsBytes(value));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+    }
+
+    <T> T decode(ByteBuffer bytes, Class<T> type) {
+        return heavy.get(() -> {
+            try {
+                return json.readValue(bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining(), type);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+    }
+
+    static Parcel<Pages> pack(Output output) {
+        long bytes = output.pages().stream().mapToLong(Slice::length).sum();
+        if (bytes > Parcel.DATA_BYTES_MAX) {
+            throw new PageTooLargeException();
+        }
+        ByteBuffer data = ByteBuffer.allocate((int) bytes);
+        output.pages().forEach(page -> data.put(page.toByteBuffer()));
+        List<Integer> lengths = output.pages().stream().map(Slice::length).toList();
+        return new Parcel<>(new Pages(output.progress(), lengths, checksum(data.flip())), data);
+    }
+
+    /** Each page gets an array of its own, because a reader counts, and frees, its memory page by page. */
+    static Output unpack(Parcel<Pages> parcel) {
+        if (checksum(parcel.data()) != parcel.value().checksum()) {
+            throw WeftError.NODE_FAILED.because(
+                    "Rows were damaged on their way between two nodes; the statement can be retried", null);
+        }
+        List<Slice> pages = new ArrayList<>();
+        for (int length : parcel.value().lengths()) {
+            byte[] page = new byte[length];
+            parcel.data().get(page);
+            pages.add(Slices.wrappedBuffer(page));
+        }
+        return new Output(parcel.value().progress(), pages);
+    }
+
+    private static long checksum(ByteBuffer bytes) {
+        var checksum = new CRC32C();
+        checksum.update(bytes.slice());
+        return checksum.getValue();
+    }
+}
