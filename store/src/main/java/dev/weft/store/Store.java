@@ -39,6 +39,9 @@ import java.util.Map;
  * }</pre>
  */
 public interface Store extends AutoCloseable {
+    /** A read costs as much as reading all the units that it touches, since each has one checksum. */
+    int READ_UNIT_BYTES = 64 * 1024;
+
     /** Costs one commit. The purpose is for operators to read. */
     OpenLease openLease(String purpose);
 

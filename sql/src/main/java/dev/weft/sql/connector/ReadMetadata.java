@@ -33,6 +33,7 @@ import io.trino.spi.connector.SchemaTableName;
 import io.trino.spi.expression.ConnectorExpression;
 import io.trino.spi.expression.Variable;
 import io.trino.spi.predicate.TupleDomain;
+import io.trino.spi.statistics.ColumnStatistics;
 import io.trino.spi.statistics.Estimate;
 import io.trino.spi.statistics.TableStatistics;
 import java.util.ArrayList;
@@ -225,9 +226,12 @@ abstract class ReadMetadata implements ConnectorMetadata {
                 version.roots(),
                 scan.predicate().isAll() ? Optional.empty() : Optional.of(scan.files(version, TupleDomain.all())));
         TableStatistics.Builder statistics = TableStatistics.builder().setRowCount(Estimate.of(known.rows()));
-        definitions
-                .handles(version.definition())
-                .forEach(column -> statistics.setColumnStatistics(column, known.column(column.field(), column.type())));
+        definitions.handles(version.definition()).forEach(column -> {
+            ColumnStatistics figures = known.column(column.field(), column.type());
+            statistics.setColumnStatistics(column, figures);
+            // The stubs of old files are as large as their vectors.
+            column.stubs().ifPresent(stubs -> statistics.setColumnStatistics(stubs, figures));
+        });
         return statistics.build();
     }
 

@@ -1,6 +1,6 @@
 package dev.weft.sql.connector;
 
-import dev.weft.sql.table.FileFilter;
+import dev.weft.sql.parquet.VectorStubs;
 import dev.weft.sql.table.TableVersion;
 import dev.weft.sql.table.manifest.ColumnSummary;
 import dev.weft.sql.table.manifest.ManifestEntry;
@@ -9,7 +9,6 @@ import io.trino.spi.connector.ConnectorTableHandle;
 import io.trino.spi.connector.SchemaTableName;
 import io.trino.spi.predicate.TupleDomain;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -33,6 +32,8 @@ public record ScanHandle(
         boolean smallFilesOnly)
         implements ConnectorTableHandle {
     private static final long SMALL_FILE_BYTES = 32 << 20;
+    /** Stubs are small, but some of their vectors will be fetched. */
+    private static final int STUB_WORK_DIVISOR = 8;
 
     ScanHandle where(TupleDomain<WeftColumn> narrower) {
         return new ScanHandle(name, version, provider, narrower, fields, smallFilesOnly);
@@ -55,13 +56,16 @@ public record ScanHandle(
     /** About how many bytes it reads from a file: all of it, unless the columns that it wants are smaller. */
     long work(ManifestEntry file) {
         long size = file.ref().size();
-        return fields.map(wanted -> wanted.stream()
-                        .map(file.columns()::get)
-                        .filter(Objects::nonNull)
-                        .mapToLong(ColumnSummary::bytes)
-                        .sum())
+        return fields.map(wanted ->
+                        wanted.stream().mapToLong(field -> work(file, field)).sum())
                 .map(bytes -> Math.min(size, bytes + file.tree().rows()))
                 .orElse(size);
+    }
+
+    private static long work(ManifestEntry file, String field) {
+        Optional<String> vector = VectorStubs.vectorFieldOf(field);
+        ColumnSummary summary = file.columns().get(vector.orElse(field));
+        return summary == null ? 0 : summary.bytes() / (vector.isPresent() ? STUB_WORK_DIVISOR : 1);
     }
 
     /** Passes the files that the scan reads, and the manifests above them. */

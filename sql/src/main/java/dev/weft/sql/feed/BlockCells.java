@@ -1,5 +1,6 @@
 package dev.weft.sql.feed;
 
+import dev.weft.sql.parquet.VectorHash;
 import dev.weft.tensor.SplitMix;
 import dev.weft.trainer.feed.encoding.Cells;
 import dev.weft.trainer.feed.order.Hashes;
@@ -16,9 +17,6 @@ import java.util.function.ObjDoubleConsumer;
 
 /** Shows one of Trino's blocks to the encoding, without copying it. */
 final class BlockCells implements Cells {
-    private static final long NULL_HASH = 0x6A09_E667_F3BC_C908L;
-    private static final long ODD_MULTIPLIER = 0xD6E8_FEB8_6659_FD93L;
-
     private final Type type;
     private final Block block;
 
@@ -112,7 +110,7 @@ final class BlockCells implements Cells {
     @Override
     public long hash(int row) {
         if (block.isNull(row)) {
-            return NULL_HASH;
+            return VectorHash.OF_NULL;
         }
         if (type == scalar) {
             return form.hash(type, block, row);
@@ -130,30 +128,11 @@ final class BlockCells implements Cells {
         return sum[0];
     }
 
-    /** Takes 32 bits of each element, and two elements to a step, as this runs over every byte that is scanned. */
     private long vectorHash(int row) {
         int length = length(row);
-        int[] bits;
-        int start;
-        if (reals != null) {
-            bits = reals.getRawValues();
-            start = offset(row, 0) + reals.getRawValuesOffset();
-        } else {
-            bits = floatBits(row, length);
-            start = 0;
-        }
-        long hash = length;
-        int index = start;
-        for (int end = start + length - 1; index < end; index += 2) {
-            long pair = (long) canonical(bits[index]) << 32 | Integer.toUnsignedLong(canonical(bits[index + 1]));
-            hash = Long.rotateLeft((hash ^ pair) * ODD_MULTIPLIER, 29);
-        }
-        return length % 2 == 0 ? hash : Hashes.combine(hash, canonical(bits[index]));
-    }
-
-    /** One zero and one NaN, as for single values. */
-    private int canonical(int bits) {
-        return form == ScalarForm.SINGLE ? Float.floatToIntBits(Float.intBitsToFloat(bits) + 0f) : bits;
+        return reals != null
+                ? VectorHash.of(reals.getRawValues(), offset(row, 0) + reals.getRawValuesOffset(), length, true)
+                : VectorHash.of(floatBits(row, length), 0, length, form == ScalarForm.SINGLE);
     }
 
     private int[] floatBits(int row, int length) {
@@ -162,7 +141,7 @@ final class BlockCells implements Cells {
         int[] bits = new int[length];
         for (int element = 0; element < length; element++) {
             if (elements.isNull(start + element)) {
-                bits[element] = (int) NULL_HASH;
+                bits[element] = (int) VectorHash.OF_NULL;
             } else if (form == ScalarForm.SINGLE) {
                 bits[element] = (int) scalar.getLong(elements, start + element);
             } else {

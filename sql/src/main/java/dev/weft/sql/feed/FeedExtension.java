@@ -25,7 +25,7 @@ public final class FeedExtension implements Extension {
     public FeedExtension(ClusterNode node, Store store, Scorers scorers, Path nodeDirectory) {
         feeds = new ClusterFeeds(node, store, scorers, nodeDirectory.resolve("feed"), database);
         functions = List.of(
-                new ScanFunction(node.self().id(), feeds.scanner(), database::runningScan),
+                new ScanFunction(node.self().id(), store, feeds.scanner(), database::runningScan),
                 new TrainingBatchFunction(
                         store, feeds, name -> database.queries().type(name)));
     }

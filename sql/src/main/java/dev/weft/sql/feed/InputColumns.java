@@ -1,10 +1,12 @@
 package dev.weft.sql.feed;
 
+import dev.weft.sql.parquet.VectorStubs;
 import dev.weft.trainer.feed.encoding.Cells;
 import dev.weft.trainer.feed.encoding.Column;
 import dev.weft.trainer.feed.encoding.Column.Kind;
 import dev.weft.trainer.feed.encoding.Rows;
 import io.trino.spi.Page;
+import io.trino.spi.block.Block;
 import io.trino.spi.function.table.TableArgument;
 import io.trino.spi.type.ArrayType;
 import io.trino.spi.type.MapType;
@@ -12,6 +14,7 @@ import io.trino.spi.type.RowType;
 import io.trino.spi.type.Type;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
@@ -49,9 +52,18 @@ public record InputColumns(List<String> names, List<Type> types, List<Integer> p
     }
 
     public Rows rows(Page page) {
+        return rows(page, Map.of());
+    }
+
+    /** @param fetchers for the columns that came as stubs, by position */
+    Rows rows(Page page, Map<Integer, VectorStubs.Fetcher> fetchers) {
         List<Cells> cells = new ArrayList<>();
         for (int column = 0; column < types.size(); column++) {
-            cells.add(new BlockCells(types.get(column), page.getBlock(column)));
+            Block block = page.getBlock(column);
+            cells.add(
+                    fetchers.containsKey(column)
+                            ? new StubCells(block, fetchers.get(column))
+                            : new BlockCells(types.get(column), block));
         }
         return new Rows(page.getPositionCount(), cells);
     }

@@ -11,7 +11,10 @@ import dev.weft.cluster.base.Json;
 import dev.weft.sql.extension.Arguments;
 import dev.weft.sql.extension.Processors;
 import dev.weft.sql.extension.Rows;
+import dev.weft.sql.extension.SelectiveHandle;
 import dev.weft.sql.extension.TableFunction;
+import dev.weft.sql.parquet.VectorStubs;
+import dev.weft.store.Store;
 import dev.weft.trainer.feed.scan.Lane;
 import dev.weft.trainer.feed.scan.Scan;
 import dev.weft.trainer.feed.scan.Scanner;
@@ -32,9 +35,11 @@ import io.trino.spi.function.table.TableFunctionDataProcessor;
 import io.trino.spi.function.table.TableFunctionProcessorProvider;
 import io.trino.spi.function.table.TableFunctionProcessorState;
 import io.trino.spi.type.Type;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 
 /**
@@ -48,14 +53,24 @@ public final class ScanFunction extends AbstractConnectorTableFunction implement
     private static final String INPUT = "INPUT";
     private static final List<Type> RESULT_TYPES = List.of(VARCHAR, BIGINT);
 
-    /** @param scan as JSON */
-    public record Handle(String scan, InputColumns input) implements ConnectorTableFunctionHandle {}
+    /**
+     * @param scan as JSON
+     * @param stubs the positions of the columns that come as stubs
+     */
+    public record Handle(String scan, InputColumns input, boolean wantsStubs, Set<Integer> stubs)
+            implements SelectiveHandle {
+        @Override
+        public Handle takingStubs(Set<Integer> columns) {
+            return new Handle(scan, input, wantsStubs, columns);
+        }
+    }
 
+    private final Store store;
     private final String nodeId;
     private final Scanner scanner;
     private final Function<String, Optional<Scan>> runningScans;
 
-    ScanFunction(String nodeId, Scanner scanner, Function<String, Optional<Scan>> runningScans) {
+    ScanFunction(String nodeId, Store store, Scanner scanner, Function<String, Optional<Scan>> runningScans) {
         super(
                 SCHEMA,
                 NAME,
@@ -67,6 +82,7 @@ public final class ScanFunction extends AbstractConnectorTableFunction implement
                                 .build()),
                 new DescribedTable(Descriptor.descriptor(List.of("node", "row_count"), RESULT_TYPES)),
                 "Hands a source to the feed; for internal use");
+        this.store = store;
         this.nodeId = nodeId;
         this.scanner = scanner;
         this.runningScans = runningScans;
@@ -85,7 +101,7 @@ public final class ScanFunction extends AbstractConnectorTableFunction implement
                 (TableArgument) arguments.get(INPUT), scan.task().columns()));
         return TableFunctionAnalysis.builder()
                 .requiredColumns(INPUT, input.positions())
-                .handle(new Handle(Json.write(scan), input))
+                .handle(new Handle(Json.write(scan), input, scan.task().encodesFewRows(), Set.of()))
                 .build();
     }
 
@@ -98,17 +114,19 @@ public final class ScanFunction extends AbstractConnectorTableFunction implement
     public TableFunctionProcessorProvider processors(ConnectorTableFunctionHandle handle) {
         InputColumns input = ((Handle) handle).input();
         Scan scan = Json.read(((Handle) handle).scan(), Scan.class);
-        return Processors.streaming(() ->
-                new Processor(input, UserErrors.reported(() -> scanner.open(scan, input.columns()))));
+        return Processors.streaming(() -> new Processor(
+                input, ((Handle) handle).stubs(), UserErrors.reported(() -> scanner.open(scan, input.columns()))));
     }
 
     private final class Processor implements TableFunctionDataProcessor {
         private final InputColumns columns;
+        private final Map<Integer, VectorStubs.Fetcher> fetchers = new HashMap<>();
         private final Lane lane;
         private long rows;
         private boolean reported;
 
-        Processor(InputColumns columns, Lane lane) {
+        Processor(InputColumns columns, Set<Integer> stubs, Lane lane) {
+            stubs.forEach(column -> fetchers.put(column, new VectorStubs.Fetcher(store::read)));
             this.columns = columns;
             this.lane = lane;
         }
@@ -120,7 +138,7 @@ public final class ScanFunction extends AbstractConnectorTableFunction implement
         }
 
         private TableFunctionProcessorState add(Page page) {
-            lane.add(columns.rows(page));
+            lane.add(columns.rows(page, fetchers));
             rows += page.getPositionCount();
             return usedInput();
         }

@@ -36,6 +36,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.io.MessageColumnIO;
 import org.apache.parquet.io.PrimitiveColumnIO;
@@ -64,6 +66,7 @@ public final class DataFileReader implements ConnectorPageSource {
     private final MemoryContext accounting;
     private final ParquetDataSource source;
     private final ParquetReader reader;
+    private long vectorRowBytes;
     private long completedRows;
     private boolean finished;
 
@@ -89,13 +92,14 @@ public final class DataFileReader implements ConnectorPageSource {
             MessageType requested = new MessageType(
                     schema.getName(),
                     columns.stream()
-                            .map(FileColumn::field)
+                            .flatMap(DataFileReader::fieldsOf)
                             .distinct()
                             .filter(schema::containsField)
                             .map(schema::getType)
                             .toList());
             List<RowGroupInfo> groups = rowGroups(footer, requested, start, length, predicate);
-            List<Column> stored = planOutputs(file, columns, ParquetTypeUtils.getColumnIO(schema, requested), groups);
+            List<Column> stored =
+                    planOutputs(bytes, file, columns, ParquetTypeUtils.getColumnIO(schema, requested), groups);
             reader = new ParquetReader(
                     Optional.ofNullable(footer.getFileMetaData().getCreatedBy()),
                     stored,
@@ -115,35 +119,74 @@ public final class DataFileReader implements ConnectorPageSource {
         }
     }
 
+    private static Stream<String> fieldsOf(FileColumn column) {
+        FileColumn stored = storedAs(column);
+        return stored.equals(column)
+                ? Stream.of(column.field())
+                : Stream.of(stored.field(), VectorStubs.hashesOf(stored).field());
+    }
+
+    /** For stubs that is their vector, and for any other column itself. */
+    private static FileColumn storedAs(FileColumn column) {
+        return VectorStubs.vectorFieldOf(column.field())
+                .map(field -> new FileColumn(field, VectorPages.TYPE))
+                .orElse(column);
+    }
+
     /** Decides where each output comes from, and returns the columns that must be read for them. */
     private List<Column> planOutputs(
-            FileRef file, List<FileColumn> columns, MessageColumnIO available, List<RowGroupInfo> groups) {
+            Bytes bytes, FileRef file, List<FileColumn> columns, MessageColumnIO available, List<RowGroupInfo> groups) {
         List<Column> stored = new ArrayList<>();
         for (FileColumn column : columns) {
+            FileColumn origin = storedAs(column);
             if (column.equals(ROW_ID)) {
                 Block name = TypeUtils.writeNativeValue(VARCHAR, Slices.utf8Slice(file.toString()));
-                outputs.add(page -> RowBlock.fromFieldBlocks(page.getPositionCount(), new Block[] {
-                    RunLengthEncodedBlock.create(name, page.getPositionCount()),
-                    page.getBlock(page.getChannelCount() - 1)
-                }));
-            } else if (available.getChild(column.field()) == null) {
+                outputs.add(page -> RowBlock.fromFieldBlocks(
+                        page.getPositionCount(),
+                        new Block[] {RunLengthEncodedBlock.create(name, page.getPositionCount()), rowNumbers(page)}));
+            } else if (available.getChild(origin.field()) == null) {
                 // The column was added after the file was written.
                 outputs.add(page -> RunLengthEncodedBlock.create(column.type(), null, page.getPositionCount()));
-            } else if (column.type().equals(VectorPages.TYPE)) {
-                var vector = new VectorColumn(source, elementsOf(column, available), groups, memory);
+            } else if (origin.isVector()) {
+                var vector = new VectorColumn(
+                        source, file, new PageWindow(bytes), elementsOf(origin, available), groups, memory);
                 vectors.add(vector);
-                outputs.add(page -> vector.read(page.getBlock(page.getChannelCount() - 1)));
+                outputs.add(column.isVector() ? values(vector) : stubs(vector, origin, available, stored));
             } else {
-                StoredType type = new StoredType(column.type());
-                int channel = stored.size();
-                stored.add(new Column(
-                        column.field(),
-                        ParquetTypeUtils.constructField(type.stored(), available.getChild(column.field()))
-                                .orElseThrow()));
-                outputs.add(page -> type.decode(page.getBlock(channel)));
+                outputs.add(readByTrino(column, available, stored));
             }
         }
         return stored;
+    }
+
+    private Function<SourcePage, Block> values(VectorColumn vector) {
+        vectorRowBytes += vector.rowBytesMax();
+        return page -> vector.read(rowNumbers(page));
+    }
+
+    private Function<SourcePage, Block> stubs(
+            VectorColumn vector, FileColumn origin, MessageColumnIO available, List<Column> stored) {
+        FileColumn hashColumn = VectorStubs.hashesOf(origin);
+        if (available.getChild(hashColumn.field()) == null) {
+            return values(vector).andThen(VectorStubs::holding);
+        }
+        Function<SourcePage, Block> hashes = readByTrino(hashColumn, available, stored);
+        return page -> vector.stubs(rowNumbers(page), hashes.apply(page));
+    }
+
+    private static Function<SourcePage, Block> readByTrino(
+            FileColumn column, MessageColumnIO available, List<Column> stored) {
+        StoredType type = new StoredType(column.type());
+        int channel = stored.size();
+        stored.add(new Column(
+                column.field(),
+                ParquetTypeUtils.constructField(type.stored(), available.getChild(column.field()))
+                        .orElseThrow()));
+        return page -> type.decode(page.getBlock(channel));
+    }
+
+    private static Block rowNumbers(SourcePage page) {
+        return page.getBlock(page.getChannelCount() - 1);
     }
 
     private static ColumnDescriptor elementsOf(FileColumn column, MessageColumnIO available) {
@@ -156,8 +199,7 @@ public final class DataFileReader implements ConnectorPageSource {
 
     /** Trino sizes pages by the columns that it reads itself, which leaves the vectors out. */
     private ParquetReaderOptions options() {
-        long rowBytes = vectors.stream().mapToLong(VectorColumn::rowBytesMax).sum();
-        int rows = Math.clamp(VECTOR_PAGE_BYTES / Math.max(1, rowBytes), 1, OPTIONS.getMaxReadBlockRowCount());
+        int rows = Math.clamp(VECTOR_PAGE_BYTES / Math.max(1, vectorRowBytes), 1, OPTIONS.getMaxReadBlockRowCount());
         return ParquetReaderOptions.builder(OPTIONS)
                 .withMaxReadBlockRowCount(rows)
                 .build();
@@ -193,7 +235,7 @@ public final class DataFileReader implements ConnectorPageSource {
                 close();
                 return null;
             }
-            accounting.setBytes(memory.getBytes());
+            accounting.setBytes(memory.getBytes() + ofWindows(PageWindow::heapBytes));
             completedRows += page.getPositionCount();
             return new MappedPage(page, outputs);
         } catch (IOException e) {
@@ -208,7 +250,11 @@ public final class DataFileReader implements ConnectorPageSource {
 
     @Override
     public long getCompletedBytes() {
-        return source.getReadBytes();
+        return source.getReadBytes() + ofWindows(PageWindow::bytesRead);
+    }
+
+    private long ofWindows(ToLongFunction<PageWindow> figure) {
+        return vectors.stream().map(VectorColumn::window).mapToLong(figure).sum();
     }
 
     @Override

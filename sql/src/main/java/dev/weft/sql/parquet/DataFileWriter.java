@@ -2,31 +2,16 @@ package dev.weft.sql.parquet;
 
 import dev.weft.store.FileRef;
 import dev.weft.store.FileWriter;
-import io.airlift.units.DataSize;
-import io.trino.parquet.writer.ParquetSchemaConverter;
-import io.trino.parquet.writer.ParquetWriter;
-import io.trino.parquet.writer.ParquetWriterOptions;
 import io.trino.spi.Page;
-import io.trino.spi.block.Block;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
-import org.apache.parquet.format.CompressionCodec;
 
 /** Writes one Parquet file. */
 public final class DataFileWriter implements AutoCloseable {
-    /** A lookup decodes a whole row group, and a small node must hold several at once. */
-    private static final ParquetWriterOptions OPTIONS = ParquetWriterOptions.builder()
-            .setMaxBlockSize(DataSize.of(16, DataSize.Unit.MEGABYTE))
-            .setMaxRowGroupRowCount(131_072)
-            .build();
-
-    private final List<StoredType> types;
     private final Destination destination;
-    private final ParquetWriter writer;
+    private final Encoder encoder;
     private long sizeIfComplete = Long.MAX_VALUE;
     private FileWriter file;
 
@@ -37,48 +22,37 @@ public final class DataFileWriter implements AutoCloseable {
     }
 
     public DataFileWriter(List<FileColumn> columns, Destination destination) {
-        this.types =
-                columns.stream().map(column -> new StoredType(column.type())).toList();
         this.destination = destination;
-        ParquetSchemaConverter schema = new ParquetSchemaConverter(
-                types.stream().map(StoredType::stored).toList(),
-                columns.stream().map(FileColumn::field).toList(),
-                false,
-                false);
-        this.writer = new ParquetWriter(
-                new Output(),
-                schema.getMessageType(),
-                schema.getPrimitiveTypes(),
-                OPTIONS,
-                CompressionCodec.SNAPPY,
-                "weft",
-                Optional.empty(),
-                Optional.empty());
+        try {
+            encoder = columns.stream().anyMatch(FileColumn::isVector)
+                    ? new VectorEncoder(columns, new Output())
+                    : new GeneralEncoder(columns, Encoder.GROUP_BYTES, new Output());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     public void write(Page page) {
-        Block[] blocks = new Block[types.size()];
-        Arrays.setAll(blocks, channel -> types.get(channel).encode(page.getBlock(channel)));
         try {
-            writer.write(new Page(page.getPositionCount(), blocks));
+            encoder.write(page);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
     public long writtenBytes() {
-        return writer.getEstimatedWrittenBytes();
+        return encoder.writtenBytes();
     }
 
     public long heapBytes() {
-        return writer.getRetainedBytes();
+        return encoder.heapBytes();
     }
 
     /** Returns once every copy is synced. */
     public FileRef finish() {
         sizeIfComplete = writtenBytes();
         try {
-            writer.close();
+            encoder.finish();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -2,56 +2,49 @@ package dev.weft.sql.parquet;
 
 import static io.trino.spi.type.BigintType.BIGINT;
 
-import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.primitives.Longs;
+import dev.weft.store.FileRef;
 import io.trino.memory.context.AggregatedMemoryContext;
-import io.trino.parquet.DiskRange;
 import io.trino.parquet.ParquetCorruptionException;
 import io.trino.parquet.ParquetDataSource;
 import io.trino.parquet.metadata.ColumnChunkMetadata;
-import io.trino.parquet.reader.ChunkedInputStream;
-import io.trino.parquet.reader.PageReader;
 import io.trino.parquet.reader.RowGroupInfo;
 import io.trino.spi.block.Block;
 import io.trino.spi.block.BlockBuilder;
 import java.io.UncheckedIOException;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Optional;
 import org.apache.parquet.column.ColumnDescriptor;
 
 /** Reads an {@code ARRAY(REAL)} column by row number, beside Trino's reader of the other columns. */
 final class VectorColumn implements AutoCloseable {
-    private record Decoded(long firstRow, Block rows) {
-        long endRow() {
-            return firstRow + rows.getPositionCount();
-        }
-    }
-
     private final ParquetDataSource source;
+    private final FileRef file;
+    private final PageWindow window;
     private final ColumnDescriptor column;
     private final Iterator<RowGroupInfo> groups;
     private final AggregatedMemoryContext memory;
     private final long rowBytesMax;
-
-    private final Deque<Decoded> decoded = new ArrayDeque<>();
-    private ChunkedInputStream chunk;
-    private VectorPages pages;
-    private long nextRow;
+    private VectorChunk chunk;
     private long groupEndRow;
 
     VectorColumn(
             ParquetDataSource source,
+            FileRef file,
+            PageWindow window,
             ColumnDescriptor column,
             List<RowGroupInfo> groups,
             AggregatedMemoryContext memory) {
         this.source = source;
+        this.file = file;
+        this.window = window;
         this.column = column;
         this.groups = groups.iterator();
         this.memory = memory;
         rowBytesMax = groups.stream()
-                .mapToLong(group -> chunkOf(group, column).getValueCount()
+                .mapToLong(group -> metadataOf(group, column).getValueCount()
                         * Float.BYTES
                         / Math.max(1, group.prunedBlockMetadata().getRowCount()))
                 .max()
@@ -63,88 +56,70 @@ final class VectorColumn implements AutoCloseable {
         return rowBytesMax;
     }
 
+    PageWindow window() {
+        return window;
+    }
+
     /**
      * @param rowNumbers places in the file, in any order and all in one row group. None may come before all of those that
      *     were asked for last
      */
     Block read(Block rowNumbers) {
-        int count = rowNumbers.getPositionCount();
-        if (count == 0) {
-            return VectorPages.TYPE.createBlockBuilder(null, 0).build();
+        long[] rows = longsOf(rowNumbers);
+        List<Block> runs = new ArrayList<>();
+        if (rows.length > 0) {
+            long lowest = Longs.min(rows);
+            chunkOf(lowest).skipTo(lowest);
         }
-        long[] rows = new long[count];
-        long lowest = Long.MAX_VALUE;
-        long highest = 0;
-        boolean consecutive = true;
-        for (int index = 0; index < count; index++) {
-            rows[index] = BIGINT.getLong(rowNumbers, index);
-            lowest = Math.min(lowest, rows[index]);
-            highest = Math.max(highest, rows[index]);
-            consecutive &= rows[index] == rows[0] + index;
-        }
-        decode(lowest, highest);
-        Decoded first = decoded.getFirst();
-        if (consecutive && highest < first.endRow()) {
-            return first.rows().getRegion((int) (lowest - first.firstRow()), count);
-        }
-        return gather(rows);
-    }
-
-    private Block gather(long[] rows) {
-        Block sample = decoded.getFirst().rows();
-        BlockBuilder out = VectorPages.TYPE.createBlockBuilder(
-                null, rows.length, (int) (sample.getSizeInBytes() / sample.getPositionCount()));
-        for (int index = 0; index < rows.length; ) {
-            Decoded page = pageOf(rows[index]);
-            int run = 1;
+        for (int index = 0, run; index < rows.length; index += run) {
+            VectorChunk.Decoded page = chunk.pageOf(rows[index]);
+            run = 1;
             while (index + run < rows.length
                     && rows[index + run] == rows[index] + run
-                    && rows[index + run] < page.endRow()) {
+                    && page.holds(rows[index] + run)) {
                 run++;
             }
-            out.appendBlockRange(page.rows(), (int) (rows[index] - page.firstRow()), run);
-            index += run;
+            runs.add(page.rows().getRegion((int) (rows[index] - page.firstRow()), run));
         }
+        return runs.size() == 1 ? runs.getFirst() : joined(runs, rows.length);
+    }
+
+    /** The rows' {@link VectorStubs}, in a file that stores their hashes. */
+    Block stubs(Block rowNumbers, Block hashes) {
+        long[] rows = longsOf(rowNumbers);
+        return rows.length == 0
+                ? VectorStubs.holding(read(rowNumbers))
+                : VectorStubs.pointingInto((IndexedChunk) chunkOf(rows[0]), rows, hashes);
+    }
+
+    private static long[] longsOf(Block block) {
+        long[] values = new long[block.getPositionCount()];
+        Arrays.setAll(values, index -> BIGINT.getLong(block, index));
+        return values;
+    }
+
+    private Block joined(List<Block> runs, int rows) {
+        BlockBuilder out = VectorPages.TYPE.createBlockBuilder(null, rows, (int) rowBytesMax);
+        runs.forEach(run -> out.appendBlockRange(run, 0, run.getPositionCount()));
         return out.build();
     }
 
-    private Decoded pageOf(long row) {
-        return decoded.stream()
-                .filter(page -> page.firstRow() <= row && row < page.endRow())
-                .findFirst()
-                .orElseThrow();
-    }
-
-    private void decode(long lowest, long highest) {
-        decoded.removeIf(page -> page.endRow() <= lowest);
-        if (lowest >= groupEndRow) {
-            openGroupOf(lowest);
-        }
-        while (nextRow <= highest) {
-            Decoded page = new Decoded(nextRow, pages.next());
-            nextRow = page.endRow();
-            if (nextRow > lowest) {
-                decoded.add(page);
+    private VectorChunk chunkOf(long row) {
+        while (groupEndRow <= row) {
+            RowGroupInfo group = groups.next();
+            groupEndRow = group.fileRowOffset() + group.prunedBlockMetadata().getRowCount();
+            if (row < groupEndRow) {
+                close();
+                ColumnChunkMetadata metadata = metadataOf(group, column);
+                chunk = metadata.getOffsetIndexReference() == null
+                        ? new SequentialChunk(source, column, metadata, group.fileRowOffset(), memory)
+                        : new IndexedChunk(source, file, metadata, group.fileRowOffset(), window);
             }
         }
+        return chunk;
     }
 
-    private void openGroupOf(long row) {
-        RowGroupInfo group;
-        do {
-            group = groups.next();
-            nextRow = group.fileRowOffset();
-            groupEndRow = nextRow + group.prunedBlockMetadata().getRowCount();
-        } while (groupEndRow <= row);
-        close();
-        ColumnChunkMetadata metadata = chunkOf(group, column);
-        var range = ImmutableListMultimap.of(column, new DiskRange(metadata.getStartingPos(), metadata.getTotalSize()));
-        chunk = source.planRead(range, memory).get(column);
-        pages = new VectorPages(PageReader.createPageReader(
-                source.getId(), chunk, metadata, column, null, Optional.empty(), Optional.empty(), Integer.MAX_VALUE));
-    }
-
-    private static ColumnChunkMetadata chunkOf(RowGroupInfo group, ColumnDescriptor column) {
+    private static ColumnChunkMetadata metadataOf(RowGroupInfo group, ColumnDescriptor column) {
         try {
             return group.prunedBlockMetadata().getColumnChunkMetaData(column);
         } catch (ParquetCorruptionException e) {

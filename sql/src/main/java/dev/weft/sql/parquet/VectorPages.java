@@ -3,6 +3,7 @@ package dev.weft.sql.parquet;
 import static io.trino.parquet.ParquetReaderUtils.readUleb128Int;
 import static io.trino.spi.type.RealType.REAL;
 
+import io.airlift.slice.Slice;
 import io.trino.parquet.DataPage;
 import io.trino.parquet.DataPageV1;
 import io.trino.parquet.DictionaryPage;
@@ -28,9 +29,11 @@ import java.util.stream.IntStream;
 final class VectorPages {
     static final ArrayType TYPE = new ArrayType(REAL);
 
-    private static final int NULL_ARRAY = 0;
-    private static final int NULL_ELEMENT = 2;
-    private static final int PRESENT = 3;
+    static final int NULL_ARRAY = 0;
+    static final int EMPTY_ARRAY = 1;
+    static final int NULL_ELEMENT = 2;
+    static final int PRESENT = 3;
+
     private static final int REPETITION_BITS = 1;
     private static final int DEFINITION_BITS = 2;
 
@@ -52,17 +55,25 @@ final class VectorPages {
         if (!(next instanceof DataPageV1 page)) {
             throw malformed();
         }
-        int count = page.getValueCount();
-        var input = new SimpleSliceInputStream(page.getSlice());
+        return decode(page.getSlice(), page.getValueCount(), page.getValueEncoding(), dictionary);
+    }
+
+    /** @param count the page's number of levels */
+    static Block decodePlain(Slice content, int count) {
+        return decode(content, count, ParquetEncoding.PLAIN, new int[0]);
+    }
+
+    private static Block decode(Slice content, int count, ParquetEncoding encoding, int[] dictionary) {
+        var input = new SimpleSliceInputStream(content);
         int[] starts = rowStarts(levels(input), count);
         int[] definitions = definitionsUnlessAllPresent(levels(input), count);
         if (definitions == null) {
-            Block elements = new IntArrayBlock(count, Optional.empty(), values(page.getValueEncoding(), input, count));
+            Block elements = new IntArrayBlock(count, Optional.empty(), values(encoding, dictionary, input, count));
             return ArrayBlock.fromElementBlock(starts.length - 1, Optional.empty(), starts, elements);
         }
         int present = (int)
                 Arrays.stream(definitions).filter(level -> level == PRESENT).count();
-        return withGaps(starts, definitions, values(page.getValueEncoding(), input, present));
+        return withGaps(starts, definitions, values(encoding, dictionary, input, present));
     }
 
     /** Where each row's levels begin, and then where the last row's end. */
@@ -94,7 +105,7 @@ final class VectorPages {
         return definitions[0];
     }
 
-    private int[] values(ParquetEncoding encoding, SimpleSliceInputStream input, int count) {
+    private static int[] values(ParquetEncoding encoding, int[] dictionary, SimpleSliceInputStream input, int count) {
         int[] values = new int[count];
         if (count == 0) {
             return values;

@@ -2,6 +2,7 @@ package dev.weft.store.disk;
 
 import dev.weft.store.FileId;
 import dev.weft.store.FileRef;
+import dev.weft.store.Store;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
@@ -13,7 +14,7 @@ import java.util.zip.CRC32C;
  * file's id and the chunk's index too, so a chunk that is intact but in the wrong place does not pass.
  */
 final class CopyFormat {
-    static final int CHUNK_BYTES = 64 * 1024;
+    static final int CHUNK_BYTES = Store.READ_UNIT_BYTES;
     static final int VERSION = 0x57_46_54_01;
 
     /** Bounds the native buffer through which the JDK passes heap memory, and keeps it in the processor's cache. */

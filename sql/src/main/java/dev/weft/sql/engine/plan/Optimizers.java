@@ -40,7 +40,8 @@ public final class Optimizers implements PlanOptimizersFactory {
                         new WhenRepeatable(new RefuseChance()),
                         new WhenRepeatable(new MakeAggregatesExact(metadata)),
                         new WhenRepeatable(new SortHistograms(metadata)),
-                        new SplitTableFunctions()));
+                        new SplitTableFunctions(),
+                        new PassStubs()));
         optimizers.add(admission);
         all = List.copyOf(optimizers);
     }

@@ -23,6 +23,11 @@ public record Scan(String id, Task task) {
     public sealed interface Task {
         /** The names of the columns to read, in the order in which the rows must have them. */
         List<String> columns();
+
+        /** Whether it needs only the hashes of most rows. */
+        default boolean encodesFewRows() {
+            return false;
+        }
     }
 
     /** Profiles the columns. */
@@ -35,6 +40,11 @@ public record Scan(String id, Task task) {
 
     /** Counts the copies of some rows, given by their hashes in ascending order. */
     public record Count(Encoding encoding, long[] suspects) implements Task {
+        @Override
+        public boolean encodesFewRows() {
+            return true;
+        }
+
         @Override
         public List<String> columns() {
             return encoding.columns();
@@ -56,6 +66,14 @@ public record Scan(String id, Task task) {
             double censusRate,
             long rowsMax)
             implements Task {
+        /** Where a larger share of the rows is drawn, nearly every page has one of them. */
+        private static final int FEW_IS_ONE_IN = 8;
+
+        @Override
+        public boolean encodesFewRows() {
+            return payload == Payload.ID || window.size() <= shuffle.segments() / FEW_IS_ONE_IN;
+        }
+
         @Override
         public List<String> columns() {
             return encoding.columns();
