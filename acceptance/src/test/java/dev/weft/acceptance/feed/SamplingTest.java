@@ -66,6 +66,29 @@ final class SamplingTest {
         assertThat(fingerprint("in_two_runs")).isEqualTo(fingerprint("in_one_run"));
     }
 
+    /** A vector that passes through a function cannot be drawn by its stored hash. */
+    @Test
+    void drawingVectorsByTheirStoredHashesChangesNoBit() {
+        sql.execute("CREATE TABLE signals AS SELECT id, label FROM events WHERE id BETWEEN 1 AND 3000");
+        sql.execute("ALTER TABLE signals ADD COLUMN signal ARRAY(REAL)");
+        sql.execute("""
+                INSERT INTO signals SELECT id, label,
+                    if(id % 11 = 1, NULL, CAST(ARRAY[x, nullif(id % 7, 2), x * x] AS ARRAY(REAL)))
+                FROM events WHERE id NOT BETWEEN 1 AND 3000
+                """);
+        String source = """
+                SELECT id, %s AS signal, label FROM (
+                    SELECT id, signal, s.label FROM signals s JOIN (VALUES 0, 1, 2, 3) known(label) ON known.label = s.label WHERE id %% 100 <> 5
+                    UNION ALL
+                    SELECT -n, signal, coalesce(label, 0) FROM TABLE(sequence(1, 90000)) numbers(n) LEFT JOIN signals ON id = n)
+                """;
+        create("by_stubs", source.formatted("signal"));
+        create("by_values", source.formatted("slice(signal, 1, 3)"));
+        sql.execute("TRAIN MODEL by_stubs FOR 5 ITERATIONS");
+        sql.execute("TRAIN MODEL by_values FOR 5 ITERATIONS");
+        assertThat(fingerprint("by_stubs")).isEqualTo(fingerprint("by_values"));
+    }
+
     @Test
     void aRunSeesOneSnapshotAndTheNextRunSeesAppends() {
         sql.execute("CREATE TABLE growing AS SELECT * FROM events WHERE id BETWEEN 1 AND 4500");
