@@ -1,6 +1,7 @@
 package dev.weft.sql.connector;
 
 import dev.weft.sql.parquet.VectorStubs;
+import dev.weft.sql.table.FileFilter;
 import dev.weft.sql.table.TableVersion;
 import dev.weft.sql.table.manifest.ColumnSummary;
 import dev.weft.sql.table.manifest.ManifestEntry;
