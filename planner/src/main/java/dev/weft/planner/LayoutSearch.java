@@ -1,7 +1,8 @@
 package dev.weft.planner;
 
+import dev.weft.planner.Pricing.Means;
 import dev.weft.planner.cost.Estimate;
-import dev.weft.planner.cost.Estimator;
+import dev.weft.planner.cost.NodeLoad;
 import dev.weft.planner.frame.Frame;
 import dev.weft.planner.layout.Costs;
 import dev.weft.planner.layout.Geometry;
@@ -10,11 +11,10 @@ import dev.weft.planner.layout.Layout;
 import dev.weft.planner.layout.Lineup;
 import dev.weft.planner.layout.Machine;
 import dev.weft.planner.layout.Stages;
+import dev.weft.planner.layout.Thrift;
 import dev.weft.planner.layout.Tiler;
 import dev.weft.planner.layout.Tiler.Share;
 import dev.weft.planner.layout.Workload;
-import dev.weft.planner.schedule.Schedule;
-import dev.weft.planner.schedule.Scheduler;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -22,6 +22,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Tries a few arrangements of the nodes, prices each by its real schedule, and evens out the best. */
@@ -29,6 +30,7 @@ final class LayoutSearch {
     private static final int PIECE_WIDTH = 1024;
     private static final List<Integer> MICRO_BATCHES = List.of(64, 96, 128, 256, 512);
     private static final int MICRO_BATCH_DEFAULT = 128;
+    private static final int SHRINKING_ROUNDS_MAX = 6;
     private static final int BALANCING_ROUNDS_MAX = 8;
 
     /** Planning stops improving once it has priced about this many tasks and operators. */
@@ -42,7 +44,7 @@ final class LayoutSearch {
 
     private record Arrangement(Strategy strategy, int nodes, int replicas, double snap) {}
 
-    private record Trial(Arrangement arrangement, double[] shares, Plan plan, List<Schedule> schedules) {}
+    private record Trial(Arrangement arrangement, double[] shares, Means means, Pricing pricing, Plan plan) {}
 
     private final Workload workload;
     private final List<Frame> iteration;
@@ -51,15 +53,21 @@ final class LayoutSearch {
     private final Costs costs;
     private final Optional<Lineup> previous;
     private final List<Integer> fastestFirst;
+    private final boolean hasEqualBudgets;
     private long effort;
-    private long neededBytes;
+    private boolean wasShort;
+    private long neededBytes = Long.MAX_VALUE;
 
-    /** @param previous nodes that are to keep their places in line, and change only their shares */
+    /**
+     * @param usable the machines that it may choose from
+     * @param previous nodes that are to keep their places in line, and change only their shares
+     */
     LayoutSearch(
             Workload workload,
             List<Frame> iteration,
             Geometry geometry,
             List<Machine> machines,
+            List<Integer> usable,
             Costs costs,
             Optional<Lineup> previous) {
         this.workload = workload;
@@ -68,38 +76,109 @@ final class LayoutSearch {
         this.machines = machines;
         this.costs = costs;
         this.previous = previous;
-        this.fastestFirst = IntStream.range(0, machines.size())
-                .boxed()
-                .sorted(Comparator.comparingDouble(index -> -machines.get(index).totalFlops()))
+        this.fastestFirst = usable.stream()
+                .sorted(Comparator.<Integer>comparingDouble(
+                        index -> -machines.get(index).totalFlops()))
                 .toList();
-        this.neededBytes = 2 * workload.stateBytes();
+        this.hasEqualBudgets = usable.stream()
+                        .map(index -> machines.get(index).memoryBytes())
+                        .distinct()
+                        .count()
+                == 1;
     }
 
-    Plan best() {
-        for (boolean frugal : List.of(false, true)) {
-            List<Trial> trials = new ArrayList<>();
-            for (Arrangement arrangement : arrangements()) {
-                if (mayFit(arrangement, frugal) && (trials.isEmpty() || effort < EFFORT_MAX / 2)) {
-                    Trial trial = attempt(arrangement, speeds(arrangement), frugal);
-                    if (fits(trial.plan())) {
-                        trials.add(trial);
+    /** Empty if nothing fits. */
+    Optional<Plan> best() {
+        List<Trial> roomy = new ArrayList<>();
+        for (Arrangement arrangement : arrangements()) {
+            if (mayFit(arrangement, 2 * workload.stateBytes())
+                    && (fitting(roomy).isEmpty() || effort < EFFORT_MAX / 2)) {
+                roomy.add(attempt(arrangement, speeds(arrangement), Means.NONE));
+            }
+        }
+        List<Trial> trials = fitting(roomy);
+        wasShort = roomy.stream()
+                .min(Comparator.comparingDouble(trial -> trial.plan().seconds()))
+                .filter(fastest -> fits(fastest.plan()))
+                .isEmpty();
+        if (wasShort) {
+            effort = 0;
+            roomy.stream()
+                    .filter(trial -> !fits(trial.plan()))
+                    .forEach(trial -> withinBudgets(trial).ifPresent(trials::add));
+            addThrifty(trials);
+        }
+        return trials.isEmpty() ? Optional.empty() : Optional.of(refine(trials));
+    }
+
+    /** Whether the fastest arrangement did not fit as it was. */
+    boolean wasShort() {
+        return wasShort;
+    }
+
+    /** What the most sparing plan that was tried would need, on all nodes together. */
+    long neededBytes() {
+        return neededBytes == Long.MAX_VALUE ? 2 * workload.heavyBytes() : neededBytes;
+    }
+
+    /** The disk is not considered if a plan fits without giving anything up. */
+    private void addThrifty(List<Trial> trials) {
+        boolean spills = trials.isEmpty();
+        for (Arrangement arrangement : arrangements()) {
+            if (mayFit(arrangement, workload.heavyBytes()) && (trials.isEmpty() || effort < EFFORT_MAX / 2)) {
+                for (boolean repacks : List.of(false, true)) {
+                    Trial trial = attempt(arrangement, speeds(arrangement), new Means(true, repacks, spills));
+                    withinBudgets(trial).ifPresent(trials::add);
+                    if (arrangement.replicas() == 1) {
+                        long needed = trial.plan().estimate().maxMemoryBytes() * arrangement.nodes();
+                        neededBytes = Math.min(neededBytes, needed);
                     }
                 }
             }
-            if (!trials.isEmpty()) {
-                return refine(trials);
-            }
         }
-        long offered = machines.stream().mapToLong(Machine::memoryBytes).sum();
-        throw new ModelTooLargeException(
-                workload.stateBytes(), Math.max(neededBytes, offered + offered / 10), machines.size(), offered);
+    }
+
+    /** Takes work from the nodes that are too full, for as long as the others have room for it. */
+    private Optional<Trial> withinBudgets(Trial first) {
+        Trial trial = first;
+        for (int round = 0; round < SHRINKING_ROUNDS_MAX && !fits(trial.plan()) && hasRoom(trial.plan()); round++) {
+            double[] shares = trial.shares().clone();
+            for (int part = 0; part < shares.length; part++) {
+                double fullness = fullness(trial, part);
+                // Activations shrink only with a tile's edges, so a share must fall by more than the excess.
+                shares[part] *= fullness > 1 ? 0.95 * Math.pow(fullness, -1.5) : 1;
+            }
+            trial = attempt(trial.arrangement(), shares, trial.means());
+        }
+        return Optional.of(trial).filter(last -> fits(last.plan()));
+    }
+
+    private boolean hasRoom(Plan plan) {
+        return IntStream.range(0, plan.layout().nodeCount()).anyMatch(node -> plan.fullness(node, machines) < 1)
+                && plan.estimate().nodes().stream()
+                                .mapToLong(NodeLoad::memoryBytes)
+                                .sum()
+                        < (hasEqualBudgets ? 1 : 2) * budgetOf(plan.layout().machines());
+    }
+
+    /** Of the fullest node that plays a part. */
+    private double fullness(Trial trial, int part) {
+        Layout layout = trial.plan().layout();
+        return IntStream.range(0, layout.replicas())
+                .mapToDouble(replica -> trial.plan().fullness(layout.twin(part, replica), machines))
+                .max()
+                .orElseThrow();
+    }
+
+    private List<Trial> fitting(List<Trial> trials) {
+        return trials.stream().filter(trial -> fits(trial.plan())).collect(Collectors.toCollection(ArrayList::new));
     }
 
     private Plan refine(List<Trial> trials) {
         List<Trial> allBusy = trials.stream().filter(LayoutSearch::keepsAllBusy).toList();
         boolean mustUseAll = geometry.nodes() > 0 && !allBusy.isEmpty();
         List<Trial> promising = new ArrayList<>(mustUseAll ? allBusy : trials);
-        promising.sort(Comparator.comparingDouble(trial -> trial.plan().seconds()));
+        promising.sort(Comparator.comparingDouble(trial -> Pricing.cost(trial.plan())));
         Plan best = null;
         for (Trial trial : promising) {
             // Evening out can at best bring the busiest node down to the mean.
@@ -111,9 +190,9 @@ final class LayoutSearch {
         return best;
     }
 
-    private static boolean isBetter(Plan plan, Plan best) {
+    static boolean isBetter(Plan plan, Plan best) {
         int more = Integer.compare(plan.layout().nodeCount(), best.layout().nodeCount());
-        return plan.seconds() * Math.pow(GAIN_MIN, more) < best.seconds();
+        return Pricing.cost(plan) * Math.pow(GAIN_MIN, more) < Pricing.cost(best);
     }
 
     private Set<Arrangement> arrangements() {
@@ -152,7 +231,7 @@ final class LayoutSearch {
     }
 
     private List<Integer> nodeCounts() {
-        int all = machines.size();
+        int all = fastestFirst.size();
         if (previous.isPresent()) {
             return List.of(previous.get().machines().size());
         }
@@ -172,22 +251,18 @@ final class LayoutSearch {
         return counts;
     }
 
-    private boolean mayFit(Arrangement arrangement, boolean frugal) {
-        long memory = fastestFirst.stream()
-                .limit(arrangement.nodes())
+    private boolean mayFit(Arrangement arrangement, long bytesPerReplica) {
+        return bytesPerReplica * arrangement.replicas() <= budgetOf(line(arrangement));
+    }
+
+    private long budgetOf(List<Integer> chosen) {
+        return chosen.stream()
                 .mapToLong(index -> machines.get(index).memoryBytes())
                 .sum();
-        return (frugal ? 1.0 : 2.0) * workload.stateBytes() * arrangement.replicas() <= memory;
     }
 
     private boolean fits(Plan plan) {
-        long most = plan.estimate().maxMemoryBytes();
-        if (plan.layout().frugal() && plan.layout().replicas() == 1) {
-            neededBytes = most * plan.layout().nodeCount();
-        }
-        return IntStream.range(0, plan.layout().nodeCount())
-                .allMatch(node -> plan.estimate().nodes().get(node).memoryBytes()
-                        <= machines.get(plan.layout().machines().get(node)).memoryBytes());
+        return plan.fits(machines);
     }
 
     private static boolean keepsAllBusy(Trial trial) {
@@ -235,10 +310,13 @@ final class LayoutSearch {
                 double ratio = estimate.meanSeconds()
                         / Math.max(
                                 1e-9, estimate.nodes().get(lastReplica + part).busySeconds());
+                if (wasShort && !hasEqualBudgets) {
+                    ratio = Math.min(ratio, 0.97 / fullness(latest, part));
+                }
                 shares[part] *= Math.pow(Math.clamp(ratio, 0.5, 1.5), round < 2 ? 1 : 0.5);
             }
-            latest = attempt(first.arrangement(), shares, first.plan().layout().frugal());
-            if (latest.plan().seconds() < best.plan().seconds()
+            latest = attempt(first.arrangement(), shares, first.means());
+            if (Pricing.cost(latest.plan()) < Pricing.cost(best.plan())
                     && fits(latest.plan())
                     && (!mustUseAll || keepsAllBusy(latest))) {
                 best = latest;
@@ -252,24 +330,21 @@ final class LayoutSearch {
         Plan best = trial.plan();
         for (int rows : geometry.microBatch() > 0 ? List.<Integer>of() : MICRO_BATCHES) {
             if (rows != MICRO_BATCH_DEFAULT) {
-                Layout layout = trial.plan().layout().withMicroBatch(rows);
-                Plan plan = new Plan(layout, Estimator.estimate(trial.schedules(), layout, machines, costs));
-                best = plan.seconds() < best.seconds() ? plan : best;
+                Plan plan = trial.pricing().at(rows);
+                best = Pricing.cost(plan) < Pricing.cost(best) && fits(plan) ? plan : best;
             }
         }
         return best;
     }
 
-    private Trial attempt(Arrangement arrangement, double[] shares, boolean frugal) {
-        Layout layout = layout(arrangement, shares, frugal);
-        Scheduler scheduler = new Scheduler(layout, iteration, _ -> true);
-        List<Schedule> schedules = iteration.stream().map(scheduler::next).toList();
-        schedules.forEach(schedule -> effort += schedule.tasks().size());
-        Plan plan = new Plan(layout, Estimator.estimate(schedules, layout, machines, costs));
-        return new Trial(arrangement, shares, plan, schedules);
+    private Trial attempt(Arrangement arrangement, double[] shares, Means means) {
+        Layout layout = layout(arrangement, shares);
+        Pricing pricing = new Pricing(layout, means, iteration, workload.batchRows(), machines, costs);
+        effort += pricing.taskCount() * (means.thrifty() ? 2L : 1L);
+        return new Trial(arrangement, shares, means, pricing, pricing.at(layout.microBatch()));
     }
 
-    private Layout layout(Arrangement arrangement, double[] shares, boolean frugal) {
+    private Layout layout(Arrangement arrangement, double[] shares) {
         int replicas = arrangement.replicas();
         List<Integer> order = line(arrangement);
         int lastReplica = order.size() - shares.length;
@@ -294,7 +369,7 @@ final class LayoutSearch {
                 geometry.block(),
                 microBatch,
                 PIECE_WIDTH,
-                frugal,
+                Thrift.NONE,
                 costs.wireEffort());
     }
 }

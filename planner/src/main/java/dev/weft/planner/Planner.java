@@ -5,6 +5,7 @@ import dev.weft.planner.frame.Frame;
 import dev.weft.planner.frame.Frames;
 import dev.weft.planner.layout.Costs;
 import dev.weft.planner.layout.Geometry;
+import dev.weft.planner.layout.Layout;
 import dev.weft.planner.layout.Lineup;
 import dev.weft.planner.layout.Machine;
 import dev.weft.planner.layout.Workload;
@@ -12,9 +13,13 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** Lays a program out over machines. It is a pure function, and nothing it decides changes a bit of the result. */
 public final class Planner {
+    /** As a share of the mean. */
+    private static final double SMALL_BUDGET = 0.75;
+
     private Planner() {}
 
     /**
@@ -39,7 +44,36 @@ public final class Planner {
     private static Plan search(
             Program program, Geometry geometry, List<Machine> machines, Costs costs, Optional<Lineup> previous) {
         Workload workload = Workload.of(program.step(program.steadyFrom()));
-        return new LayoutSearch(workload, steadyIteration(program), geometry, machines, costs, previous).best();
+        List<Frame> iteration = steadyIteration(program);
+        List<Integer> all = IntStream.range(0, machines.size()).boxed().toList();
+        LayoutSearch search = new LayoutSearch(workload, iteration, geometry, machines, all, costs, previous);
+        Optional<Plan> best = search.best();
+
+        // Nodes with little memory may be more of a burden than a help.
+        long offered = machines.stream().mapToLong(Machine::memoryBytes).sum();
+        List<Integer> larger = all.stream()
+                .filter(index -> machines.get(index).memoryBytes() >= SMALL_BUDGET * offered / machines.size())
+                .toList();
+        boolean mayLeaveOut = previous.isEmpty() && (best.isEmpty() || geometry.nodes() <= larger.size());
+        if (search.wasShort() && mayLeaveOut && larger.size() < all.size()) {
+            Optional<Plan> without =
+                    new LayoutSearch(workload, iteration, geometry, machines, larger, costs, previous).best();
+            if (best.isEmpty() || without.isPresent() && LayoutSearch.isBetter(without.get(), best.get())) {
+                best = without;
+            }
+        }
+        return best.orElseThrow(() -> new ModelTooLargeException(
+                workload.stateBytes(),
+                Math.max(search.neededBytes(), offered + offered / 10),
+                machines.size(),
+                offered));
+    }
+
+    /** The frames of a run. A window lets rows through a whole iteration, so then no iteration is cut. */
+    public static Iterator<Frame> frames(Program program, long firstIteration, Layout layout) {
+        return layout.thrift().window() > 0
+                ? Frames.oneIterationEach(program, firstIteration)
+                : Frames.from(program, firstIteration);
     }
 
     /** The frames of one typical iteration, cut off from its neighbours. */

@@ -19,6 +19,7 @@ import dev.weft.planner.layout.Geometry;
 import dev.weft.planner.layout.Layout;
 import dev.weft.planner.layout.Lineup;
 import dev.weft.planner.layout.Machine;
+import dev.weft.planner.layout.Thrift;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -104,8 +105,8 @@ final class PlannerTest {
     @Test
     void whenMemoryIsShortOperandsAreNotKept() {
         Program program = network(Collections.nCopies(11, 6110), 512);
-        assertThat(plan(program, workers(8)).layout().frugal()).isFalse();
-        assertThat(plan(program, workers(3)).layout().frugal()).isTrue();
+        assertThat(plan(program, workers(8)).layout().thrift()).isEqualTo(Thrift.NONE);
+        assertThat(plan(program, workers(3)).layout().thrift().repacks()).isTrue();
         assertThatThrownBy(() -> plan(program, workers(1)))
                 .isInstanceOf(ModelTooLargeException.class)
                 .hasMessageContaining("1.50 GB of state needs about 3.");

@@ -13,10 +13,12 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 final class BlocksFuzzTest {
     private static final int NODES = 4;
@@ -26,8 +28,8 @@ final class BlocksFuzzTest {
     private static final float UNTOUCHED = 12345;
 
     @Test
-    void links() throws Exception {
-        Pool pool = new Pool(1 << 20);
+    void links(@TempDir Path scratch) throws Exception {
+        Pool pool = new Pool(1 << 20, scratch);
         Pipe sound = new Pipe();
         Link.greet(Sessions.over(sound), new Link.Greeting("job 7, epoch 2", 1));
         Link sender = new Link(Sessions.over(sound), NODES);
@@ -43,7 +45,7 @@ final class BlocksFuzzTest {
         Fuzzer.of("block links", List.of(sound.written()))
                 .refusingWith(List.of(IOException.class, OutOfBudgetException.class))
                 .run(input -> {
-                    Pool budget = new Pool(1 << 20);
+                    Pool budget = new Pool(1 << 20, scratch);
                     try {
                         Pipe pipe = new Pipe(input);
                         Link.readGreeting(Sessions.over(pipe));

@@ -1,26 +1,49 @@
 package dev.weft.planner.cost;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What one iteration is expected to cost.
  *
  * @param roundTripSeconds how long one micro-batch takes to pass through idle nodes, forward and back
  */
-public record Estimate(List<NodeLoad> nodes, double roundTripSeconds, long blockOperations) {
+public record Estimate(
+        List<NodeLoad> nodes, double roundTripSeconds, long blockOperations, InFlight inFlight, List<Relief> reliefs) {
     /** On real nodes a micro-batch also waits for the tasks that it finds under way. */
     private static final double QUEUEING = 1.3;
+
+    /** The shares of the batch that a node may have under way, and that it finishes with at a time. */
+    public record InFlight(double window, double group) {
+        static final InFlight ALL = new InFlight(1, 0);
+    }
 
     /**
      * The node that sets the pace is idle from when it passes the last micro-batch back until the first of the next
      * iteration reaches it: one round trip. It fills that with the gradients that it has put off, as far as they go.
+     * Through a window, no more rows pass in a round trip than it holds.
      */
     public double seconds() {
         double idle = QUEUEING * roundTripSeconds * (1 - 1.0 / nodes.size());
-        return nodes.stream()
-                .mapToDouble(node -> node.busySeconds() + Math.max(0, idle - node.deferredSeconds()))
+        double seconds = nodes.stream()
+                .mapToDouble(
+                        node -> node.busySeconds() + Math.max(0, idle - node.deferredSeconds() * inFlight.window()))
                 .max()
                 .orElseThrow();
+        return Math.max(seconds, (idle + inFlight.group() * busiestSeconds()) / inFlight.window());
+    }
+
+    public boolean spills() {
+        return reliefs.stream().anyMatch(relief -> relief.kind() != Relief.Kind.RECOMPUTE);
+    }
+
+    public Estimate plus(List<Relief> others) {
+        return new Estimate(
+                nodes,
+                roundTripSeconds,
+                blockOperations,
+                inFlight,
+                Stream.concat(reliefs.stream(), others.stream()).toList());
     }
 
     public double busiestSeconds() {

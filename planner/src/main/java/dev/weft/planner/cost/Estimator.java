@@ -13,7 +13,6 @@ import dev.weft.tensor.Wire;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -39,8 +38,6 @@ public final class Estimator {
         double deferred;
         double sent;
         double received;
-        double memory;
-        final Set<View> operands = new HashSet<>();
         final BitSet senders = new BitSet();
     }
 
@@ -58,7 +55,11 @@ public final class Estimator {
         machines.forEach(_ -> tallies.add(new Tally()));
     }
 
-    /** @param iteration the schedules of one iteration, with the tasks of all nodes */
+    /**
+     * Time and traffic. {@link Footprints} adds memory, and what a lack of it costs.
+     *
+     * @param iteration the schedules of one iteration, with the tasks of all nodes
+     */
     public static Estimate estimate(List<Schedule> iteration, Layout layout, List<Machine> offered, Costs costs) {
         Estimator estimator = new Estimator(layout, offered, costs);
         double roundTrip = 0;
@@ -75,13 +76,14 @@ public final class Estimator {
                     tally.arithmetic / cores,
                     tally.packing / cores,
                     tally.network / cores,
+                    0,
                     tally.deferred / cores,
                     (long) tally.sent,
                     (long) tally.received,
-                    (long) tally.memory,
+                    0,
                     tally.senders.cardinality()));
         }
-        return new Estimate(loads, roundTrip, estimator.blockOperations);
+        return new Estimate(loads, roundTrip, estimator.blockOperations, Estimate.InFlight.ALL, List.of());
     }
 
     private void price(Task task, RoundTrip trip) {
@@ -89,8 +91,7 @@ public final class Estimator {
         Machine machine = machines.get(task.node());
         int slices = task.sliceCount(layout);
         blockOperations += slices;
-        tally.memory += heldBytes(task);
-        double seconds = (flops(task, slices) + FLOPS_PER_TASK * slices) / machine.flops();
+        double seconds = seconds(task, slices, machine);
         switch (task.work()) {
             case Work.Send send -> {
                 tally.network += seconds * machine.linkFactor();
@@ -116,6 +117,11 @@ public final class Estimator {
         }
     }
 
+    /** Of one core. */
+    static double seconds(Task task, int slices, Machine machine) {
+        return (flops(task, slices) + FLOPS_PER_TASK * slices) / machine.flops();
+    }
+
     private static double flops(Task task, int slices) {
         double written = task.write().map(view -> view.rect().elements()).orElse(0L);
         return switch (task.work()) {
@@ -128,7 +134,7 @@ public final class Estimator {
                 FLOPS_PER_ELEMENT_TOUCHED * (written + read(task));
             case Work.Send _ -> FLOPS_PER_ELEMENT_ENCODED * read(task);
             case Work.Receive _ -> FLOPS_PER_ELEMENT_ENCODED * written;
-            case Work.Import _, Work.Export _, Work.Keep _, Work.ReportLoss _ -> 0;
+            case Work.Import _, Work.Export _, Work.Keep _, Work.ReportLoss _, Work.Await _ -> 0;
         };
     }
 
@@ -142,7 +148,7 @@ public final class Estimator {
 
     /** The tile that stays passes through the cache once for each slice of the batch. */
     private static double streamed(Task task, int slices) {
-        View tile = task.pace() == Pace.GROUP
+        View tile = task.pace() == Pace.GROUP && !task.write().orElseThrow().sliced()
                 ? task.write().orElseThrow()
                 : task.reads().get(1);
         return (double) tile.rect().elements() * slices;
@@ -173,29 +179,5 @@ public final class Estimator {
             }
         }
         return Relay.depth(route.size()) * (machine.linkSeconds(hop / slices) + costs.latencySeconds());
-    }
-
-    /** Memory that a task's result occupies for much of the iteration. Most micro-batches' results are gone at once. */
-    private double heldBytes(Task task) {
-        if (task.work() instanceof Work.MultiplyUnpacked && task.pace() == Pace.GROUP) {
-            Set<View> counted = tallies.get(task.node()).operands;
-            return task.views().stream()
-                    .filter(counted::add)
-                    .mapToLong(view -> view.rect().bytes())
-                    .sum();
-        }
-        if (task.write().isEmpty()) {
-            return 0;
-        }
-        View written = task.write().get();
-        long bytes = written.rect().bytes();
-        return switch (task.work()) {
-            case Work.Import _ -> layout.frugal() ? bytes : 2 * bytes;
-            case Work.Pack _ when task.pace() == Pace.GROUP -> 1.5 * bytes;
-            case Work.Receive _ when written.sliced() -> 0.25 * bytes;
-            case Work.Multiply(var _, boolean continues) when continues -> 0;
-            default ->
-                written.sliced() || task.reads().stream().anyMatch(view -> view.value() == written.value()) ? 0 : bytes;
-        };
     }
 }

@@ -3,6 +3,7 @@ package dev.weft.planner.cost;
 /**
  * What one node is expected to do in an iteration. Times are for the node as a whole, with all its cores at work.
  *
+ * @param reliefSeconds spent on spilling, and on recomputing that is not yet among its tasks
  * @param deferredSeconds the part of its time that goes to sums over the batch, which nobody waits for
  * @param fanIn how many nodes it receives from
  */
@@ -10,6 +11,7 @@ public record NodeLoad(
         double arithmeticSeconds,
         double packingSeconds,
         double networkSeconds,
+        double reliefSeconds,
         double deferredSeconds,
         long bytesSent,
         long bytesReceived,
@@ -17,11 +19,24 @@ public record NodeLoad(
         int fanIn) {
 
     public double computeSeconds() {
-        return arithmeticSeconds + packingSeconds;
+        return arithmeticSeconds + packingSeconds + reliefSeconds;
     }
 
     public double busySeconds() {
         return computeSeconds() + networkSeconds;
+    }
+
+    NodeLoad holding(long bytes, double seconds) {
+        return new NodeLoad(
+                arithmeticSeconds,
+                packingSeconds,
+                networkSeconds,
+                seconds,
+                deferredSeconds,
+                bytesSent,
+                bytesReceived,
+                bytes,
+                fanIn);
     }
 
     public long bytesMoved() {

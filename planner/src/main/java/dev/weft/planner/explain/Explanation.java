@@ -7,7 +7,6 @@ import dev.weft.planner.Planner;
 import dev.weft.planner.cost.Estimate;
 import dev.weft.planner.cost.NodeLoad;
 import dev.weft.planner.frame.Frame;
-import dev.weft.planner.frame.Frames;
 import dev.weft.planner.layout.Costs;
 import dev.weft.planner.layout.Geometry;
 import dev.weft.planner.layout.Layout;
@@ -28,7 +27,7 @@ import java.util.Map;
  *
  * @param operators of the unrolled program, before any rewriting
  * @param frameShapes how many frames had to be scheduled; the rest repeat one of those
- * @param cutBytes what crosses all cuts between frames, which it does in memory
+ * @param cutBytes what crosses all cuts between frames
  */
 public record Explanation(
         Plan plan,
@@ -41,7 +40,8 @@ public record Explanation(
         int frameShapes,
         int largestFrame,
         int iterationsPerFrame,
-        long cutBytes) {
+        long cutBytes,
+        Shortage shortage) {
 
     private static final int HOMES_SHOWN_MAX = 24;
 
@@ -57,11 +57,12 @@ public record Explanation(
 
     public static Explanation of(
             Plan plan, Program program, long firstIteration, long iterations, List<Machine> machines) {
-        Scheduler scheduler = new Scheduler(plan.layout(), Planner.steadyIteration(program), _ -> true);
+        List<Frame> steady = Planner.steadyIteration(program);
+        Scheduler scheduler = new Scheduler(plan.layout(), steady, _ -> true);
         if (firstIteration > 0) {
             scheduler.resume(program, firstIteration - 1);
         }
-        Iterator<Frame> cut = Frames.from(program, firstIteration);
+        Iterator<Frame> cut = Planner.frames(program, firstIteration, plan.layout());
         long end = firstIteration + iterations;
         long operators = 0;
         long frames = 0;
@@ -92,7 +93,18 @@ public record Explanation(
         double peak = machines.stream().mapToDouble(Machine::totalFlops).sum();
         Workload workload = Workload.of(program.step(program.steadyFrom()));
         return new Explanation(
-                plan, workload, peak, machines.size(), iterations, operators, frames, shapes, largest, span, cutBytes);
+                plan,
+                workload,
+                peak,
+                machines.size(),
+                iterations,
+                operators,
+                frames,
+                shapes,
+                largest,
+                span,
+                cutBytes,
+                new Shortage(plan, steady.getFirst(), workload.batchRows()));
     }
 
     /** The figures by name, for JSON. */
@@ -107,8 +119,7 @@ public record Explanation(
         figures.put("frame_shapes", frameShapes);
         figures.put("planning_ms", planningMillis);
         figures.put("cut_bytes", cutBytes);
-        figures.put("spilled_bytes", 0);
-        figures.put("recomputes_packing", layout.frugal());
+        figures.putAll(shortage.figures(iterations));
         figures.put("layout", layout.strategy().toString());
         figures.put("nodes", layout.nodeCount());
         figures.put("spare_nodes", machinesOffered - layout.nodeCount());
@@ -148,10 +159,12 @@ public record Explanation(
                 frameShapes,
                 largestFrame,
                 iterationsPerFrame);
-        line(text, "  %s cross the cuts, all in memory; nothing is spilled", size(cutBytes));
-        if (layout.frugal()) {
-            line(text, "  memory is short: operands are packed again for each use, and training waits for each save");
-        }
+        line(
+                text,
+                "  %s cross the cuts%s",
+                size(cutBytes),
+                estimate.spills() ? "" : ", all in memory; nothing is spilled");
+        text.append(shortage.text());
         line(text, "Layout: %s", layout.strategy());
         line(
                 text,

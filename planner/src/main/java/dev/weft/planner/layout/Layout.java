@@ -12,8 +12,6 @@ import java.util.List;
  * @param replicas how many equal sets of nodes each hold the model and take a part of the batch
  * @param homes where the matrices that cause most of the work live, in the last replica; the rest follows from these
  * @param pieceWidth the most columns of a result that one task computes
- * @param frugal whether memory is so short that operands are packed again for each use, not kept, and that training
- *     waits for a version to be saved rather than hold it beside the next
  */
 public record Layout(
         Geometry.Strategy strategy,
@@ -23,11 +21,13 @@ public record Layout(
         int block,
         int microBatch,
         int pieceWidth,
-        boolean frugal,
+        Thrift thrift,
         Wire.Effort wire) {
 
     /** Sums over the batch read and write a whole tile each time, so they wait for about this many rows. */
     private static final int GROUP_ROWS = 512;
+    /** A window moves on by a whole group, and the pipeline would drain if that were most of it. */
+    private static final int GROUPS_IN_A_WINDOW = 4;
 
     public record Home(Slot slot, List<Tile> tiles) {}
 
@@ -50,10 +50,20 @@ public record Layout(
     }
 
     public int groupRows() {
-        return Math.max(1, GROUP_ROWS / microBatch) * microBatch;
+        int rows = thrift.window() == 0 ? GROUP_ROWS : Math.min(GROUP_ROWS, thrift.window() / GROUPS_IN_A_WINDOW);
+        return Math.max(1, rows / microBatch) * microBatch;
+    }
+
+    /** How many groups of rows a node may have under way. */
+    public int groupsInFlight() {
+        return thrift.window() == 0 ? Integer.MAX_VALUE : Math.max(1, thrift.window() / groupRows());
     }
 
     public Layout withMicroBatch(int rows) {
-        return new Layout(strategy, machines, replicas, homes, block, rows, pieceWidth, frugal, wire);
+        return new Layout(strategy, machines, replicas, homes, block, rows, pieceWidth, thrift, wire);
+    }
+
+    public Layout with(Thrift other) {
+        return new Layout(strategy, machines, replicas, homes, block, microBatch, pieceWidth, other, wire);
     }
 }

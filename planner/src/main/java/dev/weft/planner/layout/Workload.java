@@ -58,6 +58,10 @@ public record Workload(List<Load> heavy, double flops, long stateBytes, int batc
         return new Workload(withoutLight(loads, flops), flops, stateBytes, batchRows);
     }
 
+    public long heavyBytes() {
+        return heavy.stream().mapToLong(load -> load.shape().bytes()).sum();
+    }
+
     private static List<Load> withoutLight(List<Load> loads, double flops) {
         List<Load> ascending =
                 loads.stream().sorted(Comparator.comparingDouble(Load::flops)).toList();

@@ -4,7 +4,6 @@ import dev.weft.algebra.Operator;
 import dev.weft.algebra.Shape;
 import dev.weft.algebra.Slot;
 import dev.weft.planner.frame.Frame;
-import dev.weft.planner.layout.Anchor;
 import dev.weft.planner.layout.Layout;
 import dev.weft.planner.layout.Tile;
 import dev.weft.tensor.Formula;
@@ -44,6 +43,7 @@ final class Lowering {
     private final Demands demands = new Demands();
     private final Map<Integer, List<Box>> boxes = new HashMap<>();
     private final int[] values;
+    private final Origins origins;
     private final TaskList tasks;
 
     private Lowering(Frame frame, Layout layout, Placement placement, List<Outlet> outlets, IntPredicate nodes) {
@@ -53,6 +53,7 @@ final class Lowering {
         this.placement = placement;
         this.outlets = outlets;
         this.values = IntStream.range(0, operators.size()).toArray();
+        this.origins = new Origins(frame);
         this.tasks = new TaskList(nodes, operators.size());
     }
 
@@ -63,7 +64,8 @@ final class Lowering {
             lowering.lower(id);
         }
         outlets.forEach(lowering::lower);
-        return new Schedule(frame, lowering.tasks.tasks());
+        return Recomputation.apply(
+                new Schedule(frame, lowering.tasks.tasks()), layout.thrift().recomputed());
     }
 
     private void collectDemands() {
@@ -84,14 +86,14 @@ final class Lowering {
     }
 
     private void lower(Outlet outlet) {
-        tasks.enter(outlet.iteration());
+        tasks.enter(origins.after(outlet.operator(), outlet.iteration()));
         for (Tile tile : outlet.tiles()) {
             tasks.addReader(outlet.work(), tile.node(), new View(values[outlet.operator()], tile.rect(), false));
         }
     }
 
     private void lower(int id) {
-        tasks.enter(frame.iterations().get(id));
+        tasks.enter(origins.of(id));
         overwritable(id).ifPresent(input -> values[id] = values[input]);
         List<Box> chained = boxes.get(id).stream()
                 .sorted(Comparator.comparingInt(box -> box.inner().from()))
@@ -105,6 +107,9 @@ final class Lowering {
             if (tasks.wants(box.node())) {
                 link.pieces().forEach(piece -> compute(id, new Box(piece, box.inner(), box.node()), link.value()));
             }
+        }
+        if (!shape(id).batched()) {
+            tasks.enter(origins.after(id, frame.iterations().get(id)));
         }
         if (!placement.isFree(id)) {
             for (Link link : linksByEnd.get(end)) {
@@ -164,7 +169,7 @@ final class Lowering {
 
     private void compute(int id, Box piece, int value) {
         Operator operator = operators.get(id);
-        Pace pace = pace(operator);
+        Pace pace = origins.pace(id);
         int node = piece.node();
         boolean continues = piece.inner().from() > 0;
         View write = new View(
@@ -173,9 +178,7 @@ final class Lowering {
         List<View> reads = new ArrayList<>();
         for (int index = 0; index < operands.size(); index++) {
             int input = operator.inputs().get(index);
-            boolean stays = operator instanceof Operator.Product && index == 1 && pace == Pace.MICRO_BATCH;
-            boolean sliced = pace != Pace.ONCE && shape(input).batched() && !stays;
-            reads.add(new View(values[input], operands.get(index), sliced));
+            reads.add(new View(values[input], operands.get(index), origins.slices(id, index)));
         }
         Work work = switch (operator) {
             case Operator.Read(var _, Slot slot) -> new Work.Import(slot);
@@ -184,7 +187,7 @@ final class Lowering {
             case Operator.Reduce reduce -> new Work.Aggregate(reduce, continues);
             case Operator.Transpose _ -> new Work.Transpose();
             case Operator.Product product
-            when layout.frugal() ->
+            when layout.thrift().repacks() ->
                 new Work.MultiplyUnpacked(product, piece.inner().length(), continues);
             case Operator.Product product -> {
                 reads.set(0, tasks.packed(node, reads.get(0), new Work.Pack(true, product.transposeLeft()), pace));
@@ -193,19 +196,6 @@ final class Lowering {
             }
         };
         tasks.add(work, node, pace, reads, write);
-    }
-
-    private Pace pace(Operator operator) {
-        boolean batched = operator.shape().batched();
-        return switch (operator) {
-            case Operator.Read _, Operator.Transpose _ -> Pace.ONCE;
-            case Operator.Batch _ -> Pace.GROUP;
-            case Operator.Apply _ -> batched ? Pace.MICRO_BATCH : Pace.ONCE;
-            case Operator.Reduce reduce when !shape(reduce.input()).batched() -> Pace.ONCE;
-            case Operator.Reduce reduce -> reduce.over() == Operator.Axis.ROWS ? Pace.GROUP : Pace.MICRO_BATCH;
-            case Operator.Product product when Anchor.streamsRows(product, operators) -> Pace.MICRO_BATCH;
-            case Operator.Product product -> Anchor.sumsOverBatch(product, operators) ? Pace.GROUP : Pace.ONCE;
-        };
     }
 
     /** Update in place: an input that is needed for nothing else, and lies where the result will, lends its memory. */
@@ -233,7 +223,9 @@ final class Lowering {
                 && function == Formula.BinaryFunction.GATE
                 && apply.inputs().get(left.index()) == id) {
             int gate = apply.inputs().get(right.index());
-            return gate < id && shape(gate).equals(shape(id)) ? Optional.of(gate) : Optional.empty();
+            boolean known =
+                    gate < id && origins.of(gate).phase() <= origins.of(id).phase();
+            return known && shape(gate).equals(shape(id)) ? Optional.of(gate) : Optional.empty();
         }
         return Optional.empty();
     }

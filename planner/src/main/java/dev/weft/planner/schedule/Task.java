@@ -9,10 +9,24 @@ import java.util.Optional;
 /**
  * A block operation on one node, repeated for each slice of the batch. It waits only for the earlier tasks of its node
  * that touch the same memory, and for its message or import.
- *
- * @param iteration counted from the frame's first
  */
-public record Task(Work work, int node, int iteration, Pace pace, List<View> reads, Optional<View> write) {
+public record Task(Work work, int node, Origin origin, Pace pace, List<View> reads, Optional<View> write) {
+    /** Counted from the frame's first. */
+    public int iteration() {
+        return origin.iteration();
+    }
+
+    /** Its floating-point operations, if those of an element-wise formula count as one. */
+    public double flops() {
+        double written = write.isPresent() ? write.get().rect().elements() : 0;
+        return switch (work) {
+            case Work.Multiply multiply -> 2 * written * multiply.innerLength();
+            case Work.MultiplyUnpacked multiply -> 2 * written * multiply.innerLength();
+            case Work.Compute _, Work.Aggregate _ -> written;
+            default -> 0;
+        };
+    }
+
     public List<View> views() {
         List<View> views = new ArrayList<>(reads);
         write.ifPresent(views::add);

@@ -23,7 +23,7 @@ final class TaskList {
     private final Map<Packing, View> packings = new HashMap<>();
     private int values;
     private int transfers;
-    private int iteration;
+    private Origin origin;
 
     TaskList(IntPredicate wanted, int firstFreeValue) {
         this.wanted = wanted;
@@ -38,8 +38,8 @@ final class TaskList {
         return wanted.test(node);
     }
 
-    void enter(int newIteration) {
-        iteration = newIteration;
+    void enter(Origin next) {
+        origin = next;
     }
 
     int newValue() {
@@ -48,13 +48,13 @@ final class TaskList {
 
     void add(Work work, int node, Pace pace, List<View> reads, View write) {
         if (wants(node)) {
-            tasks.add(new Task(work, node, iteration, pace, reads, Optional.of(write)));
+            tasks.add(new Task(work, node, origin, pace, reads, Optional.of(write)));
         }
     }
 
     void addReader(Work work, int node, View read) {
         if (wants(node)) {
-            tasks.add(new Task(work, node, iteration, Pace.ONCE, List.of(read), Optional.empty()));
+            tasks.add(new Task(work, node, origin, Pace.ONCE, List.of(read), Optional.empty()));
         }
     }
 
@@ -126,12 +126,7 @@ final class TaskList {
                 List<View> reads = new ArrayList<>(List.of(new View(source.value(), rect, sliced)));
                 gate.ifPresent(value -> reads.add(new View(value, rect, sliced)));
                 tasks.add(new Task(
-                        new Work.Send(transfer, route, sparse),
-                        from,
-                        iteration,
-                        paceOf(source),
-                        reads,
-                        Optional.empty()));
+                        new Work.Send(transfer, route, sparse), from, origin, paceOf(source), reads, Optional.empty()));
             }
             Work receive = new Work.Receive(transfer, route);
             View target = new View(toValue, rect, sliced);

@@ -6,10 +6,14 @@ import java.util.List;
 
 /** What a task does with the views that it reads and writes. */
 public sealed interface Work {
+    /** Whether the written view already holds partial sums, which it adds to. */
+    default boolean continues() {
+        return false;
+    }
+
     /** Reorders an operand for the product kernel. */
     record Pack(boolean left, boolean transpose) implements Work {}
 
-    /** @param continues whether the written view already holds the partial sums of another node */
     record Multiply(int innerLength, boolean continues) implements Work {}
 
     /** A product that packs its own operands, bit by bit, and keeps nothing. */
@@ -22,6 +26,9 @@ public sealed interface Work {
     record Transpose() implements Work {}
 
     record Copy() implements Work {}
+
+    /** Touches nothing. It keeps the next task that writes its view from starting before the view that it reads is made. */
+    record Await() implements Work {}
 
     record Fetch(Operator.BatchPart part) implements Work {}
 

@@ -57,7 +57,13 @@ final class Node implements AutoCloseable {
         extensions.add(feed);
         extensions.add(new ScoreExtension(scorers));
         var training = own(new Training(
-                cluster, store, feed.feeds(), feed.validator(), resources.threads(), resources.trainingBytes()));
+                cluster,
+                store,
+                feed.feeds(),
+                feed.validator(),
+                resources.threads(),
+                resources.trainingBytes(),
+                settings.directory().resolve("spill")));
         extensions.add(new ModelExtension(cluster, store, feed.feeds(), training, access));
         extensions.add(new ModelFiles(cluster, store, feed.feeds(), access));
         extensions.add(new MatrixExtension());

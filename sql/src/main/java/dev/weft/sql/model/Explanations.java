@@ -52,11 +52,14 @@ final class Explanations {
             Map<String, Object> figures = explanation.figures(planningMillis);
             if (explain.analyze()) {
                 figures.put("measured_network_bytes_per_iteration", Measurements.bytesPerIteration(profiles));
+                figures.put("measured_spilled_bytes_per_iteration", Measurements.spilledBytesPerIteration(profiles));
+                figures.put(
+                        "measured_recomputed_flops_per_iteration", Measurements.recomputedFlopsPerIteration(profiles));
                 figures.put("profiles", profiles);
             }
             return List.of(List.of(Json.write(figures)));
         }
-        return List.of(List.of(explanation.text() + Measurements.text(profiles)));
+        return List.of(List.of(explanation.text() + Measurements.text(profiles, explanation.shortage())));
     }
 
     private Explanation plan(Model model, long latest, Order order, Statement.Explain explain) {

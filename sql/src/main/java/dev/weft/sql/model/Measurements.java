@@ -1,7 +1,9 @@
 package dev.weft.sql.model;
 
 import dev.weft.planner.explain.Explanation;
+import dev.weft.planner.explain.Shortage;
 import dev.weft.trainer.exec.Activity;
+import dev.weft.trainer.exec.Profile;
 import dev.weft.trainer.job.driver.NodeProfile;
 import java.util.List;
 import java.util.Locale;
@@ -32,11 +34,12 @@ final class Measurements {
                     "%10.1f",
                     node -> node.perIteration(node.profile().bytesSent()) / 1e6),
             new Column("expected", "%10.1f", node -> node.expected().bytesSent() / 1e6),
-            new Column("MB held", "%10.0f", node -> node.profile().peakMemoryBytes() / 1e6));
+            new Column("MB held", "%10.0f", node -> node.profile().peakMemoryBytes() / 1e6),
+            new Column("expected", "%10.0f", node -> node.expected().memoryBytes() / 1e6));
 
     private Measurements() {}
 
-    static String text(List<NodeProfile> nodes) {
+    static String text(List<NodeProfile> nodes, Shortage expected) {
         if (nodes.isEmpty()) {
             return "";
         }
@@ -50,6 +53,7 @@ final class Measurements {
                 Explanation.size(nodes.stream()
                         .mapToLong(node -> node.expected().bytesSent())
                         .sum())));
+        text.insert(text.indexOf("\n") + 1, shortage(nodes, expected));
         text.append("%-22s".formatted("node"));
         COLUMNS.forEach(column -> text.append("%10s".formatted(column.title())));
         row(text, "mean", nodes);
@@ -58,8 +62,43 @@ final class Measurements {
     }
 
     static long bytesPerIteration(List<NodeProfile> nodes) {
-        return (long) nodes.stream()
-                .mapToDouble(node -> node.perIteration(node.profile().bytesSent()))
+        return (long) perIteration(nodes, Profile::bytesSent);
+    }
+
+    static long spilledBytesPerIteration(List<NodeProfile> nodes) {
+        return (long) perIteration(nodes, profile -> profile.spills().bytesWritten());
+    }
+
+    static double recomputedFlopsPerIteration(List<NodeProfile> nodes) {
+        return perIteration(nodes, Profile::recomputedFlops);
+    }
+
+    private static String shortage(List<NodeProfile> nodes, Shortage expected) {
+        String text = "";
+        if (spilledBytesPerIteration(nodes) > 0 || expected.spilledBytes() > 0) {
+            text += String.format(
+                    Locale.ROOT,
+                    "Spilled in an iteration: %s (%s expected), and %s read back, in %.3f s on the mean node\n",
+                    Explanation.size(spilledBytesPerIteration(nodes)),
+                    Explanation.size(expected.spilledBytes()),
+                    Explanation.size((long)
+                            perIteration(nodes, profile -> profile.spills().bytesRead())),
+                    perIteration(nodes, profile -> profile.spills().seconds()) / nodes.size());
+        }
+        if (recomputedFlopsPerIteration(nodes) > 0 || expected.recomputedFlops() > 0) {
+            text += String.format(
+                    Locale.ROOT,
+                    "Recomputed in an iteration: %.2f GFLOP (%.2f expected)\n",
+                    recomputedFlopsPerIteration(nodes) / 1e9,
+                    expected.recomputedFlops() / 1e9);
+        }
+        return text;
+    }
+
+    /** Of all nodes together. */
+    private static double perIteration(List<NodeProfile> nodes, ToDoubleFunction<Profile> total) {
+        return nodes.stream()
+                .mapToDouble(node -> node.perIteration(total.applyAsDouble(node.profile())))
                 .sum();
     }
 

@@ -164,6 +164,9 @@ final class Agenda {
             for (Operation follower : job.operation().followers()) {
                 satisfy(new Job(job.pass(), follower));
             }
+            for (Operation admitted : job.pass().window.finish(job.operation())) {
+                offer(new Job(job.pass(), admitted));
+            }
             if (--iteration(job.iteration()).jobs == 0) {
                 advance();
             }
@@ -228,6 +231,9 @@ final class Agenda {
     }
 
     private void offer(Job job) {
+        if (job.pass().window.holds(job.operation())) {
+            return;
+        }
         if (intake.holds(job)) {
             computing.changed().signal();
         } else {

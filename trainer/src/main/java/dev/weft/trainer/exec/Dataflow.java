@@ -1,5 +1,6 @@
 package dev.weft.trainer.exec;
 
+import com.google.common.base.Suppliers;
 import dev.weft.planner.frame.Frame;
 import dev.weft.planner.layout.Layout;
 import dev.weft.planner.schedule.Buffers;
@@ -16,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * One node's schedule for a frame, expanded to an operation for each slice of each task, with what each must wait for.
@@ -72,6 +74,7 @@ final class Dataflow {
     private final Map<ChunkKey, Integer> chunkIds = new HashMap<>();
     private final Map<MessageKey, Operation> receivers = new HashMap<>();
     private final Set<Integer> batchValues = new HashSet<>();
+    private final Supplier<Forecast> forecast = Suppliers.memoize(() -> new Forecast(operations, uses()));
     private final int[] waits;
     private final int[] uses;
 
@@ -116,6 +119,15 @@ final class Dataflow {
     /** For each chunk of memory, how many times it is touched. */
     int[] uses() {
         return uses.clone();
+    }
+
+    Window window() {
+        return new Window(layout, operations);
+    }
+
+    /** Most runs never ask. */
+    Forecast forecast() {
+        return forecast.get();
     }
 
     Rect chunkRect(int chunk) {
@@ -168,6 +180,7 @@ final class Dataflow {
 
     private boolean entersBatch(Task task) {
         return task.pace() == Pace.MICRO_BATCH
+                && !task.origin().repeated()
                 && (task.work() instanceof Work.Multiply || task.work() instanceof Work.MultiplyUnpacked)
                 && batchValues.contains(task.reads().getFirst().value());
     }

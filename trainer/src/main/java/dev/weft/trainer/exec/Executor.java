@@ -9,6 +9,7 @@ import java.net.StandardSocketOptions;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -24,10 +25,13 @@ public final class Executor implements Engine {
     private static final Duration START_GAP_MAX = Duration.ofSeconds(30);
 
     private final Handshake handshake;
+    private final Path scratch;
     private final ServerSocketChannel listener;
     private final Map<String, Run> runs = new HashMap<>();
 
-    public Executor(InetSocketAddress address, Handshake handshake) throws IOException {
+    /** @param scratch a directory for what runs spill */
+    public Executor(InetSocketAddress address, Handshake handshake, Path scratch) throws IOException {
+        this.scratch = scratch;
         this.handshake = handshake;
         this.listener = ServerSocketChannel.open()
                 .setOption(StandardSocketOptions.SO_REUSEADDR, true)
@@ -43,7 +47,7 @@ public final class Executor implements Engine {
     @Override
     public synchronized Run start(RunSpec spec, Host host) {
         runs.values().removeIf(Run::isStopped);
-        Run run = new Run(spec, host, handshake);
+        Run run = new Run(spec, host, handshake, scratch);
         runs.put(spec.id(), run);
         notifyAll();
         return run;

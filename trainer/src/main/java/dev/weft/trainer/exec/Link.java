@@ -116,7 +116,9 @@ final class Link {
                 throw new IOException("A message for a node that is not in the run");
             }
         }
-        Message message = new Message(frame, transfer, row, pool.allocate(length), length, checksum);
+        int bytes = length;
+        Message message =
+                new Message(frame, transfer, row, pool.patiently(() -> pool.allocate(bytes)), length, checksum);
         fill(message.bytes().asByteBuffer());
         if (checksum(message.bytes()) != checksum) {
             throw new IOException("A message was damaged on its way");

@@ -92,6 +92,7 @@ final class Links {
         Meter.Share share = meter.receiving();
         while (true) {
             Envelope envelope = link.read(pool);
+            envelope.message().maySpill();
             for (List<Integer> branch : Relay.branches(envelope.onward())) {
                 envelope.message().block().retain();
                 send(envelope.message(), branch);
@@ -123,7 +124,9 @@ final class Links {
                 if (envelope == null) {
                     link.writeSignOfLife();
                 } else {
-                    share.add(link.write(envelope));
+                    try (var _ = Pins.of(envelope.message().block(), pool)) {
+                        share.add(link.write(envelope));
+                    }
                     envelope.message().block().release();
                 }
             }

@@ -1,7 +1,7 @@
 package dev.weft.trainer.exec;
 
 import dev.weft.planner.schedule.Pace;
-import dev.weft.planner.schedule.Work;
+import dev.weft.planner.schedule.Task;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -27,6 +27,7 @@ final class Meter {
     private final List<Stopwatch> computing = new ArrayList<>();
     private final Deque<TraceEvent> trace = new ArrayDeque<>();
     private double flops;
+    private double recomputedFlops;
     private long bytesReceived;
     private long iterations;
 
@@ -58,7 +59,8 @@ final class Meter {
                 long elapsed = System.nanoTime() - changedAt;
                 nanos[activity.ordinal()] += processor;
                 nanos[Activity.DISPLACED.ordinal()] += thread < 0 ? 0 : elapsed - processor;
-                flops += flops(job);
+                flops += activity == Activity.PRODUCTS ? flops(job) : 0;
+                recomputedFlops += job.operation().task().origin().repeated() ? flops(job) : 0;
                 if (trace.size() == TRACE_EVENTS_MAX) {
                     trace.removeFirst();
                 }
@@ -121,7 +123,7 @@ final class Meter {
         iterations++;
     }
 
-    synchronized Profile profile(int threads, long peakMemoryBytes) {
+    synchronized Profile profile(int threads, long peakMemoryBytes, Profile.Spills spills) {
         long now = System.nanoTime();
         Map<Activity, Double> seconds = new EnumMap<>(Activity.class);
         for (Activity activity : Activity.values()) {
@@ -139,7 +141,9 @@ final class Meter {
                 flops,
                 Map.copyOf(bytesSentTo),
                 bytesReceived,
-                peakMemoryBytes);
+                peakMemoryBytes,
+                spills,
+                recomputedFlops);
     }
 
     synchronized List<TraceEvent> trace() {
@@ -147,13 +151,8 @@ final class Meter {
     }
 
     private static double flops(Job job) {
-        if (!(job.work() instanceof Work.Multiply || job.work() instanceof Work.MultiplyUnpacked)) {
-            return 0;
-        }
-        List<Dataflow.Access> accesses = job.operation().accesses();
-        return 2.0
-                * accesses.getFirst().rect().elements()
-                * accesses.getLast().rect().cols().length();
+        Task task = job.operation().task();
+        return task.flops() * job.operation().rows().length() / task.rows().length();
     }
 
     private static long collectorMillis() {

@@ -1,6 +1,5 @@
 package dev.weft.trainer.exec;
 
-import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Packed;
 import dev.weft.tensor.Rect;
 import dev.weft.trainer.exec.Dataflow.Access;
@@ -13,6 +12,8 @@ final class Pass {
     final Dataflow flow;
     /** Guarded by the agenda. */
     final int[] waits;
+    /** Guarded by the agenda. */
+    final Window window;
 
     final Message[] messages;
     final Slots.Cell[] cells;
@@ -20,7 +21,7 @@ final class Pass {
     private final Pool pool;
     private final int[] uses;
     private final Pool.Block[] blocks;
-    private final Matrix[] matrices;
+    private final Held[] matrices;
     private final Packed[] packings;
 
     Pass(long number, long firstIteration, Dataflow flow, Pool pool) {
@@ -29,43 +30,47 @@ final class Pass {
         this.flow = flow;
         this.pool = pool;
         this.waits = flow.waits();
+        this.window = flow.window();
         this.messages = new Message[waits.length];
         this.cells = new Slots.Cell[waits.length];
         this.uses = flow.uses();
         this.blocks = new Pool.Block[uses.length];
-        this.matrices = new Matrix[uses.length];
+        this.matrices = new Held[uses.length];
         this.packings = new Packed[uses.length];
     }
 
     /** A chunk gets its memory when it is first touched. */
-    synchronized Matrix matrix(Access access) {
+    synchronized Held held(Access access) {
         Rect whole = flow.chunkRect(access.chunk());
         if (blocks[access.chunk()] == null) {
             hold(access, Held.allocate(pool, whole));
         }
-        return matrices[access.chunk()].window(access.rect().within(whole));
-    }
-
-    /** A hold that outlives the pass. */
-    synchronized Held share(Access access) {
-        return new Held(blocks[access.chunk()].retain(), matrix(access));
+        return matrices[access.chunk()].part(access.rect().within(whole));
     }
 
     /** Uses a matrix made by an earlier pass as it is, if it is all that the chunk is to contain. */
-    void adopt(Access access, Held earlier) {
+    void adopt(Access access, Held earlier, Pins pins) {
         if (flow.chunkRect(access.chunk()).equals(access.rect())) {
-            hold(access, new Held(earlier.block().retain(), earlier.matrix()));
+            hold(access, earlier.share());
         } else {
-            earlier.matrix().copyTo(matrix(access));
+            pins.read(earlier).copyTo(pins.write(held(access)));
         }
     }
 
-    synchronized Packed packed(Access access) {
-        return packings[access.chunk()];
+    Packed packed(Access access, Pins pins) {
+        Pool.Block block;
+        Packed packed;
+        synchronized (this) {
+            block = blocks[access.chunk()];
+            packed = packings[access.chunk()];
+        }
+        pins.add(block, false);
+        // It may have been to disk, and come back to another place.
+        return new Packed(block.memory(), packed.outer(), packed.inner(), packed.side());
     }
 
     synchronized void setPacked(Access access, Pool.Block block, Packed packed) {
-        blocks[access.chunk()] = block;
+        keep(access.chunk(), block);
         packings[access.chunk()] = packed;
     }
 
@@ -79,7 +84,20 @@ final class Pass {
     }
 
     private synchronized void hold(Access access, Held held) {
-        blocks[access.chunk()] = held.block();
-        matrices[access.chunk()] = held.matrix();
+        keep(access.chunk(), held.block());
+        matrices[access.chunk()] = held;
+    }
+
+    private void keep(int chunk, Pool.Block block) {
+        blocks[chunk] = block;
+        block.maySpill(() -> nextUse(chunk));
+    }
+
+    /** Only a hint, so it takes no lock. A block that this pass is done with is held for a later one, or for a save. */
+    private long nextUse(int chunk) {
+        int left = uses[chunk];
+        return left == 0
+                ? Long.MAX_VALUE
+                : number << Integer.SIZE | flow.forecast().nextUse(chunk, left);
     }
 }

@@ -19,7 +19,18 @@ public record Profile(
         double flops,
         Map<String, Long> bytesSentTo,
         long bytesReceived,
-        long peakMemoryBytes) {
+        long peakMemoryBytes,
+        Spills spills,
+        double recomputedFlops) {
+    /** @param seconds spent on the disk, which are also a part of whatever needed the memory */
+    public record Spills(long bytesWritten, long bytesRead, double seconds) {
+        public static final Spills NONE = new Spills(0, 0, 0);
+
+        Spills since(Spills earlier) {
+            return new Spills(
+                    bytesWritten - earlier.bytesWritten, bytesRead - earlier.bytesRead, seconds - earlier.seconds);
+        }
+    }
 
     public double seconds(Activity activity) {
         return seconds.getOrDefault(activity, 0.0);
@@ -47,6 +58,8 @@ public record Profile(
                 flops - earlier.flops,
                 sent,
                 bytesReceived - earlier.bytesReceived,
-                peakMemoryBytes);
+                peakMemoryBytes,
+                spills.since(earlier.spills),
+                recomputedFlops - earlier.recomputedFlops);
     }
 }

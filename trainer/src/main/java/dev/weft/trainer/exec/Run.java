@@ -5,10 +5,10 @@ import dev.weft.cluster.rpc.Handshake;
 import dev.weft.cluster.rpc.Session;
 import dev.weft.planner.Planner;
 import dev.weft.planner.frame.Frame;
-import dev.weft.planner.frame.Frames;
 import dev.weft.planner.layout.Tile;
 import dev.weft.planner.schedule.Schedule;
 import dev.weft.planner.schedule.Scheduler;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
@@ -32,13 +32,13 @@ public final class Run implements Engine.Running, AutoCloseable {
 
     private volatile Profile profile;
 
-    Run(RunSpec spec, Host host, Handshake handshake) {
-        this.profile = meter.profile(spec.threads(), 0);
+    Run(RunSpec spec, Host host, Handshake handshake, Path scratch) {
+        this.profile = meter.profile(spec.threads(), 0, Profile.Spills.NONE);
         this.spec = spec;
         this.host = host;
-        this.pool = new Pool(spec.memoryBytes());
+        this.pool = new Pool(spec.memoryBytes(), scratch);
         this.crew = new Crew(pool, host::failed);
-        this.agenda = new Agenda(spec.fromVersion() + 1, spec.layout().frugal() ? 0 : 1, reports::add);
+        this.agenda = new Agenda(spec.fromVersion() + 1, spec.layout().thrift().waitsForSaves() ? 0 : 1, reports::add);
         this.links = new Links(spec, handshake, pool, crew, meter, agenda::deliver);
         crew.start("plan", -1, this::plan);
         crew.start("report", -1, this::report);
@@ -95,7 +95,7 @@ public final class Run implements Engine.Running, AutoCloseable {
             load(scheduler);
         }
         long iteration = spec.fromVersion() + 1;
-        Iterator<Frame> frames = Frames.from(spec.program(), iteration);
+        Iterator<Frame> frames = Planner.frames(spec.program(), iteration, spec.layout());
         Dataflow flow = null;
         for (long number = 0; ; number++) {
             agenda.awaitNeed(iteration);
@@ -122,8 +122,9 @@ public final class Run implements Engine.Running, AutoCloseable {
     private Runnable read(Slot slot, Tile tile) {
         Slots.Cell cell = agenda.promise(slot, tile.rect());
         return () -> {
-            Held held = Held.allocate(pool, tile.rect());
+            Held held = pool.patiently(() -> Held.allocate(pool, tile.rect()));
             host.readState(slot, tile.rect(), held.matrix());
+            held.block().maySpill(() -> Long.MAX_VALUE);
             agenda.fill(cell, held);
         };
     }
@@ -132,7 +133,7 @@ public final class Run implements Engine.Running, AutoCloseable {
         while (true) {
             Agenda.Finished finished = reports.take();
             meter.countIteration();
-            profile = meter.profile(spec.threads(), pool.highWater());
+            profile = meter.profile(spec.threads(), pool.highWater(), pool.spills());
             if (finished.tiles() != null) {
                 host.keep(freeze(finished.iteration(), finished.tiles()));
             }
@@ -143,15 +144,21 @@ public final class Run implements Engine.Running, AutoCloseable {
     private FrozenVersion freeze(long version, List<Agenda.Kept> kept) {
         pool.enter();
         long frozenAt = System.nanoTime();
-        List<FrozenVersion.Tile> tiles = kept.stream()
-                .map(tile -> new FrozenVersion.Tile(
-                        tile.slot(), tile.rect(), tile.held().matrix()))
-                .toList();
+        List<FrozenVersion.Source> tiles = kept.stream().map(this::source).toList();
         return new FrozenVersion(version, tiles, () -> {
             kept.forEach(tile -> tile.held().release());
             agenda.saved(version);
             meter.add(Activity.COMMIT, System.nanoTime() - frozenAt);
             pool.leave();
         });
+    }
+
+    private FrozenVersion.Source source(Agenda.Kept tile) {
+        return reader -> {
+            try (var _ = Pins.of(tile.held().block(), pool)) {
+                reader.accept(new FrozenVersion.Tile(
+                        tile.slot(), tile.rect(), tile.held().matrix()));
+            }
+        };
     }
 }

@@ -27,6 +27,7 @@ final class Worker {
     private final Host host;
     private final Meter meter;
     private final Wire.Effort effort;
+    private final Pins pins = new Pins();
     private final Map<Operator.Apply, Elementwise> formulas = new IdentityHashMap<>();
 
     Worker(Agenda agenda, Pool pool, Links links, Host host, Meter meter, Wire.Effort effort) {
@@ -43,10 +44,26 @@ final class Worker {
         while (true) {
             Job job = agenda.take(lane);
             stopwatch.begin();
-            run(job);
+            pool.patiently(() -> attempt(job));
             stopwatch.end(job);
             agenda.done(job);
         }
+    }
+
+    /** An operation gets all its memory before it changes any, so one that finds no room can be begun again. */
+    private Job attempt(Job job) {
+        try (pins) {
+            run(job);
+            return job;
+        }
+    }
+
+    private Matrix read(Pass pass, Access access) {
+        return pins.read(pass.held(access));
+    }
+
+    private Matrix write(Pass pass, Access access) {
+        return pins.write(pass.held(access));
     }
 
     private void run(Job job) {
@@ -58,46 +75,50 @@ final class Worker {
         switch (job.work()) {
             case Work.Pack pack -> pack(pass, pack, first, last);
             case Work.Multiply multiply -> {
-                Matrix sums = pass.matrix(last);
+                Matrix sums = write(pass, last);
                 Products.multiply(
-                        pass.packed(first),
+                        pass.packed(first, pins),
                         Span.of(sums.rows()),
-                        pass.packed(accesses.get(1)),
+                        pass.packed(accesses.get(1), pins),
                         Span.of(sums.cols()),
                         sums,
                         multiply.continues() || continuesOwnSums(job));
             }
             case Work.MultiplyUnpacked(var product, var _, boolean continues) ->
                 Products.multiply(
-                        pass.matrix(first),
+                        read(pass, first),
                         product.transposeLeft(),
-                        pass.matrix(accesses.get(1)),
+                        read(pass, accesses.get(1)),
                         product.transposeRight(),
-                        pass.matrix(last),
+                        write(pass, last),
                         continues || continuesOwnSums(job));
             case Work.Compute(var apply) -> compute(job, apply);
             case Work.Aggregate(var reduce, boolean continues) -> {
                 if (reduce.over() == Operator.Axis.ROWS) {
-                    Folds.rows(
-                            reduce.fold(), pass.matrix(first), pass.matrix(last), continues || continuesOwnSums(job));
+                    Folds.rows(reduce.fold(), read(pass, first), write(pass, last), continues || continuesOwnSums(job));
                 } else {
-                    Folds.cols(reduce.fold(), pass.matrix(first), pass.matrix(last), continues);
+                    Folds.cols(reduce.fold(), read(pass, first), write(pass, last), continues);
                 }
             }
-            case Work.Transpose _ -> Transposes.copy(pass.matrix(first), pass.matrix(last));
-            case Work.Copy _ -> pass.matrix(first).copyTo(pass.matrix(last));
-            case Work.Fetch(var part) -> host.readBatch(job.iteration(), part, last.rect(), pass.matrix(last));
+            case Work.Transpose _ -> Transposes.copy(read(pass, first), write(pass, last));
+            case Work.Copy _ -> read(pass, first).copyTo(write(pass, last));
+            case Work.Await _ -> {}
+            case Work.Fetch(var part) -> host.readBatch(job.iteration(), part, last.rect(), write(pass, last));
             case Work.Send send -> send(job, send);
             case Work.Receive _ -> {
-                Wire.decode(pass.messages[index].bytes(), pass.matrix(last));
+                pins.add(pass.messages[index].block(), false);
+                Wire.decode(pass.messages[index].bytes(), write(pass, last));
                 pass.messages[index].block().release();
             }
-            case Work.Import _ -> pass.adopt(last, pass.cells[index].tile());
-            case Work.Export _ -> agenda.fill(pass.cells[index], pass.share(first));
+            case Work.Import _ -> pass.adopt(last, pass.cells[index].tile(), pins);
+            case Work.Export _ ->
+                agenda.fill(pass.cells[index], pass.held(first).share());
             case Work.Keep(var slot) ->
-                agenda.offerTile(job.iteration(), new Agenda.Kept(slot, first.rect(), pass.share(first)));
+                agenda.offerTile(
+                        job.iteration(),
+                        new Agenda.Kept(slot, first.rect(), pass.held(first).share()));
             case Work.ReportLoss _ ->
-                agenda.setLoss(job.iteration(), pass.matrix(first).get(0, 0));
+                agenda.setLoss(job.iteration(), read(pass, first).get(0, 0));
         }
     }
 
@@ -108,7 +129,7 @@ final class Worker {
     }
 
     private void pack(Pass pass, Work.Pack pack, Access source, Access target) {
-        Matrix matrix = pass.matrix(source);
+        Matrix matrix = read(pass, source);
         int rows = pack.transpose() ? matrix.cols() : matrix.rows();
         int cols = pack.transpose() ? matrix.rows() : matrix.cols();
         Pool.Block block =
@@ -123,7 +144,7 @@ final class Worker {
         List<Access> accesses = job.operation().accesses();
         Matrix[] inputs = new Matrix[accesses.size() - 1];
         for (int input = 0; input < inputs.length; input++) {
-            inputs[input] = job.pass().matrix(accesses.get(input));
+            inputs[input] = read(job.pass(), accesses.get(input));
         }
         double[] parameters = new double[apply.parameters().size()];
         for (int parameter = 0; parameter < parameters.length; parameter++) {
@@ -137,21 +158,22 @@ final class Worker {
                 .apply(
                         inputs,
                         parameters,
-                        job.pass().matrix(accesses.getLast()),
+                        write(job.pass(), accesses.getLast()),
                         rect.rows().from(),
                         rect.cols().from());
     }
 
     private void send(Job job, Work.Send send) {
         List<Access> accesses = job.operation().accesses();
-        Matrix values = job.pass().matrix(accesses.getFirst());
-        Matrix gate = accesses.size() > 1 ? job.pass().matrix(accesses.get(1)) : null;
+        Matrix values = read(job.pass(), accesses.getFirst());
+        Matrix gate = accesses.size() > 1 ? read(job.pass(), accesses.get(1)) : null;
         Pool.Block block = pool.allocate(Wire.maxBytes(values.rows(), values.cols()));
         int length = Math.toIntExact(Wire.encode(values, gate, effort, block.memory()));
         block.trim(length);
         int row = job.operation().rows().from();
         int checksum = Link.checksum(block.memory().asSlice(0, length));
         Message message = new Message(job.pass().number, send.transfer(), row, block, length, checksum);
+        message.maySpill();
         links.send(message, Relay.turned(send.route(), send.transfer() + row / values.rows()));
     }
 }

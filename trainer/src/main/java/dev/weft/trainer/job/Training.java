@@ -28,6 +28,7 @@ import dev.weft.trainer.score.Validator;
 import dev.weft.trainer.version.Damage;
 import dev.weft.trainer.version.Version;
 import dev.weft.trainer.version.Versions;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -55,9 +56,19 @@ public final class Training implements AutoCloseable {
     private final Optional<Agents> agents;
     private final Optional<Drivers> drivers;
 
-    /** @param memoryBytes what this node may spend on training */
-    public Training(ClusterNode cluster, Store store, Feeds feeds, Validator validator, int threads, long memoryBytes) {
-        this(cluster, store, feeds, validator, () -> Agents.listen(cluster), threads, memoryBytes);
+    /**
+     * @param memoryBytes what this node may spend on training
+     * @param scratch a directory for what does not fit in that
+     */
+    public Training(
+            ClusterNode cluster,
+            Store store,
+            Feeds feeds,
+            Validator validator,
+            int threads,
+            long memoryBytes,
+            Path scratch) {
+        this(cluster, store, feeds, validator, () -> Agents.listen(cluster, scratch), threads, memoryBytes);
     }
 
     public Training(

@@ -17,6 +17,7 @@ import dev.weft.planner.layout.Costs;
 import dev.weft.planner.layout.Geometry;
 import dev.weft.planner.layout.Layout;
 import dev.weft.planner.layout.Machine;
+import dev.weft.planner.layout.Thrift;
 import dev.weft.tensor.Wire;
 import java.io.IOException;
 import java.util.Collections;
@@ -143,7 +144,7 @@ final class ExecutorTest {
                 planned.block(),
                 planned.microBatch(),
                 pick(random, 64, 1024),
-                random.nextInt(4) == 0,
+                random.nextInt(4) == 0 ? new Thrift(0, true, true, List.of()) : Thrift.NONE,
                 pick(random, Wire.Effort.values()));
     }
 

@@ -15,6 +15,7 @@ import dev.weft.tensor.Rect;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -25,11 +26,14 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntToLongFunction;
 import java.util.stream.LongStream;
 
 /** Runs a program on executors that talk over real sockets, and in the reference interpreter, on the same batches. */
 final class Rehearsal {
     private static final long MEMORY_BYTES = 1L << 30;
+    /** With memory to spare, a run that touched the disk would fail. */
+    static final Path NO_DISK = Path.of("/dev/null/nowhere");
 
     /** Fingerprints by version and slot, and losses by iteration. */
     record Outcome(Map<String, Long> fingerprints, Map<Long, Double> losses) {}
@@ -37,7 +41,7 @@ final class Rehearsal {
     private final Program program;
     private final List<Map<Slot, Matrix>> versions = new ArrayList<>();
     private final Map<Long, Double> losses = new TreeMap<>();
-    private long bytesSent;
+    private List<Profile> profiles;
 
     Rehearsal(Program program, int lastVersion) {
         this.program = program;
@@ -67,16 +71,28 @@ final class Rehearsal {
 
     /** What all nodes wrote to their sockets in the latest run. */
     long bytesSent() {
-        return bytesSent;
+        return profiles.stream().mapToLong(Profile::bytesReceived).sum();
+    }
+
+    /** Of the latest run. */
+    List<Profile> profiles() {
+        return profiles;
     }
 
     Outcome run(Layout layout, long fromVersion, int threads) throws IOException {
+        return run(layout, fromVersion, threads, _ -> MEMORY_BYTES, NO_DISK);
+    }
+
+    /** @param budgets by the node's place in the layout */
+    Outcome run(Layout layout, long fromVersion, int threads, IntToLongFunction budgets, Path scratch)
+            throws IOException {
         long last = versions.size() - 1;
         List<Executor> executors = new ArrayList<>();
         List<RunSpec.Peer> peers = new ArrayList<>();
         InetAddress loopback = InetAddress.getLoopbackAddress();
         for (int node = 0; node < layout.nodeCount(); node++) {
-            executors.add(new Executor(new InetSocketAddress(loopback, 0), new Handshake(Secret.NONE, "n" + node)));
+            executors.add(
+                    new Executor(new InetSocketAddress(loopback, 0), new Handshake(Secret.NONE, "n" + node), scratch));
             peers.add(new RunSpec.Peer(
                     "n" + node, loopback.getHostAddress(), executors.getLast().port()));
         }
@@ -85,15 +101,14 @@ final class Rehearsal {
         try {
             List<Run> runs = new ArrayList<>();
             for (int node = 0; node < layout.nodeCount(); node++) {
-                RunSpec spec = new RunSpec(id, program, layout, node, peers, fromVersion, threads, MEMORY_BYTES);
+                RunSpec spec =
+                        new RunSpec(id, program, layout, node, peers, fromVersion, threads, budgets.applyAsLong(node));
                 runs.add(executors.get(node).start(spec, recorder));
                 runs.getLast()
                         .allow(last, LongStream.rangeClosed(0, last).boxed().toList());
             }
             recorder.done.join();
-            bytesSent = runs.stream()
-                    .mapToLong(run -> run.profile().bytesReceived())
-                    .sum();
+            profiles = runs.stream().map(Run::profile).toList();
             return recorder.outcome;
         } finally {
             for (Executor executor : executors) {
@@ -150,7 +165,7 @@ final class Rehearsal {
         @Override
         public void keep(FrozenVersion version) {
             try (version) {
-                for (FrozenVersion.Tile tile : version.tiles()) {
+                version.forEachTile(tile -> {
                     int row = tile.rect().rows().from();
                     int col = tile.rect().cols().from();
                     if (row % block != 0 || col % block != 0) {
@@ -158,7 +173,9 @@ final class Rehearsal {
                     }
                     long fingerprint = Fingerprint.of(tile.values(), 0, row, col);
                     outcome.fingerprints().merge(version.number() + " " + tile.slot(), fingerprint, Long::sum);
-                }
+                });
+            } catch (RuntimeException e) {
+                done.completeExceptionally(e);
             }
         }
 

@@ -14,6 +14,7 @@ import dev.weft.trainer.exec.Engine;
 import dev.weft.trainer.exec.FrozenVersion;
 import dev.weft.trainer.exec.Host;
 import dev.weft.trainer.exec.RunSpec;
+import dev.weft.trainer.exec.ScratchException;
 import dev.weft.trainer.feed.BatchReader;
 import dev.weft.trainer.job.protocol.Assignment;
 import dev.weft.trainer.job.protocol.Failure;
@@ -128,6 +129,8 @@ final class Agent implements Host, AutoCloseable {
             var other = assignment.seats().get(peer).node();
             String message = "its link to the node at %s broke (%s)".formatted(other.address(), messageOf(cause));
             reporter.failed(new Failure(Kind.CLUSTER, message, Optional.of(other.id())));
+        } else if (cause instanceof ScratchException) {
+            reporter.failedHere(Kind.CLUSTER, cause.getMessage());
         } else if (cause instanceof ClusterException || cause instanceof IOException) {
             reporter.failed(Failure.of(Kind.CLUSTER, messageOf(cause)));
         } else {

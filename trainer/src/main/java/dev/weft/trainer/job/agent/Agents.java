@@ -18,6 +18,7 @@ import dev.weft.trainer.job.protocol.Timeline;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -69,10 +70,10 @@ public final class Agents implements AutoCloseable {
     }
 
     /** Opens the executor's port. */
-    public static Engine listen(ClusterNode cluster) {
+    public static Engine listen(ClusterNode cluster, Path scratch) {
         int port = cluster.self().address().blockPort();
         try {
-            return new Executor(new InetSocketAddress(cluster.bindAddress(), port), cluster.handshake());
+            return new Executor(new InetSocketAddress(cluster.bindAddress(), port), cluster.handshake(), scratch);
         } catch (IOException e) {
             throw new ClusterException("Cannot listen on port %d: %s".formatted(port, e.getMessage()), e);
         }

@@ -8,6 +8,7 @@ import dev.weft.store.Store;
 import dev.weft.store.StoreException;
 import dev.weft.store.StoreException.Reason;
 import dev.weft.trainer.exec.FrozenVersion;
+import dev.weft.trainer.exec.ScratchException;
 import dev.weft.trainer.job.protocol.Failure;
 import dev.weft.trainer.job.protocol.Failure.Kind;
 import dev.weft.trainer.job.protocol.Report;
@@ -82,6 +83,8 @@ final class Saver implements AutoCloseable {
             } else {
                 reporter.failed(Failure.of(Kind.CLUSTER, e.getMessage()));
             }
+        } catch (ScratchException e) {
+            reporter.failedHere(Kind.CLUSTER, e.getMessage());
         } catch (InterruptedException _) {
             // The run is closed.
         } catch (RuntimeException e) {
@@ -94,11 +97,11 @@ final class Saver implements AutoCloseable {
 
     private Optional<Part> write(Task task) {
         try (FrozenVersion version = task.version) {
-            if (version.tiles().isEmpty()) {
+            if (version.isEmpty()) {
                 return Optional.empty();
             }
             try (PartWriter writer = new PartWriter(store.create(task.lease, Placement.modelVersion()), block, stage)) {
-                version.tiles().forEach(tile -> writer.add(tile.slot(), tile.rect(), tile.values()));
+                version.forEachTile(tile -> writer.add(tile.slot(), tile.rect(), tile.values()));
                 // The executor may want the memory back before the disks are done.
                 version.close();
                 return Optional.of(writer.finish());

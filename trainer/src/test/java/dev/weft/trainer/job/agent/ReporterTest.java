@@ -30,7 +30,8 @@ class ReporterTest {
                     new Reporter(node, new Assignment(new RunId(1, 1), self, null, null, List.of(), Optional.empty()));
             Thread reporting = Thread.ofPlatform().start(() -> {
                 try {
-                    reporter.reportWhileWanted(() -> new Profile(1, 1, 1, Map.of(), 1, Map.of(), 0, 0));
+                    reporter.reportWhileWanted(
+                            () -> new Profile(1, 1, 1, Map.of(), 1, Map.of(), 0, 0, Profile.Spills.NONE, 0));
                 } catch (InterruptedException _) {
                     // The test is over.
                 }

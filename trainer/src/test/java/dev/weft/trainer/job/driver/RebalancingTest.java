@@ -235,7 +235,7 @@ final class RebalancingTest {
                 var spent = Map.of(Activity.PRODUCTS, computing[place], Activity.WAITING, waiting[place]);
                 finding = observations.add(
                         seating.workers().get(place).id(),
-                        new Profile(elapsed, 1, iterations, spent, 0, Map.of(), 0, 0));
+                        new Profile(elapsed, 1, iterations, spent, 0, Map.of(), 0, 0, Profile.Spills.NONE, 0));
             }
             return finding;
         }

@@ -74,7 +74,12 @@ final class ToyEngine implements Engine {
                     profile = profileAfter(iteration - spec.fromVersion());
                     // Even if the run has been closed meanwhile, as the executor's threads are not waited for.
                     if (kept.remove(iteration)) {
-                        host.keep(new FrozenVersion(iteration, state, () -> {}));
+                        host.keep(new FrozenVersion(
+                                iteration,
+                                state.stream()
+                                        .<FrozenVersion.Source>map(tile -> reader -> reader.accept(tile))
+                                        .toList(),
+                                () -> {}));
                     }
                     host.finished(
                             iteration,
@@ -171,6 +176,8 @@ final class ToyEngine implements Engine {
                     0,
                     Map.of(),
                     0,
+                    0,
+                    Profile.Spills.NONE,
                     0);
         }
 

@@ -1,0 +1,130 @@
+package dev.weft.planner;
+
+import dev.weft.planner.cost.Estimate;
+import dev.weft.planner.cost.Estimator;
+import dev.weft.planner.cost.Footprints;
+import dev.weft.planner.cost.Relief;
+import dev.weft.planner.frame.Frame;
+import dev.weft.planner.layout.Costs;
+import dev.weft.planner.layout.Layout;
+import dev.weft.planner.layout.Machine;
+import dev.weft.planner.layout.Thrift;
+import dev.weft.planner.schedule.Recomputation;
+import dev.weft.planner.schedule.Schedule;
+import dev.weft.planner.schedule.Scheduler;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+
+/** Prices one tiling by its real schedule and, if memory is short, finds the cheapest way to make it fit. */
+final class Pricing {
+    /** A window needs its iteration in one frame, and frames are bounded. */
+    private static final int WINDOWED_OPERATORS_MAX = 20_000;
+    /** Waiting for saves, or spilling what they hold, costs nothing on most days and much on some. It counts as this. */
+    private static final double SLOW_SAVES = 1.03;
+
+    /** Work that is added to a node which does not set the pace is still taken from its queries. */
+    private static final double ANY_RELIEF = 1.01;
+
+    /** What a plan may give up for the sake of memory. */
+    record Means(boolean thrifty, boolean repacks, boolean spills) {
+        static final Means NONE = new Means(false, false, false);
+    }
+
+    private final Layout tiling;
+    private final Means means;
+    private final List<Machine> machines;
+    private final Costs costs;
+    private final int batchRows;
+    private final Schedule schedule;
+    private final Footprints footprints;
+
+    Pricing(Layout tiling, Means means, List<Frame> iteration, int batchRows, List<Machine> machines, Costs costs) {
+        this.tiling = tiling.with(new Thrift(0, false, means.repacks(), List.of()));
+        this.means = means;
+        this.machines = machines;
+        this.costs = costs;
+        this.batchRows = batchRows;
+        this.schedule = new Scheduler(this.tiling, iteration, _ -> true).next(iteration.getFirst());
+        this.footprints = new Footprints(schedule, tiling.nodeCount(), batchRows);
+    }
+
+    int taskCount() {
+        return schedule.tasks().size();
+    }
+
+    /** If nothing fits, the plan that comes nearest. */
+    Plan at(int microBatch) {
+        Layout layout = tiling.withMicroBatch(microBatch);
+        Estimate time = Estimator.estimate(List.of(schedule), layout, machines, costs);
+        if (!means.thrifty()) {
+            return new Plan(layout, footprints.addTo(time, layout, machines, Set.of()));
+        }
+        List<Plan> sketches = new ArrayList<>();
+        for (int window : windows(layout)) {
+            for (boolean waits : List.of(false, true)) {
+                Layout thrifty = layout.with(new Thrift(window, waits, means.repacks(), List.of()));
+                Set<Relief.Kind> allowed = EnumSet.noneOf(Relief.Kind.class);
+                if (window > 0) {
+                    allowed.add(Relief.Kind.RECOMPUTE);
+                }
+                sketches.add(new Plan(thrifty, footprints.addTo(time, thrifty, machines, allowed)));
+                if (waits && means.spills() && !sketches.getLast().fits(machines)) {
+                    allowed.add(Relief.Kind.SPILL);
+                    sketches.add(new Plan(thrifty, footprints.addTo(time, thrifty, machines, allowed)));
+                }
+            }
+        }
+        // Sorting is stable, so among equals the one that gives up least comes first.
+        return sketches.stream()
+                .filter(sketch -> sketch.fits(machines))
+                .sorted(Comparator.comparingDouble(Pricing::cost))
+                .map(this::finish)
+                .filter(plan -> plan.fits(machines))
+                .findFirst()
+                .orElseGet(() -> finish(sketches.stream()
+                        .min(Comparator.comparingDouble(sketch -> sketch.fullness(machines)))
+                        .orElseThrow()));
+    }
+
+    /** For comparing plans. */
+    static double cost(Plan plan) {
+        return plan.seconds()
+                * (plan.layout().thrift().waitsForSaves() ? SLOW_SAVES : 1)
+                * (plan.estimate().reliefs().isEmpty() ? 1 : ANY_RELIEF)
+                * (plan.estimate().spills() ? SLOW_SAVES : 1);
+    }
+
+    /** A sum that passes from replica to replica takes each one's rows in turn, so none can finish with a window. */
+    private List<Integer> windows(Layout layout) {
+        List<Integer> windows = new ArrayList<>(List.of(0));
+        if (layout.replicas() == 1 && schedule.frame().operators().size() <= WINDOWED_OPERATORS_MAX) {
+            for (int rows = Integer.highestOneBit(batchRows); rows >= layout.microBatch(); rows /= 2) {
+                windows.addAll(List.of(rows, rows - rows / 4));
+            }
+            windows.removeIf(rows -> rows > 0 && (rows >= batchRows || rows < layout.microBatch()));
+        }
+        return windows;
+    }
+
+    /** A sketch only guesses what its window and its recomputing cost. This prices the tasks that will run. */
+    private Plan finish(Plan sketch) {
+        List<Relief> recomputed = sketch.estimate().reliefs().stream()
+                .filter(relief -> relief.kind() == Relief.Kind.RECOMPUTE)
+                .toList();
+        Thrift thrift = sketch.layout()
+                .thrift()
+                .recomputing(recomputed.stream()
+                        .map(relief -> new Thrift.Recomputed(
+                                relief.node(), relief.origin().place()))
+                        .toList());
+        Layout layout = sketch.layout().with(thrift);
+        Schedule real = Recomputation.apply(schedule, thrift.recomputed());
+        Estimate time = Estimator.estimate(List.of(real), layout, machines, costs);
+        Footprints held = real == schedule ? footprints : new Footprints(real, layout.nodeCount(), batchRows);
+        Set<Relief.Kind> allowed = sketch.estimate().spills() ? Set.of(Relief.Kind.SPILL) : Set.of();
+        return new Plan(layout, held.addTo(time, layout, machines, allowed).plus(recomputed));
+    }
+}

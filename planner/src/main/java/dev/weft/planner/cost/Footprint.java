@@ -1,0 +1,203 @@
+package dev.weft.planner.cost;
+
+import dev.weft.algebra.Slot;
+import dev.weft.planner.layout.Layout;
+import dev.weft.planner.layout.Machine;
+import dev.weft.planner.schedule.Pace;
+import dev.weft.planner.schedule.Task;
+import dev.weft.planner.schedule.Value;
+import dev.weft.planner.schedule.Work;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * What one node holds at each moment of an iteration. A task that runs once is a moment. So are all of a phase's tasks
+ * that run for each slice of the batch, since their order is not known beforehand.
+ */
+final class Footprint {
+    /** Neighbouring moments of a larger program count as one. */
+    private static final int MOMENTS_MAX = 512;
+    /** Rows that have been received and wait for a core, as a share of those in flight. */
+    private static final double BACKLOG_SHARE = 0.25;
+    /** Operands, a result and a message. */
+    private static final int SLICES_PER_CORE = 4;
+    /** Padded rows, and holes between blocks. */
+    private static final double WASTE = 1.03;
+
+    enum Stay {
+        /** All of it, from its first moment to its last. */
+        WHOLE,
+        /** State that is no longer read, but that a save may still hold. */
+        UNSAVED,
+        /** The rows that are in flight. */
+        IN_FLIGHT,
+        BACKLOG
+    }
+
+    /** @param slot that it is imported from or exported to, or null */
+    record Holding(Value value, Stay stay, int first, int last, Slot slot) {
+        long bytes(Layout layout) {
+            long rows = Math.min(value.rows(), (long) layout.groupsInFlight() * layout.groupRows());
+            return switch (stay) {
+                case WHOLE, UNSAVED -> value.bytes();
+                case IN_FLIGHT -> bytesOf(value, rows);
+                case BACKLOG -> bytesOf(value, (long) (BACKLOG_SHARE * rows));
+            };
+        }
+    }
+
+    final List<Task> tasks;
+    final Map<Integer, Value> values;
+    final List<Holding> holdings = new ArrayList<>();
+    private final int[] moments;
+    private final int end;
+    private long stateBytes;
+    private long passingBytesPerRow;
+
+    Footprint(List<Task> tasksOfOneNode) {
+        tasks = tasksOfOneNode;
+        values = Value.allOf(tasks);
+        moments = moments(tasks);
+        end = Arrays.stream(moments).max().orElse(0);
+        Set<Slot> imported = new HashSet<>();
+        for (Task task : tasks) {
+            if (task.work() instanceof Work.Import(Slot slot)) {
+                imported.add(slot);
+            }
+        }
+        values.values().forEach(value -> survey(value, imported));
+    }
+
+    static long bytesOf(Value value, long rows) {
+        return value.bytes() / value.rows() * Math.min(rows, value.rows());
+    }
+
+    static long withWaste(long bytes) {
+        return (long) (WASTE * bytes);
+    }
+
+    /** For each moment. */
+    long[] bytes(Layout layout, Machine machine) {
+        long[] bytes = new long[end + 2];
+        bytes[0] = (layout.thrift().waitsForSaves() ? 0 : stateBytes)
+                + passingBytesPerRow * layout.groupRows() * SLICES_PER_CORE * machine.cores();
+        for (Holding holding : holdings) {
+            long held = holding.bytes(layout);
+            bytes[holding.first()] += held;
+            bytes[holding.last() + 1] -= held;
+        }
+        for (int moment = 1; moment <= end; moment++) {
+            bytes[moment] += bytes[moment - 1];
+        }
+        return Arrays.copyOf(bytes, end + 1);
+    }
+
+    /** The moments at which a task needs the value's elements. Handing a tile on needs none. */
+    BitSet uses(Value value) {
+        BitSet uses = new BitSet();
+        for (List<Integer> positions : List.of(value.writers(), value.readers())) {
+            for (int position : positions) {
+                if (!handsOn(tasks.get(position).work())) {
+                    uses.set(moments[position]);
+                }
+            }
+        }
+        return uses;
+    }
+
+    private void survey(Value value, Set<Slot> imported) {
+        BitSet uses = uses(value);
+        int first = Math.max(0, uses.nextSetBit(0));
+        int last = Math.max(0, uses.length() - 1);
+        if (value.sliced()) {
+            surveyRows(value, first, last);
+            return;
+        }
+        Slot slot = null;
+        boolean leaves = false;
+        for (int position : value.readers()) {
+            Work work = tasks.get(position).work();
+            leaves |= work instanceof Work.Keep || work instanceof Work.Export;
+            slot = work instanceof Work.Export export ? export.slot() : slot;
+        }
+        if (value.firstWriter().work() instanceof Work.Import(Slot read)) {
+            holdings.add(new Holding(value, Stay.WHOLE, 0, leaves ? end : last, read));
+            if (!leaves && last < end) {
+                holdings.add(new Holding(value, Stay.UNSAVED, last + 1, end, null));
+            }
+            stateBytes += leaves ? 0 : value.bytes();
+        } else {
+            // What is exported but was not imported is an invariant, which later iterations hold throughout.
+            boolean hoisted = slot != null && !imported.contains(slot);
+            holdings.add(new Holding(value, Stay.WHOLE, hoisted ? 0 : first, leaves ? end : last, slot));
+        }
+    }
+
+    private void surveyRows(Value value, int first, int last) {
+        Task writer = value.firstWriter();
+        if (phaseOfLastUse(value) > writer.origin().phase()) {
+            holdings.add(new Holding(value, Stay.WHOLE, first, last, null));
+        } else if (waits(value)) {
+            holdings.add(new Holding(value, Stay.IN_FLIGHT, first, last, null));
+        } else if (writer.work() instanceof Work.Receive) {
+            holdings.add(new Holding(value, Stay.BACKLOG, first, last, null));
+        } else {
+            passingBytesPerRow = Math.max(passingBytesPerRow, bytesOf(value, 1));
+        }
+        if (writer.work() instanceof Work.Fetch) {
+            // The next iteration's rows are read meanwhile.
+            holdings.add(new Holding(value, Stay.IN_FLIGHT, 0, end, null));
+        }
+    }
+
+    private int phaseOfLastUse(Value value) {
+        return Math.max(value.keptUntil(), value.lastWriter().origin().phase());
+    }
+
+    private boolean waits(Value value) {
+        Task writer = value.firstWriter();
+        if (writer.pace() != Pace.GROUP || writer.work() instanceof Work.Fetch) {
+            return value.keptUntil() >= 0;
+        }
+        // An idle core packs a gradient's operand early. That takes the place of its source, unless both must wait.
+        if (writer.work() instanceof Work.Pack && !writer.origin().repeated()) {
+            Value source = values.get(writer.reads().getFirst().value());
+            return source.readers().stream()
+                    .map(tasks::get)
+                    .anyMatch(reader -> reader.pace() != Pace.GROUP && source.waitsFor(reader));
+        }
+        return false;
+    }
+
+    private static boolean handsOn(Work work) {
+        return work instanceof Work.Import || work instanceof Work.Export || work instanceof Work.Keep;
+    }
+
+    private static int[] moments(List<Task> tasks) {
+        long[] keys = new long[tasks.size()];
+        for (int position = 0; position < keys.length; position++) {
+            Task task = tasks.get(position);
+            int within = task.pace() == Pace.ONCE ? task.origin().operator() : Integer.MAX_VALUE;
+            keys[position] = (long) task.origin().phase() << Integer.SIZE | within;
+        }
+        long[] distinct = keys.clone();
+        Arrays.sort(distinct);
+        int count = 0;
+        for (long key : distinct) {
+            if (count == 0 || distinct[count - 1] != key) {
+                distinct[count++] = key;
+            }
+        }
+        int[] moments = new int[keys.length];
+        for (int position = 0; position < keys.length; position++) {
+            moments[position] =
+                    Arrays.binarySearch(distinct, 0, count, keys[position]) / Math.ceilDiv(count, MOMENTS_MAX);
+        }
+        return moments;
+    }
+}

@@ -1,0 +1,18 @@
+package dev.weft.planner.cost;
+
+import dev.weft.planner.schedule.Origin;
+
+/**
+ * A value that a node does not hold while it is not needed, and what that costs in each iteration.
+ *
+ * @param origin of the task that makes the value
+ * @param packed whether it is a packed operand of that operator, rather than its result
+ */
+public record Relief(Kind kind, int node, Origin origin, boolean packed, long bytes, double flops, double seconds) {
+    public enum Kind {
+        RECOMPUTE,
+        SPILL,
+        /** State that only a save still needs. It goes to disk only if that save outlasts an iteration. */
+        SPILL_IF_UNSAVED
+    }
+}

@@ -1,0 +1,168 @@
+package dev.weft.planner.cost;
+
+import dev.weft.algebra.Slot;
+import dev.weft.planner.cost.Footprint.Holding;
+import dev.weft.planner.cost.Footprint.Stay;
+import dev.weft.planner.layout.Layout;
+import dev.weft.planner.layout.Machine;
+import dev.weft.planner.schedule.Recomputation;
+import dev.weft.planner.schedule.Task;
+import dev.weft.planner.schedule.Value;
+import dev.weft.planner.schedule.Work;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Brings one node under its budget. Every value that waits is priced both ways, computed again and spilled, and at each
+ * moment when the node holds too much it gives up those that cost the least for each byte.
+ */
+final class Shedding {
+    /** A modest local disk, each way. The thread that wants the memory waits for it. */
+    private static final double DISK_BYTES_PER_SECOND = 500e6;
+
+    /** @param sources the values that recomputing it reads */
+    private record Option(Holding holding, Relief relief, Set<Integer> sources, double secondsPerByte) {}
+
+    private final Footprint footprint;
+    private final Layout layout;
+    private final Machine machine;
+    private final int node;
+    private final long[] bytes;
+    private final List<Relief> reliefs = new ArrayList<>();
+    private final Set<Holding> shed = new HashSet<>();
+    private final Set<Integer> recomputed = new HashSet<>();
+    private final Set<Integer> sources = new HashSet<>();
+    private final Map<Slot, List<Holding>> bySlot = new HashMap<>();
+
+    Shedding(Footprint footprint, Layout layout, Machine machine, int node, Set<Relief.Kind> allowed) {
+        this.footprint = footprint;
+        this.layout = layout;
+        this.machine = machine;
+        this.node = node;
+        this.bytes = footprint.bytes(layout, machine);
+        if (!allowed.isEmpty() && peakBytes() > machine.memoryBytes()) {
+            shed(options(allowed));
+        }
+    }
+
+    /** Over the budget, if not enough could be given up. */
+    long peakBytes() {
+        return Footprint.withWaste(Arrays.stream(bytes).max().orElseThrow());
+    }
+
+    List<Relief> reliefs() {
+        return reliefs;
+    }
+
+    private void shed(List<Option> cheapestFirst) {
+        for (int moment = 0; moment < bytes.length; moment++) {
+            for (Option option : cheapestFirst) {
+                if (Footprint.withWaste(bytes[moment]) <= machine.memoryBytes()) {
+                    break;
+                }
+                if (isOpen(option) && helps(option.holding(), moment)) {
+                    take(option);
+                }
+            }
+        }
+    }
+
+    private boolean isOpen(Option option) {
+        if (shed.contains(option.holding())) {
+            return false;
+        }
+        return option.relief().kind() != Relief.Kind.RECOMPUTE
+                || (!sources.contains(option.holding().value().id())
+                        && option.sources().stream().noneMatch(recomputed::contains));
+    }
+
+    private boolean helps(Holding holding, int moment) {
+        return holding.first() <= moment
+                && moment <= holding.last()
+                && (holding.value().sliced() || !footprint.uses(holding.value()).get(moment));
+    }
+
+    private void take(Option option) {
+        Holding holding = option.holding();
+        reliefs.add(option.relief());
+        if (option.relief().kind() == Relief.Kind.RECOMPUTE) {
+            recomputed.add(holding.value().id());
+            sources.addAll(option.sources());
+        }
+        // One iteration's export is the next one's import, and is written and read only once.
+        for (Holding same : holding.slot() == null ? List.of(holding) : versionsOf(holding)) {
+            shed.add(same);
+            BitSet uses = footprint.uses(same.value());
+            for (int moment = same.first(); moment <= same.last(); moment++) {
+                bytes[moment] -= same.bytes(layout)
+                        - (uses.get(moment) ? bytesInUse(same, option.relief().kind()) : 0);
+            }
+        }
+    }
+
+    private List<Holding> versionsOf(Holding holding) {
+        return bySlot.get(holding.slot());
+    }
+
+    /** What is still held of it at a moment when it is used. */
+    private long bytesInUse(Holding holding, Relief.Kind kind) {
+        if (!holding.value().sliced()) {
+            return holding.bytes(layout);
+        }
+        // A copy for a later phase waits there for the gradients, as any value does.
+        long groups = kind == Relief.Kind.RECOMPUTE && holding.stay() == Stay.WHOLE ? layout.groupsInFlight() : 1;
+        return Math.min(holding.bytes(layout), Footprint.bytesOf(holding.value(), groups * layout.groupRows()));
+    }
+
+    private List<Option> options(Set<Relief.Kind> allowed) {
+        Recomputation recomputation = new Recomputation(footprint.tasks, footprint.values);
+        List<Option> options = new ArrayList<>();
+        for (Holding holding : footprint.holdings) {
+            if (holding.slot() != null) {
+                bySlot.computeIfAbsent(holding.slot(), _ -> new ArrayList<>()).add(holding);
+            }
+            if (allowed.contains(Relief.Kind.SPILL) && holding.stay() != Stay.BACKLOG) {
+                options.add(spill(holding));
+            }
+            if (allowed.contains(Relief.Kind.RECOMPUTE)) {
+                recomputation.recipe(holding.value()).ifPresent(recipe -> options.add(recompute(holding, recipe)));
+            }
+        }
+        options.removeIf(option -> !Double.isFinite(option.secondsPerByte()));
+        options.sort(Comparator.comparingDouble(Option::secondsPerByte));
+        return options;
+    }
+
+    private Option spill(Holding holding) {
+        if (holding.stay() == Stay.UNSAVED) {
+            return option(holding, Relief.Kind.SPILL_IF_UNSAVED, 0, 0, Set.of());
+        }
+        return option(holding, Relief.Kind.SPILL, 0, 2 * holding.value().bytes() / DISK_BYTES_PER_SECOND, Set.of());
+    }
+
+    private Option recompute(Holding holding, Recomputation.Recipe recipe) {
+        double flops = 0;
+        double seconds = 0;
+        for (Task task : recipe.tasks()) {
+            flops += task.flops();
+            seconds += Estimator.seconds(task, task.sliceCount(layout), machine) / machine.cores();
+        }
+        return option(holding, Relief.Kind.RECOMPUTE, flops, seconds, recipe.sources());
+    }
+
+    private Option option(Holding holding, Relief.Kind kind, double flops, double seconds, Set<Integer> reads) {
+        Value value = holding.value();
+        Task writer = value.firstWriter();
+        boolean packed = writer.work() instanceof Work.Pack;
+        Relief relief = new Relief(kind, node, writer.origin(), packed, value.bytes(), flops, seconds);
+        long saved = holding.bytes(layout) - (value.sliced() ? bytesInUse(holding, kind) : 0);
+        return new Option(holding, relief, reads, seconds / saved);
+    }
+}

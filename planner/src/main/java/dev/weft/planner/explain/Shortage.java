@@ -1,0 +1,133 @@
+package dev.weft.planner.explain;
+
+import dev.weft.algebra.Operator;
+import dev.weft.planner.Plan;
+import dev.weft.planner.cost.NodeLoad;
+import dev.weft.planner.cost.Relief;
+import dev.weft.planner.frame.Frame;
+import dev.weft.planner.layout.Thrift;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/**
+ * What a plan gives up because memory is short, if anything.
+ *
+ * @param iteration the frame that the plan was priced by
+ */
+public record Shortage(Plan plan, Frame iteration, int batchRows) {
+    private static final int VALUES_SHOWN_MAX = 8;
+
+    /** One matrix, over all the nodes that have a part of it, in one iteration. */
+    public record Item(String value, long nodes, long bytes, double flops) {}
+
+    /** In an iteration, on all nodes together. */
+    public long spilledBytes() {
+        return items(Relief.Kind.SPILL).stream().mapToLong(Item::bytes).sum();
+    }
+
+    public double recomputedFlops() {
+        return items(Relief.Kind.RECOMPUTE).stream().mapToDouble(Item::flops).sum();
+    }
+
+    Map<String, Object> figures(long iterations) {
+        Thrift thrift = plan.layout().thrift();
+        Map<String, Object> figures = new LinkedHashMap<>();
+        figures.put("spilled_bytes", spilledBytes() * iterations);
+        figures.put("spilled_bytes_per_iteration", spilledBytes());
+        figures.put("spilled", items(Relief.Kind.SPILL));
+        figures.put("recomputed_flops_per_iteration", recomputedFlops());
+        figures.put("recomputed", items(Relief.Kind.RECOMPUTE));
+        figures.put("recomputes_packing", thrift.repacks());
+        figures.put("waits_for_saves", thrift.waitsForSaves());
+        figures.put("rows_in_flight", rowsInFlight());
+        return figures;
+    }
+
+    String text() {
+        Thrift thrift = plan.layout().thrift();
+        List<String> lines = new ArrayList<>();
+        if (thrift.window() > 0) {
+            lines.add(format("a node has at most %,d of the batch's %,d rows under way", rowsInFlight(), batchRows));
+        }
+        if (thrift.repacks()) {
+            lines.add("operands are packed again for each use");
+        }
+        if (thrift.waitsForSaves()) {
+            lines.add("training waits for a save that outlasts an iteration"
+                    + (items(Relief.Kind.SPILL_IF_UNSAVED).isEmpty() ? "" : ", and spills the version meanwhile"));
+        }
+        List<Item> recomputed = items(Relief.Kind.RECOMPUTE);
+        if (!recomputed.isEmpty()) {
+            long bytes = recomputed.stream().mapToLong(Item::bytes).sum();
+            lines.add(format(
+                    "recomputed in each iteration: %s, for %.2f GFLOP",
+                    Explanation.size(bytes), recomputedFlops() / 1e9));
+            list(recomputed, lines);
+        }
+        if (spilledBytes() > 0) {
+            double seconds = plan.estimate().nodes().stream()
+                    .mapToDouble(NodeLoad::reliefSeconds)
+                    .max()
+                    .orElseThrow();
+            lines.add(format(
+                    "spilled to local disk in each iteration: %s, in up to %.3f s on a node",
+                    Explanation.size(spilledBytes()), seconds));
+            list(items(Relief.Kind.SPILL), lines);
+        }
+        return lines.isEmpty() ? "" : lines.stream().collect(Collectors.joining("\n  ", "Memory is short\n  ", "\n"));
+    }
+
+    private long rowsInFlight() {
+        return Math.min(
+                batchRows, (long) plan.layout().groupsInFlight() * plan.layout().groupRows());
+    }
+
+    private static void list(List<Item> items, List<String> lines) {
+        for (Item item : items.subList(0, Math.min(items.size(), VALUES_SHOWN_MAX))) {
+            lines.add(format("  %s: %s on %d nodes", item.value(), Explanation.size(item.bytes()), item.nodes()));
+        }
+        if (items.size() > VALUES_SHOWN_MAX) {
+            lines.add(format("  and %,d more", items.size() - VALUES_SHOWN_MAX));
+        }
+    }
+
+    private List<Item> items(Relief.Kind kind) {
+        Map<String, List<Relief>> byName = plan.estimate().reliefs().stream()
+                .filter(relief -> relief.kind() == kind)
+                .collect(Collectors.groupingBy(this::name, LinkedHashMap::new, Collectors.toList()));
+        List<Item> items = new ArrayList<>();
+        byName.forEach((name, parts) -> items.add(new Item(
+                name,
+                parts.stream().map(Relief::node).distinct().count(),
+                parts.stream().mapToLong(Relief::bytes).sum(),
+                parts.stream().mapToDouble(Relief::flops).sum())));
+        items.sort(Comparator.comparingLong(item -> -item.bytes()));
+        return items;
+    }
+
+    /** Only state has names. Anything else is told by how many products lie behind it, which in a network is its layer. */
+    private String name(Relief relief) {
+        Operator operator = iteration.operators().get(relief.origin().operator());
+        int depth = relief.origin().depth();
+        if (relief.packed()) {
+            return "packed operands of product " + depth;
+        }
+        String what = switch (operator) {
+            case Operator.Read read -> read.slot().toString();
+            case Operator.Batch batch -> "the batch's " + batch.part().name().toLowerCase(Locale.ROOT);
+            case Operator.Product _ -> "the result of product " + depth;
+            default -> depth == 0 ? "operator " + relief.origin().operator() : "a value after product " + depth;
+        };
+        return format(
+                "%s, %,d x %,d", what, operator.shape().rows(), operator.shape().cols());
+    }
+
+    private static String format(String format, Object... arguments) {
+        return String.format(Locale.ROOT, format, arguments);
+    }
+}

@@ -1,0 +1,94 @@
+package dev.weft.planner.schedule;
+
+import dev.weft.algebra.Operator;
+import dev.weft.planner.frame.Frame;
+import dev.weft.planner.layout.Anchor;
+import java.util.Arrays;
+import java.util.List;
+
+/** Works out how often each operator of a frame runs, and where it stands in its iteration. */
+final class Origins {
+    private final List<Operator> operators;
+    private final Pace[] paces;
+    private final int[] phases;
+    private final Origin[] origins;
+
+    Origins(Frame frame) {
+        operators = frame.operators();
+        paces = operators.stream().map(this::paceOf).toArray(Pace[]::new);
+        phases = new int[paces.length];
+        origins = new Origin[paces.length];
+        int[] depths = new int[paces.length];
+        for (int id = 0; id < paces.length; id++) {
+            for (int input : operators.get(id).inputs()) {
+                phases[id] = Math.max(phases[id], phases[input] + passesBetween(input, id));
+                depths[id] = Math.max(depths[id], isBatched(input) ? depths[input] : 0);
+            }
+            depths[id] += operators.get(id) instanceof Operator.Product ? 1 : 0;
+        }
+        putOffUntilNeeded();
+        int place = 0;
+        for (int id = 0; id < paces.length; id++) {
+            int iteration = frame.iterations().get(id);
+            place = id > 0 && origins[id - 1].iteration() == iteration ? place : 0;
+            origins[id] = new Origin(iteration, id, isBatched(id) ? place++ : -1, phases[id], depths[id], false);
+        }
+    }
+
+    Origin of(int operator) {
+        return origins[operator];
+    }
+
+    /** For tasks that take an operator's result as a whole. */
+    Origin after(int operator, int iteration) {
+        Origin own = origins[operator];
+        int phase = own.phase() + (paces[operator] == Pace.ONCE ? 0 : 1);
+        return new Origin(iteration, operator, own.place(), phase, own.depth(), false);
+    }
+
+    Pace pace(int operator) {
+        return paces[operator];
+    }
+
+    /** Whether an operator takes an input a slice at a time. */
+    boolean slices(int operator, int index) {
+        Operator reader = operators.get(operator);
+        boolean stays = reader instanceof Operator.Product && index == 1 && paces[operator] == Pace.MICRO_BATCH;
+        return paces[operator] != Pace.ONCE && isBatched(reader.inputs().get(index)) && !stays;
+    }
+
+    /** Rows that are made a phase early would be held for the whole batch. */
+    private void putOffUntilNeeded() {
+        int[] needed = new int[phases.length];
+        Arrays.fill(needed, Integer.MAX_VALUE);
+        for (int id = phases.length - 1; id >= 0; id--) {
+            if (isBatched(id) && needed[id] != Integer.MAX_VALUE) {
+                phases[id] = needed[id];
+            }
+            for (int input : operators.get(id).inputs()) {
+                needed[input] = Math.min(needed[input], phases[id] - passesBetween(input, id));
+            }
+        }
+    }
+
+    private int passesBetween(int input, int reader) {
+        boolean rowByRow = slices(reader, operators.get(reader).inputs().lastIndexOf(input));
+        return paces[input] == Pace.ONCE || rowByRow ? 0 : 1;
+    }
+
+    private Pace paceOf(Operator operator) {
+        return switch (operator) {
+            case Operator.Read _, Operator.Transpose _ -> Pace.ONCE;
+            case Operator.Batch _ -> Pace.GROUP;
+            case Operator.Apply apply -> apply.shape().batched() ? Pace.MICRO_BATCH : Pace.ONCE;
+            case Operator.Reduce reduce when !isBatched(reduce.input()) -> Pace.ONCE;
+            case Operator.Reduce reduce -> reduce.over() == Operator.Axis.ROWS ? Pace.GROUP : Pace.MICRO_BATCH;
+            case Operator.Product product when Anchor.streamsRows(product, operators) -> Pace.MICRO_BATCH;
+            case Operator.Product product -> Anchor.sumsOverBatch(product, operators) ? Pace.GROUP : Pace.ONCE;
+        };
+    }
+
+    private boolean isBatched(int operator) {
+        return operators.get(operator).shape().batched();
+    }
+}
