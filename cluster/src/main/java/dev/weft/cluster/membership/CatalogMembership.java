@@ -5,6 +5,7 @@ import dev.weft.cluster.base.Poll;
 import dev.weft.cluster.base.Registration;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.rpc.Endpoint;
 import dev.weft.cluster.rpc.Rpc;
 import java.time.Duration;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Members from the catalog, and their health from a {@link Liveness}. */
@@ -103,8 +105,11 @@ public final class CatalogMembership implements Membership {
     }
 
     @Override
-    public void remove(String id) {
+    public void removeIf(String id, Predicate<Snapshot> condition) {
         catalog.update(snapshot -> {
+            if (!condition.test(snapshot)) {
+                return Transaction.on(snapshot).build();
+            }
             if (Member.in(snapshot, id).filter(Member::gateway).isPresent() && isAlive(id)) {
                 throw new ClusterException("Node " + id + " is a running gateway; stop it before removing it");
             }

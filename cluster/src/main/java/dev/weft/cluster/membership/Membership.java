@@ -5,6 +5,7 @@ import dev.weft.cluster.catalog.Snapshot;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -54,5 +55,10 @@ public interface Membership {
     void setState(String id, Member.State state);
 
     /** Forgets a member for good, and with it any files it still holds. Needs a majority of all members. */
-    void remove(String id);
+    default void remove(String id) {
+        removeIf(id, _ -> true);
+    }
+
+    /** Does nothing unless the condition holds in a fresh snapshot, whose members are still the same at the commit. */
+    void removeIf(String id, Predicate<Snapshot> condition);
 }

@@ -3,7 +3,6 @@ package dev.weft.sql.operate;
 import static io.trino.spi.StandardErrorCode.GENERIC_USER_ERROR;
 import static io.trino.spi.type.VarcharType.VARCHAR;
 
-import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.Membership;
 import dev.weft.sql.access.Access;
@@ -42,17 +41,9 @@ record DrainNode(Membership membership, Access access, String node, Member.State
             throw new TrinoException(GENERIC_USER_ERROR, "'" + node + "' is a running gateway; stop it first");
         }
         membership.setState(member.id(), state);
-        if (member.gateway()
-                && state == Member.State.DRAINING
-                && member.state() == state
-                && holdsNothing(member, context.scope().snapshot())) {
-            membership.remove(member.id());
+        if (member.gateway() && state == Member.State.DRAINING && member.state() == state) {
+            membership.removeIf(member.id(), snapshot -> CopyGroup.hasDrained(snapshot, member.id()));
         }
         return List.of(List.of(member.id()));
-    }
-
-    private static boolean holdsNothing(Member member, Snapshot snapshot) {
-        return snapshot.scan(CopyGroup.PREFIX, CopyGroup.class).stream()
-                .noneMatch(group -> group.nodes().contains(member.id()));
     }
 }

@@ -46,6 +46,15 @@ public record CopyGroup(int id, int copies, List<Holder> holders) {
         return snapshot.get(key(id), CopyGroup.class);
     }
 
+    /** Whether the node may leave. It stays so while its entry does, since no group takes in a node that is draining. */
+    public static boolean hasDrained(Snapshot snapshot, String node) {
+        return Member.in(snapshot, node)
+                        .filter(member -> member.state() == Member.State.DRAINING)
+                        .isPresent()
+                && snapshot.scan(PREFIX, CopyGroup.class).stream()
+                        .noneMatch(group -> group.nodes().contains(node));
+    }
+
     public boolean moving() {
         return holders.stream().anyMatch(holder -> holder.joining() || holder.leaving());
     }

@@ -1,7 +1,5 @@
 package dev.weft.store.upkeep;
 
-import static java.util.stream.Collectors.toSet;
-
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
@@ -50,7 +48,10 @@ final class GroupMover {
                 change(snapshot, group, group.settled());
             }
         }
-        removeDrained(members, groups);
+        members.stream()
+                // A gateway stays: it still has a vote.
+                .filter(member -> !member.gateway() && CopyGroup.hasDrained(snapshot, member.id()))
+                .forEach(this::remove);
     }
 
     private static CopyGroup retiring(CopyGroup group) {
@@ -77,21 +78,13 @@ final class GroupMover {
         }
     }
 
-    private void removeDrained(List<Member> members, List<CopyGroup> groups) {
-        Set<String> holding =
-                groups.stream().flatMap(group -> group.nodes().stream()).collect(toSet());
-        for (Member member : members) {
-            // A gateway stays: it still has a vote.
-            if (member.state() == Member.State.DRAINING && !member.gateway() && !holding.contains(member.id())) {
-                remove(member);
-            }
-        }
-    }
-
+    /** The drain may have been cancelled since the round began. */
     private void remove(Member member) {
         try {
-            cluster.membership().remove(member.id());
-            log.info("Node %s on machine %s has drained and left", member.id(), member.machine());
+            cluster.membership().removeIf(member.id(), fresh -> CopyGroup.hasDrained(fresh, member.id()));
+            if (cluster.membership().member(member.id()).isEmpty()) {
+                log.info("Node %s on machine %s has drained and left", member.id(), member.machine());
+            }
         } catch (NoMajority e) {
             log.warn("Node %s has drained but cannot leave yet: %s", member.id(), e.getMessage());
         }

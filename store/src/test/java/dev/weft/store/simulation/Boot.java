@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** One run of a node's process: the real store, on a cluster that is as slow and stale as its contract allows. */
@@ -287,9 +288,11 @@ final class Boot implements ClusterNode {
         }
 
         @Override
-        public void remove(String id) {
+        public void removeIf(String id, Predicate<Snapshot> condition) {
             askGateways(() -> {
-                world.find(id).ifPresent(world::remove);
+                if (condition.test(world.truth())) {
+                    world.find(id).ifPresent(world::remove);
+                }
                 return true;
             });
         }
