@@ -47,7 +47,7 @@ public final class ExportCommand implements Callable<Integer> {
         Path partial = file.resolveSibling(file.getFileName() + ".partial");
         partial.toFile().deleteOnExit();
         try (OutputStream out = Files.newOutputStream(partial);
-                var transfer = new Transfer(gateway.gateway())) {
+                var transfer = new ModelTransfer(gateway.gateway())) {
             save(transfer.send(transfer.request(format, model, version)), out);
         }
         DurableFiles.sync(partial);

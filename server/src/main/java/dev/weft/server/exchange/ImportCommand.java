@@ -23,8 +23,8 @@ public final class ImportCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         var contents = HttpRequest.BodyPublishers.ofFile(file);
-        try (var transfer = new Transfer(gateway.gateway())) {
-            String fingerprint = Transfer.text(
+        try (var transfer = new ModelTransfer(gateway.gateway())) {
+            String fingerprint = ModelTransfer.text(
                     transfer.send(transfer.request("safetensors", model, null).PUT(contents)));
             System.out.printf("Committed version 0 of %s, with fingerprint %s%n", model, fingerprint);
         }

@@ -86,7 +86,7 @@ final class CsvSource implements Source {
     }
 
     @Override
-    public String rowsForNewTable(Upload upload, Statements statements) throws SQLException {
+    public String rowsForNewTable(Upload upload, StatementRunner statements) throws SQLException {
         String untyped = columns().stream().map(Quoting::identifier).collect(joining(", "));
         List<String> types = new ArrayList<>(Collections.nCopies(columns().size(), "varchar"));
         statements.query(

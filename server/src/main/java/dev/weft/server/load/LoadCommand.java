@@ -69,7 +69,7 @@ public final class LoadCommand implements Callable<Integer> {
         try (Connection connection = gateway.connect();
                 var bar = new ProgressBar();
                 var upload = new Upload(gateway)) {
-            var statements = new Statements(connection, bar);
+            var statements = new StatementRunner(connection, bar);
             Runtime.getRuntime().addShutdownHook(new Thread(statements::cancel));
             Target target = Target.find(table, gateway.schema(), statements);
             target.checkHas(source.columns());
@@ -84,7 +84,7 @@ public final class LoadCommand implements Callable<Integer> {
         }
     }
 
-    private static long commit(String sql, Statements statements) throws SQLException {
+    private static long commit(String sql, StatementRunner statements) throws SQLException {
         try {
             return statements.update("writing the table", sql);
         } catch (SQLException e) {

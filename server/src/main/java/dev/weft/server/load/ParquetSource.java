@@ -73,7 +73,7 @@ final class ParquetSource implements Source {
     }
 
     @Override
-    public String rowsForNewTable(Upload upload, Statements statements) {
+    public String rowsForNewTable(Upload upload, StatementRunner statements) {
         return rows(upload);
     }
 

@@ -17,5 +17,5 @@ sealed interface Source permits CsvSource, ParquetSource {
     String rowsFor(List<String> types, Upload upload);
 
     /** A query for the uploaded rows, with the types that suit them. */
-    String rowsForNewTable(Upload upload, Statements statements) throws SQLException;
+    String rowsForNewTable(Upload upload, StatementRunner statements) throws SQLException;
 }

@@ -18,7 +18,7 @@ import java.util.Map;
  * @param types of its columns by name; empty if it is new
  */
 record Target(String schema, String table, Map<String, String> types) {
-    static Target find(String name, String usualSchema, Statements statements) throws SQLException {
+    static Target find(String name, String usualSchema, StatementRunner statements) throws SQLException {
         List<String> parts = List.of(name.toLowerCase(Locale.ROOT).split("\\.", -1));
         if (parts.contains("")
                 || parts.size() > 3
@@ -49,7 +49,7 @@ record Target(String schema, String table, Map<String, String> types) {
     }
 
     /** The one statement that commits the whole load. */
-    String statement(Source source, Upload upload, Statements statements) throws SQLException {
+    String statement(Source source, Upload upload, StatementRunner statements) throws SQLException {
         String name = identifier(schema) + "." + identifier(table);
         if (isNew()) {
             return "CREATE TABLE " + name + " AS " + source.rowsForNewTable(upload, statements);

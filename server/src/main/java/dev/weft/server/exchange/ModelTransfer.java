@@ -13,11 +13,11 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 
 /** The client's end of {@link ModelFiles}. */
-final class Transfer implements AutoCloseable {
+final class ModelTransfer implements AutoCloseable {
     private final Gateway gateway;
     private final HttpClient http;
 
-    Transfer(Gateway gateway) {
+    ModelTransfer(Gateway gateway) {
         gateway.checkReachable();
         this.gateway = gateway;
         this.http = gateway.httpClient();

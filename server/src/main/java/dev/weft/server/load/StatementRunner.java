@@ -7,7 +7,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 
 /** Runs a load's statements and shows their progress. */
-final class Statements {
+final class StatementRunner {
     @FunctionalInterface
     interface RowReader {
         void read(ResultSet row) throws SQLException;
@@ -17,7 +17,7 @@ final class Statements {
     private final ProgressBar bar;
     private volatile TrinoStatement running;
 
-    Statements(Connection connection, ProgressBar bar) {
+    StatementRunner(Connection connection, ProgressBar bar) {
         this.connection = connection;
         this.bar = bar;
     }

@@ -1,0 +1,96 @@
+package dev.weft.server.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.weft.cluster.base.Loop;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest.BodyPublisher;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+
+/**
+ * Something that a gateway holds open for this command: an upload, a backup or a restore. A POST begins it and returns
+ * its id; under that id, a GET keeps it from expiring and a DELETE ends it.
+ */
+public final class HttpSession implements AutoCloseable {
+    private static final Duration REQUEST_LIMIT = Duration.ofMinutes(30);
+    private static final int GOODBYE_SECONDS = 5;
+
+    private final Gateway gateway;
+    private final HttpClient http;
+    private final String root;
+    private final String id;
+    private final Loop keepAlive;
+
+    /**
+     * @param query of the first request, with its question mark, or empty
+     * @param idIn finds the id in the first answer
+     * @param idleMax how long the gateway waits to hear from us
+     */
+    public HttpSession(Gateway gateway, String root, String query, Function<byte[], String> idIn, Duration idleMax) {
+        gateway.checkReachable();
+        this.gateway = gateway;
+        this.http = gateway.httpClient();
+        this.root = root;
+        this.id = idIn.apply(await(request("POST", root + query, BodyPublishers.noBody())));
+        this.keepAlive = Loop.start("keep-alive", () -> idleMax.dividedBy(6), () -> get(""));
+    }
+
+    public String id() {
+        return id;
+    }
+
+    /** @param suffix what follows the id in the path */
+    public CompletableFuture<byte[]> get(String suffix) {
+        return request("GET", path(suffix), BodyPublishers.noBody());
+    }
+
+    public CompletableFuture<byte[]> put(String suffix, BodyPublisher body) {
+        return request("PUT", path(suffix), body);
+    }
+
+    /** The body of the answer. A refusal or a lost connection is a {@link CommandException}. */
+    public static byte[] await(CompletableFuture<byte[]> answer) {
+        try {
+            return answer.join();
+        } catch (CompletionException e) {
+            String problem = CommandException.describe(e.getCause());
+            throw new CommandException(
+                    e.getCause() instanceof IOException
+                            ? "lost the connection to the gateway (" + problem + ")"
+                            : problem,
+                    e);
+        }
+    }
+
+    private String path(String suffix) {
+        return root + "/" + id + suffix;
+    }
+
+    private CompletableFuture<byte[]> request(String method, String path, BodyPublisher body) {
+        var request = gateway.request(path).method(method, body).timeout(REQUEST_LIMIT);
+        return http.sendAsync(request.build(), BodyHandlers.ofByteArray()).thenApply(response -> {
+            if (response.statusCode() != 200) {
+                throw new CommandException(new String(response.body(), UTF_8));
+            }
+            return response.body();
+        });
+    }
+
+    /** If the gateway does not hear this, it ends the session by itself. */
+    @Override
+    public void close() {
+        keepAlive.close();
+        request("DELETE", path(""), BodyPublishers.noBody())
+                .exceptionally(_ -> null)
+                .completeOnTimeout(null, GOODBYE_SECONDS, SECONDS)
+                .join();
+        http.shutdownNow();
+    }
+}
