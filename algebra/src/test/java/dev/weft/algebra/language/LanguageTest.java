@@ -155,22 +155,6 @@ final class LanguageTest {
         assertThat(flat(run.get("d"))).isNotEqualTo(dropped);
     }
 
-    @Test
-    void printsAnIterationAsPlainQueries() {
-        String text = """
-                n[i:0...1][k:1...2] AS (SELECT i + k),
-                n[i:2...][k:1...2] AS (SELECT sum(total(n.m * k.m * j)) * rate / i FROM n[i-1][j:1...k], -- a comment
-                                       features[i] k)""";
-        Signature signature = new Signature(1, 1, 1, 7, Map.of("rate", 0.25));
-        assertThat(PlainQueries.of(text, signature, 5, member -> '"' + member.toString() + '"')
-                        .values())
-                .last()
-                .isEqualTo(
-                        "SELECT 0 AS r, 0 AS c, m FROM (SELECT sum(total(n.m * k.m * j)) * (DOUBLE '0.25') / (5) FROM"
-                                + " (SELECT r, c, m, 1 AS j FROM \"n[4][1]\" UNION ALL SELECT r, c, m, 2 AS j FROM \"n[4][2]\") n ,"
-                                + " \"features[5]\" k) t(m)");
-    }
-
     private static Program bind(String text) {
         return Programs.bind(text, new Signature(2, 3, 1, 7, Map.of("rate", 0.25)));
     }

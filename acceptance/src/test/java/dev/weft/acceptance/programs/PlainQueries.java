@@ -1,4 +1,4 @@
-package dev.weft.algebra.language;
+package dev.weft.acceptance.programs;
 
 import dev.weft.algebra.Member;
 import dev.weft.algebra.ProgramException;
@@ -36,7 +36,7 @@ import java.util.stream.Collectors;
  * Prints one iteration as ordinary Trino queries over tables of blocks. They are the user's own text with the indices
  * filled in, so they owe nothing to the binder's reading of it, and can check the executor.
  */
-public final class PlainQueries {
+final class PlainQueries {
     private record Edit(int length, String text) {}
 
     private final Definition definition;
@@ -70,7 +70,7 @@ public final class PlainQueries {
      * @param relations the SQL that reads a table: one of these, one of an earlier iteration, or one of the batch
      * @throws ProgramException if the iteration uses dropout or makes a matrix from nothing, which plain SQL cannot do
      */
-    public static SequencedMap<Member, String> of(
+    static SequencedMap<Member, String> of(
             String recursiveText, Signature signature, long iteration, Function<Member, String> relations) {
         ProgramText text = ProgramParser.parse(recursiveText);
         Map<Position, Definition> definitions = text.definitions().stream()
