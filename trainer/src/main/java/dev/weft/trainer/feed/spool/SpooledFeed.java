@@ -26,7 +26,7 @@ final class SpooledFeed implements Feed {
 
     private static final long BYTES_ALWAYS_ALLOWED = 2L << 30;
 
-    /** A run of unknown length starts with this fraction of a full spool. */
+    /** Nothing is computed until the first spool is there, so it is at most this fraction of a full one. */
     private static final int FIRST_FRACTION = 4;
 
     private final Store store;
@@ -78,7 +78,7 @@ final class SpooledFeed implements Feed {
     private long iterations(long from, long until) {
         long rowsMax =
                 Math.max(sampler.rows() / SHARE_OF_SOURCE, BYTES_ALWAYS_ALLOWED / Examples.bytes(spec.encoding()));
-        if (until == Long.MAX_VALUE && !sampledBefore) {
+        if (!sampledBefore) {
             rowsMax /= FIRST_FRACTION;
         }
         return Math.max(1, Math.min(until - from + 1, rowsMax / spec.batchSize()));

@@ -221,7 +221,8 @@ final class Epoch {
             progressAt = idle ? now : progressAt;
             commands.add(steer());
         }
-        supply.replenish(number(), pace.granted(), pace.lastNeeded(now), now).ifPresent(commands::add);
+        supply.replenish(number(), pace.granted(), pace.lastNeeded(opening.iterationMillis(), now), now)
+                .ifPresent(commands::add);
     }
 
     private Command steer() {

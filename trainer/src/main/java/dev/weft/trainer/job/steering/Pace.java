@@ -12,6 +12,7 @@ final class Pace {
     private static final long TIME_AHEAD = 1_000;
     private static final double SPEED_MEMORY = 3_000;
     private static final double SAMPLING_MARGIN = 1.25;
+    private static final double PLAN_ERROR = 2;
     private static final double COMMIT_SHARE = 0.03;
     private static final long COMMIT_INTERVAL_MIN = 1_000;
     private static final long COMMIT_INTERVAL_MAX = 60_000;
@@ -149,12 +150,17 @@ final class Pace {
                         (long) Math.ceil(TIME_AHEAD / iterationMillis), ITERATIONS_AHEAD_MIN, ITERATIONS_AHEAD_MAX);
     }
 
-    /** The last iteration worth sampling for. For a timed run it is a generous guess, and always beyond the next. */
-    long lastNeeded(long now) {
-        if (deadline == Goal.NONE || iterationMillis == 0) {
+    /**
+     * The last iteration worth sampling for. For a timed run it is a generous guess, and always beyond the next.
+     *
+     * @param plannedMillis what an iteration is expected to take, until that has been measured
+     */
+    long lastNeeded(long plannedMillis, long now) {
+        double millis = iterationMillis > 0 ? iterationMillis : plannedMillis / PLAN_ERROR;
+        if (deadline == Goal.NONE || millis == 0) {
             return end;
         }
-        double left = SAMPLING_MARGIN * Math.max(0, deadline - now) / iterationMillis;
+        double left = SAMPLING_MARGIN * Math.max(0, deadline - now) / millis;
         return Math.min(end, granted + ITERATIONS_AHEAD_MIN + (long) Math.min(left, ITERATIONS_FORESEEN));
     }
 
