@@ -20,6 +20,9 @@ import org.apache.ratis.util.TimeDuration;
 
 /** Where we depart from Ratis's defaults, and why. */
 final class RatisSettings {
+    /** The operator's word that the only copy of the log may be cut short where it is damaged. */
+    static final String ACCEPT_DAMAGE = "weft.catalog.accept-damage";
+
     /** Tests lower it, so that images are taken and sent in the midst of their faults. */
     private static final int ENTRIES_PER_IMAGE = Integer.getInteger("weft.catalog.entries-per-image", 4096);
 
@@ -61,9 +64,9 @@ final class RatisSettings {
         Log.setPurgePreservationLogNum(properties, ENTRIES_PER_IMAGE / 4);
         // Recording each commit in the log would double the syncs. Followers hear of commits from the transport.
         Log.setLogMetadataEnabled(properties, false);
-        // A log cut short at a torn or damaged entry is just an old disk, which the other gateways can bring up to
-        // date.
-        Log.setCorruptionPolicy(properties, onlyCopy ? CorruptionPolicy.EXCEPTION : CorruptionPolicy.WARN_AND_RETURN);
+        // A log cut short at a torn or damaged entry is just an old disk, which other gateways bring up to date.
+        boolean mayCut = !onlyCopy || Boolean.getBoolean(ACCEPT_DAMAGE);
+        Log.setCorruptionPolicy(properties, mayCut ? CorruptionPolicy.WARN_AND_RETURN : CorruptionPolicy.EXCEPTION);
         Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("2MB"));
         Log.setPreallocatedSize(properties, SizeInBytes.valueOf("2MB"));
         Log.setWriteBufferSize(properties, SizeInBytes.valueOf("3MB"));

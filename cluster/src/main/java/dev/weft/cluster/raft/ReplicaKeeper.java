@@ -24,6 +24,9 @@ final class ReplicaKeeper implements AutoCloseable {
     private static final Duration TICK = Duration.ofMillis(50);
     private static final Duration REOPEN_PAUSE = Duration.ofSeconds(3);
     private static final long ROOM_BYTES_MIN = 16 << 20;
+    private static final String ADVICE_FOR_THE_ONLY_COPY =
+            "To go on without the changes from a damaged log entry on, copy the nodes' folders, and start once with WEFT_JAVA_OPTS=-D"
+                    + RatisSettings.ACCEPT_DAMAGE + "=true";
 
     private final Path directory;
     private final Address self;
@@ -114,12 +117,14 @@ final class ReplicaKeeper implements AutoCloseable {
         String problem = "Cannot open the catalog in %s: %s"
                 .formatted(directory, Throwables.getRootCause(damage).getMessage());
         try {
-            // With no other copy, or with another explanation at hand, it is not for us to give this one up.
-            if (gateways.size() == 1
-                    || Throwables.getRootCause(damage) instanceof UnknownFormat
+            // With another explanation at hand, or with no other copy, it is not for us to give this one up.
+            if (Throwables.getRootCause(damage) instanceof UnknownFormat
                     || Thread.currentThread().isInterrupted()
                     || Files.getFileStore(directory).getUsableSpace() < ROOM_BYTES_MIN) {
                 throw new ClusterException(problem, damage);
+            }
+            if (gateways.size() == 1) {
+                throw new ClusterException(problem + ". " + ADVICE_FOR_THE_ONLY_COPY, damage);
             }
             Files.move(
                     directory,
