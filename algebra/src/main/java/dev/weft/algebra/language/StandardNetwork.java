@@ -6,7 +6,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Writes a multi-layer perceptron as a recursive program. Nothing else in the system knows what one is.
+ * Writes a multi-layer perceptron as a recursive program. Nothing that plans or runs programs knows what one is.
  *
  * <p>The state is {@code weights[l]} (inputs by outputs) and {@code biases[l]} (one row), with layers from 1. Momentum
  * adds {@code weights_moment1[l]} and {@code biases_moment1[l]}, and Adam also the same with {@code _moment2}. The text

@@ -11,7 +11,7 @@ import java.util.Set;
 
 /**
  * Gives each slot that changes an operator of its own, which computes and is not batched. A slot can then be placed
- * anywhere and updated in place without regard for any other. This undoes the sharing of, say, equal initial zeros.
+ * anywhere without regard for any other. This undoes the sharing of, say, equal initial zeros.
  */
 final class SeparateSlots {
     private record Filling(int operator, Slot slot) {}
