@@ -91,6 +91,7 @@ public final class NodeCommand implements Callable<Integer> {
         Settings settings = settings(resources);
         PrintStream terminal = System.err;
         Path log = NodeLog.start(settings.directory(), logLevels);
+        FullHeap.endsTheProcess();
 
         var hint = CompletableFuture.runAsync(
                 () -> terminal.println("weft: not serving yet; are the gateways " + settings.gateways()

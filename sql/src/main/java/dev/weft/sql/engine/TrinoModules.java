@@ -19,6 +19,8 @@ import dev.weft.sql.engine.guard.Doorman;
 import dev.weft.sql.engine.guard.Exposure;
 import dev.weft.sql.engine.nodes.LiveNodes;
 import dev.weft.sql.engine.nodes.WarmNodeSelector;
+import dev.weft.sql.engine.heap.GuardedFunctions;
+import dev.weft.sql.engine.heap.HeapGuard;
 import dev.weft.sql.engine.plan.Optimizers;
 import dev.weft.sql.engine.plan.RepeatableProperty;
 import dev.weft.sql.engine.plan.StreamingPlanner;
@@ -41,6 +43,7 @@ import io.trino.execution.scheduler.NodeSelectorFactory;
 import io.trino.execution.scheduler.UniformNodeSelectorFactory;
 import io.trino.execution.warnings.WarningCollectorModule;
 import io.trino.memory.ClusterMemoryManager;
+import io.trino.metadata.FunctionManager;
 import io.trino.node.InternalNodeManager;
 import io.trino.node.WorkerInternalNodeManager;
 import io.trino.security.AccessControlModule;
@@ -81,6 +84,8 @@ final class TrinoModules {
             binder.bind(ClusterNode.class).toInstance(node);
             binder.install(new TaskModule(node.self().gateway()));
             binder.bind(CpuRation.class).toInstance(ration);
+            binder.bind(HeapGuard.class).in(Singleton.class);
+            binder.bind(FunctionManager.class).to(GuardedFunctions.class).in(Singleton.class);
             binder.bind(TaskExecutor.class).to(RationedExecutor.class).in(Singleton.class);
             Multibinder.newSetBinder(binder, Filter.class)
                     .addBinding()

@@ -8,6 +8,8 @@ import com.google.common.util.concurrent.ListenableFuture;
 import com.google.common.util.concurrent.SettableFuture;
 import com.google.inject.Inject;
 import com.google.inject.Provider;
+import dev.weft.sql.engine.heap.Appetite;
+import dev.weft.sql.engine.heap.HeapGuard;
 import dev.weft.sql.extension.CpuAccount;
 import io.airlift.units.Duration;
 import io.opentelemetry.api.trace.Span;
@@ -45,6 +47,7 @@ public final class RationedExecutor implements TaskExecutor {
     private final MemoryPool memory;
     private final Provider<SqlTaskManager> tasks;
     private final CpuRation ration;
+    private final HeapGuard heap;
 
     private record Task(TaskId id, TaskHandle handle, boolean rationed, long bornNanos, AtomicLong cpuNanos)
             implements TaskHandle {
@@ -59,7 +62,9 @@ public final class RationedExecutor implements TaskExecutor {
             TimeSharingTaskExecutor executor,
             Provider<SqlTaskManager> tasks,
             CpuRation ration,
-            LocalMemoryManager memory) {
+            LocalMemoryManager memory,
+            HeapGuard heap) {
+        this.heap = heap;
         this.memory = memory.getMemoryPool();
         this.executor = executor;
         this.tasks = tasks;
@@ -120,17 +125,19 @@ public final class RationedExecutor implements TaskExecutor {
     private final class Turns implements SplitRunner {
         private final Task task;
         private final SplitRunner split;
+        private final Appetite appetite;
         private long heldNanos;
 
         Turns(Task task, SplitRunner split) {
             this.task = task;
             this.split = split;
+            this.appetite = heap.watch(task.id(), task.rationed());
         }
 
         @Override
         public ListenableFuture<Void> processFor(Duration offered) {
             if (!task.rationed()) {
-                return split.processFor(TURN);
+                return takeTurn();
             }
             boolean brief = task.cpuNanos().get() < BRIEF_TASK_NANOS;
             if (isYielding()) {
@@ -146,7 +153,11 @@ public final class RationedExecutor implements TaskExecutor {
                 task.cpuNanos().addAndGet(used);
                 ration.charge(used, brief);
             };
-            return account.charging(() -> split.processFor(TURN));
+            return account.charging(this::takeTurn);
+        }
+
+        private ListenableFuture<Void> takeTurn() {
+            return heap.turn(appetite, () -> split.processFor(TURN));
         }
 
         /** A query that was restarted to free memory would otherwise fill the node again at once. */
@@ -178,7 +189,11 @@ public final class RationedExecutor implements TaskExecutor {
 
         @Override
         public void close() {
-            split.close();
+            try {
+                split.close();
+            } finally {
+                heap.forget(appetite);
+            }
         }
     }
 }

@@ -1,0 +1,36 @@
+package dev.weft.sql.engine.heap;
+
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
+import java.util.Optional;
+
+/** How full this JVM's heap really is. */
+final class Heap {
+    static final long BYTES = Runtime.getRuntime().maxMemory();
+
+    private static final long CROWDED_BYTES = BYTES * 88 / 100;
+
+    /** G1 lets new objects take whatever is free, so their garbage says nothing. The serial collector's room for them is fixed. */
+    private static final Optional<MemoryPoolMXBean> ELASTIC_EDEN = ManagementFactory.getMemoryPoolMXBeans().stream()
+            .filter(pool -> pool.getName().contains("Eden") && pool.getUsage().getMax() < 0)
+            .findFirst();
+
+    private Heap() {}
+
+    /** Cheap, and counts garbage too. By then the collector is close to a full collection of its own. */
+    static boolean isCrowded() {
+        long used = usedBytes();
+        return used > CROWDED_BYTES
+                && used - ELASTIC_EDEN.map(eden -> eden.getUsage().getUsed()).orElse(0L) > CROWDED_BYTES;
+    }
+
+    /** Stops the world for a full collection. */
+    static long liveBytes() {
+        System.gc();
+        return usedBytes();
+    }
+
+    private static long usedBytes() {
+        return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
+    }
+}
