@@ -17,7 +17,10 @@ import java.util.List;
  */
 final class FullHeap {
     private static final Logger LOG = Logger.get(FullHeap.class);
-    private static final long FULL_BYTES = Runtime.getRuntime().maxMemory() * 97 / 100;
+
+    /** The serial collector leaves a survivor space empty even then, which is over 3% of the heap. */
+    private static final long FULL_BYTES = Runtime.getRuntime().maxMemory() * 96 / 100;
+
     private static final Duration PERIOD = Duration.ofMillis(250);
 
     /** As with the JVM's flag. */

@@ -1,5 +1,7 @@
 package dev.weft.sql.engine;
 
+import dev.weft.sql.engine.heap.HeapGuard;
+import com.google.inject.Provider;
 import io.trino.sql.parser.SqlParser;
 import io.trino.sql.tree.NodeLocation;
 import io.trino.sql.tree.Statement;
@@ -11,9 +13,10 @@ final class Dialect extends SqlParser {
     private static final Pattern PREPARE = Pattern.compile("(?i)\\s*+PREPARE\\s++(\\w++|\"[^\"]*+\")\\s++FROM\\s");
 
     private final Commands commands;
+    private final Provider<HeapGuard> heap;
 
-    Dialect(Commands commands) {
-
+    Dialect(Commands commands, Provider<HeapGuard> heap) {
+        this.heap = heap;
         this.commands = commands;
     }
 
@@ -28,6 +31,8 @@ final class Dialect extends SqlParser {
     }
 
     private String translate(String sql) {
+        // A view is parsed for each use, and views of views can have millions of uses.
+        heap.get().check();
         Matcher prepare = PREPARE.matcher(sql);
         int start = prepare.lookingAt() ? prepare.end() : 0;
         return commands.asCall(sql.substring(start))

@@ -1,5 +1,9 @@
 package dev.weft.sql.engine;
 
+import dev.weft.sql.engine.heap.BodyLimit;
+import dev.weft.sql.engine.admission.LongStatements;
+import dev.weft.sql.engine.admission.Remains;
+import io.trino.execution.QueryPreparer;
 import static io.airlift.jaxrs.JaxrsBinder.jaxrsBinder;
 
 import com.google.inject.Binder;
@@ -75,7 +79,7 @@ final class TrinoModules {
             CpuRation ration,
             List<Extension> extensions) {
         Module replacements = binder -> {
-            binder.bind(SqlParser.class).toInstance(new Dialect(commands));
+            binder.bind(SqlParser.class).toInstance(new Dialect(commands, binder.getProvider(HeapGuard.class)));
             binder.bind(LocalExecutionPlanner.class).to(StreamingPlanner.class).in(Singleton.class);
             Multibinder.newSetBinder(binder, SystemSessionPropertiesProvider.class)
                     .addBinding()
@@ -140,6 +144,9 @@ final class TrinoModules {
         binder.bind(PlanOptimizersFactory.class).to(Optimizers.class).in(Singleton.class);
         binder.bind(PlanOptimizers.class).in(Singleton.class);
         binder.bind(Admission.class).in(Singleton.class);
+        binder.bind(Remains.class).in(Singleton.class);
+        binder.bind(QueryPreparer.class).to(LongStatements.class).in(Singleton.class);
+        jaxrsBinder(binder).bind(BodyLimit.class);
         binder.bind(YoungestYields.class).in(Singleton.class);
         binder.bind(GatewayQueries.class).in(Singleton.class);
     }

@@ -30,6 +30,7 @@ public final class GuardedFunctions extends FunctionManager {
     private static final int BYTES_PER_CHECK = 1 << 18;
 
     private final Map<Class<?>, MethodHandle> checks = new HashMap<>();
+    private final ParsedTexts texts = new ParsedTexts();
     private final MethodHandle refusal;
 
     @Inject
@@ -54,19 +55,21 @@ public final class GuardedFunctions extends FunctionManager {
     public ScalarFunctionImplementation getScalarFunctionImplementation(
             ResolvedFunction function, InvocationConvention convention) {
         ScalarFunctionImplementation plain = super.getScalarFunctionImplementation(function, convention);
-        Class<?> result = plain.getMethodHandle().type().returnType();
-        if (!checks.containsKey(result)) {
-            return plain;
-        }
-        MethodHandle refusing = MethodHandles.catchException(
-                plain.getMethodHandle(),
-                OutOfMemoryError.class,
-                refusal.asType(methodType(result, OutOfMemoryError.class)));
         return ScalarFunctionImplementation.builder()
-                .methodHandle(MethodHandles.filterReturnValue(refusing, checks.get(result)))
+                .methodHandle(guarded(texts.limited(function, plain.getMethodHandle())))
                 .instanceFactory(plain.getInstanceFactory())
                 .lambdaInterfaces(plain.getLambdaInterfaces())
                 .build();
+    }
+
+    private MethodHandle guarded(MethodHandle call) {
+        Class<?> result = call.type().returnType();
+        if (!checks.containsKey(result)) {
+            return call;
+        }
+        MethodHandle refusing = MethodHandles.catchException(
+                call, OutOfMemoryError.class, refusal.asType(methodType(result, OutOfMemoryError.class)));
+        return MethodHandles.filterReturnValue(refusing, checks.get(result));
     }
 
     private static Slice checked(HeapGuard guard, Slice value) {
@@ -92,6 +95,6 @@ public final class GuardedFunctions extends FunctionManager {
 
     /** One call asked for more than is free. That harms nobody else, since it got none of it. */
     private static Object refuse(OutOfMemoryError error) {
-        throw HeapGuard.tooLarge();
+        throw HeapGuard.tooLargeForCaller();
     }
 }

@@ -77,7 +77,7 @@ public final class HeapGuard {
     }
 
     /** Returns when there is room, or throws if it is the caller's query that must go. */
-    void check() {
+    public void check() {
         check(Appetite.CURRENT.isBound() ? Optional.of(Appetite.CURRENT.get()) : Optional.empty());
     }
 
@@ -104,7 +104,7 @@ public final class HeapGuard {
         if (live <= LIVE_BYTES_MAX) {
             return Optional.empty();
         }
-        Suspect hungriest = hungriest().orElseThrow(() -> planning ? tooLarge() : crowdedOut());
+        Suspect hungriest = hungriest().orElseThrow(() -> planning ? tooLargeForCaller() : crowdedOut());
         LOG.warn(
                 "%s of the heap are in use, and queries have counted %s. Stopping query %s, which has up to %s",
                 succinctBytes(live),
@@ -156,10 +156,16 @@ public final class HeapGuard {
         }
     }
 
-    static TrinoException tooLarge() {
+    /** The planner would swallow a bare {@link TrinoException} from a constant, and evaluate it again at each pass. */
+    static RuntimeException tooLargeForCaller() {
+        TrinoException reason = tooLarge();
+        return Appetite.CURRENT.isBound() ? reason : new RuntimeException(reason.getMessage(), reason);
+    }
+
+    private static TrinoException tooLarge() {
         return new TrinoException(
                 EXCEEDED_LOCAL_MEMORY_LIMIT,
-                "The query's values exceed the memory limit of a node, whose heap is " + succinctBytes(Heap.BYTES));
+                "The statement exceeds the memory limit of a node, whose heap is " + succinctBytes(Heap.BYTES));
     }
 
     /** Trino restarts a query that fails with this code. */
