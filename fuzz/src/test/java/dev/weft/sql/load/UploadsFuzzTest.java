@@ -30,7 +30,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** These bytes come straight from a client, and a node that runs out of memory exits. */
+/** These bytes come straight from a client. */
 final class UploadsFuzzTest {
     private static final CsvDialect DIALECT = new CsvDialect(',', "NA");
     private static final List<Type> TYPES = List.of(
@@ -95,7 +95,7 @@ final class UploadsFuzzTest {
                     var file = new ForeignParquet(
                             "f", input.length, (at, into) -> into.put(input, Math.toIntExact(at), into.remaining()));
                     for (int group = 0; group < file.rowGroups().size(); group++) {
-                        try (ParquetReader reader = file.read(group)) {
+                        try (ParquetReader reader = file.inspect(group).open().call()) {
                             for (SourcePage page = reader.nextPage(); page != null; page = reader.nextPage()) {
                                 page.getPage();
                             }

@@ -26,7 +26,8 @@ final class FullHeap {
     /** As with the JVM's flag. */
     private static final int EXIT_STATUS = 3;
 
-    private static final List<String> FULL_COLLECTORS = List.of("MarkSweepCompact", "PS MarkSweep", "G1 Old Generation");
+    private static final List<String> FULL_COLLECTORS =
+            List.of("MarkSweepCompact", "PS MarkSweep", "G1 Old Generation");
 
     /** These plan one statement each, and have failed it before they pass an error on. */
     private static final List<String> STATEMENT_THREADS = List.of("query-execution", "dispatcher-query");

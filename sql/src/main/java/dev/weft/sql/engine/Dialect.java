@@ -1,7 +1,7 @@
 package dev.weft.sql.engine;
 
-import dev.weft.sql.engine.heap.HeapGuard;
 import com.google.inject.Provider;
+import dev.weft.sql.engine.heap.HeapGuard;
 import io.trino.sql.parser.SqlParser;
 import io.trino.sql.tree.NodeLocation;
 import io.trino.sql.tree.Statement;

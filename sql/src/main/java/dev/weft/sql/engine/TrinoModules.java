@@ -1,9 +1,5 @@
 package dev.weft.sql.engine;
 
-import dev.weft.sql.engine.heap.BodyLimit;
-import dev.weft.sql.engine.admission.LongStatements;
-import dev.weft.sql.engine.admission.Remains;
-import io.trino.execution.QueryPreparer;
 import static io.airlift.jaxrs.JaxrsBinder.jaxrsBinder;
 
 import com.google.inject.Binder;
@@ -16,15 +12,18 @@ import dev.weft.cluster.ClusterNode;
 import dev.weft.sql.connector.Scopes;
 import dev.weft.sql.engine.admission.Admission;
 import dev.weft.sql.engine.admission.CpuRation;
+import dev.weft.sql.engine.admission.LongStatements;
 import dev.weft.sql.engine.admission.RationedExecutor;
+import dev.weft.sql.engine.admission.Remains;
 import dev.weft.sql.engine.admission.RequestMeter;
 import dev.weft.sql.engine.admission.YoungestYields;
 import dev.weft.sql.engine.guard.Doorman;
 import dev.weft.sql.engine.guard.Exposure;
-import dev.weft.sql.engine.nodes.LiveNodes;
-import dev.weft.sql.engine.nodes.WarmNodeSelector;
+import dev.weft.sql.engine.heap.BodyLimit;
 import dev.weft.sql.engine.heap.GuardedFunctions;
 import dev.weft.sql.engine.heap.HeapGuard;
+import dev.weft.sql.engine.nodes.LiveNodes;
+import dev.weft.sql.engine.nodes.WarmNodeSelector;
 import dev.weft.sql.engine.plan.Optimizers;
 import dev.weft.sql.engine.plan.RepeatableProperty;
 import dev.weft.sql.engine.plan.StreamingPlanner;
@@ -42,6 +41,7 @@ import io.trino.SystemSessionPropertiesProvider;
 import io.trino.connector.CatalogManagerModule;
 import io.trino.eventlistener.EventListenerModule;
 import io.trino.exchange.ExchangeManagerModule;
+import io.trino.execution.QueryPreparer;
 import io.trino.execution.executor.TaskExecutor;
 import io.trino.execution.scheduler.NodeSelectorFactory;
 import io.trino.execution.scheduler.UniformNodeSelectorFactory;

@@ -92,9 +92,13 @@ final class ReadCsv extends UploadFunction {
     }
 
     @Override
-    Supplier<Page> read(ConnectorTableFunctionHandle handle, String payload) {
-        Handle csv = (Handle) handle;
+    PartReader.Reading read(ConnectorTableFunctionHandle handle, String payload) {
         StagedFile file = Json.read(payload, StagedFile.class);
+        // The piece, and a page made of it.
+        return new PartReader.Reading(2 * file.pieces().getFirst().ref().size(), () -> open((Handle) handle, file));
+    }
+
+    private Supplier<Page> open(Handle csv, StagedFile file) {
         StagedFile.Piece piece = file.pieces().getFirst();
         byte[] bytes = store.readAll(piece.ref());
         var records = new CsvRecords(file.name(), piece.start(), bytes, bytes.length, true, csv.dialect());

@@ -84,11 +84,16 @@ final class ReadParquet extends UploadFunction {
     }
 
     @Override
-    Supplier<Page> read(ConnectorTableFunctionHandle handle, String payload) {
-        RowGroup group = Json.read(payload, RowGroup.class);
-        ParquetReader reader =
-                blaming(group.file(), () -> group.file().openParquet(store).read(group.index()));
-        return () -> blaming(group.file(), () -> {
+    PartReader.Reading read(ConnectorTableFunctionHandle handle, String payload) {
+        RowGroup part = Json.read(payload, RowGroup.class);
+        ForeignParquet.Inspected group =
+                blaming(part.file(), () -> part.file().openParquet(store).inspect(part.index()));
+        return new PartReader.Reading(group.bytes(), () -> open(part.file(), group));
+    }
+
+    private static Supplier<Page> open(StagedFile file, ForeignParquet.Inspected group) {
+        ParquetReader reader = blaming(file, group.open());
+        return () -> blaming(file, () -> {
             SourcePage page = reader.nextPage();
             return page == null ? null : page.getPage();
         });

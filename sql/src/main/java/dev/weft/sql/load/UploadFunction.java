@@ -1,6 +1,5 @@
 package dev.weft.sql.load;
 
-import static io.trino.spi.StandardErrorCode.GENERIC_USER_ERROR;
 import static io.trino.spi.StandardErrorCode.INVALID_FUNCTION_ARGUMENT;
 import static io.trino.spi.type.VarcharType.VARCHAR;
 
@@ -10,10 +9,8 @@ import dev.weft.sql.extension.Arguments;
 import dev.weft.sql.extension.Part;
 import dev.weft.sql.extension.Processors;
 import dev.weft.sql.extension.TableFunction;
-import dev.weft.sql.load.csv.CsvException;
 import dev.weft.store.FileRef;
 import dev.weft.store.Store;
-import io.trino.spi.Page;
 import io.trino.spi.TrinoException;
 import io.trino.spi.function.table.AbstractConnectorTableFunction;
 import io.trino.spi.function.table.Argument;
@@ -21,11 +18,8 @@ import io.trino.spi.function.table.ArgumentSpecification;
 import io.trino.spi.function.table.ConnectorTableFunctionHandle;
 import io.trino.spi.function.table.ReturnTypeSpecification.GenericTable;
 import io.trino.spi.function.table.TableFunctionProcessorProvider;
-import io.trino.spi.function.table.TableFunctionProcessorState.Finished;
-import io.trino.spi.function.table.TableFunctionProcessorState.Processed;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
 
 /** A table function over the pieces of an upload. */
 abstract class UploadFunction extends AbstractConnectorTableFunction implements TableFunction {
@@ -38,22 +32,11 @@ abstract class UploadFunction extends AbstractConnectorTableFunction implements 
         this.uploads = uploads;
     }
 
-    /** The pages of one part, and then null. */
-    abstract Supplier<Page> read(ConnectorTableFunctionHandle handle, String payload);
+    abstract PartReader.Reading read(ConnectorTableFunctionHandle handle, String payload);
 
     @Override
     public final TableFunctionProcessorProvider processors(ConnectorTableFunctionHandle handle) {
-        return Processors.ofParts(part -> {
-            Supplier<Page> pages = read(handle, part.payload());
-            return () -> {
-                try {
-                    Page page = pages.get();
-                    return page == null ? Finished.FINISHED : Processed.produced(page);
-                } catch (CsvException e) {
-                    throw new TrinoException(GENERIC_USER_ERROR, e.getMessage());
-                }
-            };
-        });
+        return Processors.ofParts(part -> new PartReader(read(handle, part.payload())));
     }
 
     final Part partNear(FileRef piece, Object payload) {

@@ -1,5 +1,6 @@
 package dev.weft.sql.engine.heap;
 
+import io.trino.dispatcher.QueuedStatementResource;
 import jakarta.ws.rs.container.ContainerRequestContext;
 import jakarta.ws.rs.container.ContainerRequestFilter;
 import jakarta.ws.rs.core.MediaType;
@@ -7,7 +8,6 @@ import jakarta.ws.rs.core.Response;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import io.trino.dispatcher.QueuedStatementResource;
 
 /** Trino reads the whole of a statement into memory, and only then finds it too long. */
 public final class BodyLimit implements ContainerRequestFilter {

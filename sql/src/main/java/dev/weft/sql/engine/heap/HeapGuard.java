@@ -5,6 +5,7 @@ import static io.trino.spi.StandardErrorCode.CLUSTER_OUT_OF_MEMORY;
 import static io.trino.spi.StandardErrorCode.EXCEEDED_LOCAL_MEMORY_LIMIT;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toMap;
 
 import com.google.inject.Inject;
 import com.google.inject.Provider;
@@ -20,12 +21,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
-import static java.util.stream.Collectors.toMap;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * The last line of defence: when the heap is nearly full of live objects, stops the hungriest query.
@@ -120,7 +120,8 @@ public final class HeapGuard {
     /** The system's own queries, which feed training, go last. */
     private Optional<Suspect> hungriest() {
         MemoryPoolInfo info = pool.getInfo();
-        Map<QueryId, Long> counted = Stream.of(info.getTaskMemoryReservations(), info.getTaskMemoryRevocableReservations())
+        Map<QueryId, Long> counted = Stream.of(
+                        info.getTaskMemoryReservations(), info.getTaskMemoryRevocableReservations())
                 .flatMap(holdings -> holdings.entrySet().stream())
                 .collect(toMap(holding -> TaskId.valueOf(holding.getKey()).queryId(), Map.Entry::getValue, Long::sum));
         return splits.stream()

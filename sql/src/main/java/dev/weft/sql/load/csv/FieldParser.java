@@ -53,7 +53,7 @@ public interface FieldParser {
                 (text, out) -> type.writeLong(out, Long.parseLong(word(text)));
             case RealType real -> (text, out) -> real.writeFloat(out, Texts.floatValue(word(text)));
             case DoubleType _ -> (text, out) -> type.writeDouble(out, Texts.doubleValue(word(text)));
-            case DecimalType decimal -> (text, out) -> writeDecimal(decimal, new BigDecimal(word(text)), out);
+            case DecimalType decimal -> (text, out) -> writeDecimal(decimal, Texts.decimal(word(text)), out);
             case DateType _ ->
                 (text, out) -> type.writeLong(out, Texts.date(word(text)).toEpochDay());
             case TimestampType timestamp -> (text, out) -> writeTimestamp(timestamp, Texts.timestamp(word(text)), out);
@@ -99,10 +99,6 @@ public interface FieldParser {
     }
 
     private static void writeDecimal(DecimalType type, BigDecimal exact, BlockBuilder out) {
-        // Rounding 1e999999999 would take for ever.
-        if (Math.abs(exact.scale()) > 1000) {
-            throw new ArithmeticException();
-        }
         BigDecimal value = exact.setScale(type.getScale(), RoundingMode.HALF_UP);
         if (value.precision() > type.getPrecision()) {
             throw new ArithmeticException();

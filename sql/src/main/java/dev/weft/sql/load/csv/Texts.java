@@ -1,10 +1,12 @@
 package dev.weft.sql.load.csv;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.time.format.DateTimeFormatter.ISO_LOCAL_DATE;
 import static java.time.format.DateTimeFormatter.ISO_LOCAL_TIME;
 
 import com.fasterxml.jackson.core.io.NumberInput;
 import io.airlift.slice.Slice;
+import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZonedDateTime;
@@ -18,6 +20,11 @@ import java.util.Locale;
 /** How values are spelled. Each method throws some unchecked exception for text that is no such value. */
 final class Texts {
     private static final int DATE_LENGTH = "2026-01-01".length();
+    private static final int DIGITS_MAX = 1000;
+
+    /** Two bytes of text make an element, and each is an object of 32. */
+    private static final int ELEMENTS_MAX = 1 << 20;
+
     private static final DateTimeFormatter ZONED = new DateTimeFormatterBuilder()
             .append(ISO_LOCAL_DATE)
             .appendLiteral('T')
@@ -42,6 +49,14 @@ final class Texts {
 
     static float floatValue(String text) {
         return (float) (isNumeral(text) ? finite(NumberInput.parseFloat(text, true)) : named(text));
+    }
+
+    /** Reading digits takes quadratic time, and rounding 1e999999999 would take for ever. */
+    static BigDecimal decimal(String text) {
+        checkArgument(text.length() <= DIGITS_MAX);
+        BigDecimal exact = new BigDecimal(text);
+        checkArgument(Math.abs((long) exact.scale()) <= DIGITS_MAX);
+        return exact;
     }
 
     static LocalDate date(String text) {
@@ -78,6 +93,7 @@ final class Texts {
             } else if (!quoted && (opens(c) || closes(c))) {
                 depth += opens(c) ? 1 : -1;
             } else if (!quoted && depth == 0 && c == ',') {
+                checkArgument(elements.size() < ELEMENTS_MAX);
                 elements.add(trim(array.slice(start, at - start)));
                 start = at + 1;
             }

@@ -10,6 +10,7 @@ import io.trino.parquet.ParquetDataSourceId;
 import io.trino.parquet.ParquetReaderOptions;
 import io.trino.parquet.ParquetTypeUtils;
 import io.trino.parquet.metadata.BlockMetadata;
+import io.trino.parquet.metadata.ColumnChunkMetadata;
 import io.trino.parquet.metadata.ParquetMetadata;
 import io.trino.parquet.metadata.PrunedBlockMetadata;
 import io.trino.parquet.reader.MetadataReader;
@@ -21,6 +22,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import org.apache.parquet.io.MessageColumnIO;
 import org.apache.parquet.schema.MessageType;
 import org.joda.time.DateTimeZone;
@@ -30,15 +32,10 @@ public final class ForeignParquet {
     /** Everything that opening a file reads lies within so many bytes of its end. */
     public static final long FOOTER_BYTES_MAX = 15 << 20;
 
-    static final int BATCH_ROWS_MAX = 8192;
-
-    private static final ParquetReaderOptions OPTIONS = ParquetReaderOptions.builder()
-            .withMaxReadBlockRowCount(BATCH_ROWS_MAX)
-            .withSmallFileThreshold(DataSize.ofBytes(0))
-            .withMaxFooterReadSize(DataSize.ofBytes(FOOTER_BYTES_MAX))
-            .withMaxReadBlockSize(DataSize.valueOf("2MB"))
-            .withMaxBufferSize(DataSize.valueOf("2MB"))
-            .build();
+    private static final int BATCH_ROWS_MAX = 8192;
+    private static final int BUFFER_BYTES_MIN = 32 << 10;
+    private static final int BUFFER_BYTES_MAX = 2 << 20;
+    private static final int ALL_BUFFERS_BYTES = 16 << 20;
 
     @FunctionalInterface
     public interface Bytes {
@@ -49,22 +46,21 @@ public final class ForeignParquet {
     /** Where a row group's bytes lie; {@code end} is exclusive. */
     public record Extent(long start, long end) {}
 
+    /** @param bytes the most that its reader holds at once */
+    public record Inspected(long bytes, Callable<ParquetReader> open) {}
+
     private final Inspection inspection;
-    private final ParquetDataSource source;
     private final ParquetMetadata footer;
     private final MessageType schema;
     private final MessageColumnIO root;
 
     public ForeignParquet(String name, long size, Bytes bytes) throws IOException {
-        source = new AbstractParquetDataSource(new ParquetDataSourceId(name), size, OPTIONS) {
-            @Override
-            protected void readInternal(long position, byte[] buffer, int offset, int length) throws IOException {
-                bytes.read(position, ByteBuffer.wrap(buffer, offset, length));
-            }
-        };
-        inspection = new Inspection(source.getId(), size, bytes);
-        inspection.checkFooter();
-        footer = MetadataReader.readFooter(source, OPTIONS, Optional.empty(), Optional.empty());
+        inspection = new Inspection(new ParquetDataSourceId(name), size, bytes);
+        ParquetReaderOptions options = options(BATCH_ROWS_MAX, BUFFER_BYTES_MAX);
+        footer = Limits.holding(
+                inspection.checkFooter(),
+                () -> MetadataReader.readFooter(
+                        source(inspection, options), options, Optional.empty(), Optional.empty()));
         schema = footer.getFileMetaData().getSchema();
         root = ParquetTypeUtils.getColumnIO(schema, schema);
     }
@@ -81,31 +77,71 @@ public final class ForeignParquet {
         return footer.getBlocks().stream().map(ForeignParquet::extent).toList();
     }
 
-    /** Reads all of {@link #columns}. */
-    public ParquetReader read(int rowGroup) throws IOException {
+    /** Prepares to read all of {@link #columns}, in batches that fit whichever rows come together. */
+    public Inspected inspect(int rowGroup) throws IOException {
         BlockMetadata group = footer.getBlocks().get(rowGroup);
-        inspection.checkPages(group, schema);
+        Inspection.require(!group.columns().isEmpty(), "it has no columns");
+        int bufferBytes = Math.clamp(ALL_BUFFERS_BYTES / group.columns().size(), BUFFER_BYTES_MIN, BUFFER_BYTES_MAX);
+        long openBytes = 0;
+        long rowBytes = 0;
+        for (ColumnChunkMetadata chunk : group.columns()) {
+            ChunkInspection.Demand demand = ChunkInspection.of(
+                    inspection,
+                    chunk,
+                    schema.getColumnDescription(chunk.getPath().toArray()));
+            openBytes += demand.pageBytes() + Math.min(bufferBytes, chunk.getTotalSize());
+            Limits.requireFit(openBytes, Limits.FILE_BYTES, "its pages are");
+            Limits.requireFit(demand.rowBytes(), Limits.PAGE_BYTES - rowBytes, "its rows may be");
+            rowBytes += demand.rowBytes();
+        }
+        int batchRows = Math.clamp(Limits.PAGE_BYTES / rowBytes, 1, BATCH_ROWS_MAX);
+        return new Inspected(openBytes + batchRows * rowBytes, opener(group, options(batchRows, bufferBytes)));
+    }
+
+    /** It does not keep the footer, which may be large, while it waits for its turn. */
+    private Callable<ParquetReader> opener(BlockMetadata group, ParquetReaderOptions options) throws IOException {
         List<Column> fields = new ArrayList<>();
         for (ColumnMetadata column : columns()) {
             var field = ParquetTypeUtils.constructField(column.getType(), root.getChild(fields.size()));
             fields.add(new Column(column.getName(), field.orElseThrow()));
         }
+        ParquetDataSource source = source(inspection, options);
         var chunks = PrunedBlockMetadata.createPrunedColumnsMetadata(
                 group, source.getId(), ParquetTypeUtils.getDescriptors(schema, schema));
-        return new ParquetReader(
-                Optional.ofNullable(footer.getFileMetaData().getCreatedBy()),
+        Optional<String> writer = Optional.ofNullable(footer.getFileMetaData().getCreatedBy());
+        return () -> new ParquetReader(
+                writer,
                 fields,
                 false,
                 List.of(new RowGroupInfo(chunks, group.fileRowCountOffset(), Optional.empty())),
                 source,
                 DateTimeZone.UTC,
                 newSimpleAggregatedMemoryContext(),
-                OPTIONS,
+                options,
                 failure ->
                         failure instanceof RuntimeException unchecked ? unchecked : new IllegalStateException(failure),
                 Optional.empty(),
                 Optional.empty(),
                 Optional.empty());
+    }
+
+    private static ParquetReaderOptions options(int batchRows, int bufferBytes) {
+        return ParquetReaderOptions.builder()
+                .withMaxReadBlockRowCount(batchRows)
+                .withSmallFileThreshold(DataSize.ofBytes(0))
+                .withMaxFooterReadSize(DataSize.ofBytes(FOOTER_BYTES_MAX))
+                .withMaxReadBlockSize(DataSize.valueOf("2MB"))
+                .withMaxBufferSize(DataSize.ofBytes(bufferBytes))
+                .build();
+    }
+
+    private static ParquetDataSource source(Inspection file, ParquetReaderOptions options) {
+        return new AbstractParquetDataSource(file.name(), file.size(), options) {
+            @Override
+            protected void readInternal(long position, byte[] buffer, int offset, int length) throws IOException {
+                file.bytes().read(position, ByteBuffer.wrap(buffer, offset, length));
+            }
+        };
     }
 
     private static Extent extent(BlockMetadata group) {

@@ -10,6 +10,8 @@ import java.nio.ByteBuffer;
 final class Thrift {
     private static final int DEPTH_MAX = 32;
     private static final int LONG_LIST = 15;
+    private static final int OBJECT_BYTES = 64;
+    private static final int ELEMENT_BYTES = 16;
 
     private static final int STOP = 0;
     private static final int TRUE = 1;
@@ -25,9 +27,13 @@ final class Thrift {
 
     private Thrift() {}
 
-    /** @throws BufferUnderflowException if the structure claims more than the buffer holds */
-    static void skipStruct(ByteBuffer in) {
-        skip(in, STRUCT, 0);
+    /**
+     * Returns about how many bytes of objects the real parser would make of it, apart from the text itself.
+     *
+     * @throws BufferUnderflowException if the structure claims more than the buffer holds
+     */
+    static long skipStruct(ByteBuffer in) {
+        return skip(in, STRUCT, 0);
     }
 
     static long varint(ByteBuffer in) {
@@ -54,10 +60,11 @@ final class Thrift {
         in.position(within(in, count) + in.position());
     }
 
-    private static void skip(ByteBuffer in, int type, int depth) {
+    private static long skip(ByteBuffer in, int type, int depth) {
         if (depth > DEPTH_MAX) {
             throw new IllegalArgumentException("its metadata is nested too deeply");
         }
+        long bytes = type >= BINARY ? OBJECT_BYTES : 0;
         switch (type) {
             case TRUE, FALSE, BYTE -> in.get();
             case SHORT, INT, LONG -> varint(in);
@@ -66,7 +73,7 @@ final class Thrift {
             case LIST -> {
                 int header = Byte.toUnsignedInt(in.get());
                 for (int left = within(in, header >> 4 == LONG_LIST ? varint(in) : header >> 4); left > 0; left--) {
-                    skip(in, header & 15, depth + 1);
+                    bytes += ELEMENT_BYTES + skip(in, header & 15, depth + 1);
                 }
             }
             case STRUCT -> {
@@ -76,11 +83,12 @@ final class Thrift {
                     }
                     // A boolean field's value is its type.
                     if ((header & 15) != TRUE && (header & 15) != FALSE) {
-                        skip(in, header & 15, depth + 1);
+                        bytes += skip(in, header & 15, depth + 1);
                     }
                 }
             }
             default -> throw new IllegalArgumentException("its metadata is damaged");
         }
+        return bytes;
     }
 }
