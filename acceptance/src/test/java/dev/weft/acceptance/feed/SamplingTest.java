@@ -90,6 +90,18 @@ final class SamplingTest {
     }
 
     @Test
+    void aShortRunDoesNotScanTheVectors() {
+        sql.execute("CREATE TABLE wide AS SELECT * FROM TABLE(generate_examples(rows => 280000))");
+        create("frugal", "SELECT id, signal, label FROM wide WHERE account > 0");
+        sql.execute("TRAIN MODEL frugal FOR 1 ITERATIONS");
+        long megabytes = sql.longValue("""
+                SELECT sum(physical_input_bytes) / 1000000 FROM system.runtime.queries JOIN system.runtime.tasks USING (query_id)
+                WHERE source = 'weft' AND query LIKE '%FROM wide WHERE account%' GROUP BY query_id ORDER BY query_id DESC LIMIT 1
+                """);
+        assertThat(megabytes).as("of 292, scanned to draw the batch").isBetween(1L, 25L);
+    }
+
+    @Test
     void aRunSeesOneSnapshotAndTheNextRunSeesAppends() {
         sql.execute("CREATE TABLE growing AS SELECT * FROM events WHERE id BETWEEN 1 AND 4500");
         sql.execute("INSERT INTO growing VALUES (4501, 0, 1)");

@@ -31,6 +31,8 @@ final class VectorEncoder implements Encoder {
     /** More than a row group of ours can hold, so that Trino's writer never ends one by itself. */
     private static final long NO_LIMIT_BYTES = Integer.MAX_VALUE;
 
+    private static final long STRIDE_BYTES = 1 << 20;
+
     private final CountingOutputStream out;
     private final int[] otherChannels;
     private final int[] vectorChannels;
@@ -70,12 +72,14 @@ final class VectorEncoder implements Encoder {
 
     @Override
     public void write(Page page) throws IOException {
+        // A page whose rows share their vectors may be far larger once they are written out.
+        long stride = Math.max(1, STRIDE_BYTES * page.getPositionCount() / Math.max(1, page.getSizeInBytes()));
         for (int from = 0; from < page.getPositionCount(); ) {
             if (group == null) {
                 group = new Group();
             }
             // Trino's writer would end its row group on reaching the limit.
-            int count = Math.min(page.getPositionCount() - from, GROUP_ROWS - 1 - group.rows);
+            int count = (int) Math.min(stride, Math.min(page.getPositionCount() - from, GROUP_ROWS - 1 - group.rows));
             group.add(page.getRegion(from, count));
             from += count;
             if (group.bytes() >= GROUP_BYTES || group.rows == GROUP_ROWS - 1) {
