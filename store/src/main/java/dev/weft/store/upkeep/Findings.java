@@ -24,12 +24,10 @@ record Findings(Map<String, Member> members, Reachability live, Map<String, Repo
     /**
      * Whether the group's leavers may go: all who stay have every file that is alive or may yet be committed.
      *
-     * @param allListed whether every such file of the group is on our list. If not, a holder that is silent may have the
-     *     only copy of one, since the others may have lost theirs without knowing
+     * @param allListed whether every such file of the group is on our list
      */
     boolean canSettle(CopyGroup group, boolean allListed) {
-        if (!allListed
-                && group.nodes().stream().anyMatch(node -> members.containsKey(node) && !reports.containsKey(node))) {
+        if (!allListed && !reportsShowEveryFile(group)) {
             return false;
         }
         if (group.staying().findAny().isEmpty()) {
@@ -42,6 +40,15 @@ record Findings(Map<String, Member> members, Reachability live, Map<String, Repo
                     && report.of(group.id()).missing() == 0
                     && new HashSet<>(report.of(group.id()).unlisted()).containsAll(unlisted);
         });
+    }
+
+    /**
+     * A silent member may have the only copy of a file, since the others may have lost theirs without knowing. Former
+     * members are not waited for, unless only they ever had the files: their disks may yet come back.
+     */
+    private boolean reportsShowEveryFile(CopyGroup group) {
+        return group.nodes().stream().filter(members::containsKey).allMatch(reports::containsKey)
+                && group.holders().stream().anyMatch(holder -> !holder.joining() && reports.containsKey(holder.node()));
     }
 
     boolean isEmpty(CopyGroup group) {

@@ -222,6 +222,50 @@ final class StoreNodeTest {
         assertThat(store(1).status().missingCopies()).isEqualTo(2);
     }
 
+    /** With the manifest away too, nothing shows the steward that the group of its children has any files. */
+    @Test
+    void workersThatRebootWithoutTheirDisksLoseNothingOnceTheDisksAreBack() throws IOException {
+        start(6);
+        FileRef child;
+        try (OpenLease open = store(0).openLease("test")) {
+            child = store(2).write(open.lease(), Placement.modelVersion(), ByteBuffer.wrap(bytes))
+                    .ref();
+            var manifest = new Manifest(List.of(child), new byte[0]);
+            publish(
+                    open.lease(),
+                    "t",
+                    store(4).writeManifest(open.lease(), Placement.modelVersion(), manifest)
+                            .ref());
+        }
+        List<Member> withDisks =
+                nodes.stream().map(node -> node.cluster().self()).toList();
+
+        for (int index = 2; index < 6; index++) {
+            nodes.set(index, open(cluster.start(withEmptyDisk(withDisks.get(index)))));
+        }
+        upkeep();
+        for (int index = 2; index < 6; index++) {
+            nodes.set(index, open(cluster.start(withDisks.get(index))));
+        }
+        upkeep();
+
+        assertThat(copiesOf(child)).containsExactly(2, 3);
+        assertThat(store(0).readAll(child)).isEqualTo(bytes);
+    }
+
+    private static Member withEmptyDisk(Member old) {
+        return new Member(
+                old.id() + "-empty",
+                old.address(),
+                old.machine(),
+                old.rack(),
+                old.gateway(),
+                old.computes(),
+                old.cores(),
+                old.memoryBytes(),
+                old.state());
+    }
+
     @Test
     void oneRootKeepsAMillionFilesAlive() throws IOException {
         start(1);
