@@ -130,6 +130,7 @@ final class Agent implements Host, AutoCloseable {
             String message = "its link to the node at %s broke (%s)".formatted(other.address(), messageOf(cause));
             reporter.failed(new Failure(Kind.CLUSTER, message, Optional.of(other.id())));
         } else if (cause instanceof ScratchException) {
+            LOG.warn("Run %s failed: %s", assignment.run(), cause.getMessage());
             reporter.failedHere(Kind.CLUSTER, cause.getMessage());
         } else if (cause instanceof ClusterException || cause instanceof IOException) {
             reporter.failed(Failure.of(Kind.CLUSTER, messageOf(cause)));

@@ -84,6 +84,7 @@ final class Saver implements AutoCloseable {
                 reporter.failed(Failure.of(Kind.CLUSTER, e.getMessage()));
             }
         } catch (ScratchException e) {
+            LOG.warn("Could not save a version: %s", e.getMessage());
             reporter.failedHere(Kind.CLUSTER, e.getMessage());
         } catch (InterruptedException _) {
             // The run is closed.
