@@ -1,5 +1,6 @@
 package dev.weft.planner;
 
+import dev.weft.algebra.Shape;
 import java.util.Locale;
 
 /** No layout fits in the nodes' memory. */
@@ -11,6 +12,16 @@ public final class ModelTooLargeException extends RuntimeException {
                         + " and %d nodes have %.2f GB for training. Add nodes or memory, or make the model or its batch smaller",
                 stateBytes / 1e9,
                 neededBytes / 1e9,
+                nodes,
+                offeredBytes / 1e9));
+    }
+
+    ModelTooLargeException(Shape matrix, int nodes, long offeredBytes) {
+        super(String.format(
+                Locale.ROOT,
+                "The model is too large for this cluster: it has a matrix of %,d x %,d, and %d nodes have %.2f GB for training",
+                matrix.rows(),
+                matrix.cols(),
                 nodes,
                 offeredBytes / 1e9));
     }

@@ -1,5 +1,6 @@
 package dev.weft.planner;
 
+import dev.weft.algebra.Operator;
 import dev.weft.algebra.Program;
 import dev.weft.planner.frame.Frame;
 import dev.weft.planner.frame.Frames;
@@ -19,6 +20,9 @@ import java.util.stream.IntStream;
 public final class Planner {
     /** As a share of the mean. */
     private static final double SMALL_BUDGET = 0.75;
+
+    /** A matrix of this size can still be scheduled in little memory, to find out how much it lacks. */
+    private static final long ALWAYS_PLANNED_BYTES = 256L << 30;
 
     private Planner() {}
 
@@ -43,6 +47,7 @@ public final class Planner {
 
     private static Plan search(
             Program program, Geometry geometry, List<Machine> machines, Costs costs, Optional<Lineup> previous) {
+        refuseAbsurdSizes(program, machines);
         Workload workload = Workload.of(program.step(program.steadyFrom()));
         List<Frame> iteration = steadyIteration(program);
         List<Integer> all = IntStream.range(0, machines.size()).boxed().toList();
@@ -74,6 +79,18 @@ public final class Planner {
         return layout.thrift().window() > 0
                 ? Frames.oneIterationEach(program, firstIteration)
                 : Frames.from(program, firstIteration);
+    }
+
+    /** The bytes of such a matrix can overflow a long, and its tasks would fill the heap before it was found not to fit. */
+    private static void refuseAbsurdSizes(Program program, List<Machine> machines) {
+        long offered = machines.stream().mapToLong(Machine::memoryBytes).sum();
+        for (long iteration : List.of(0L, program.steadyFrom())) {
+            for (Operator operator : program.step(iteration).operators()) {
+                if (operator.shape().whole().elements() > Math.max(offered, ALWAYS_PLANNED_BYTES) / Float.BYTES) {
+                    throw new ModelTooLargeException(operator.shape(), machines.size(), offered);
+                }
+            }
+        }
     }
 
     /** The frames of one typical iteration, cut off from its neighbours. */

@@ -112,6 +112,13 @@ final class PlannerTest {
                 .hasMessageContaining("1.50 GB of state needs about 3.");
     }
 
+    @Test
+    void refusesAMatrixWhoseBytesOverflowALong() {
+        assertThatThrownBy(() -> plan(network(List.of(1_600_000_000, 1_600_000_000), 256), workers(3)))
+                .isInstanceOf(ModelTooLargeException.class)
+                .hasMessageContaining("a matrix of");
+    }
+
     private static Plan plan(Program program, List<Machine> machines) {
         return Planner.plan(program, Geometry.DEFAULT, machines, Costs.NETWORK);
     }
