@@ -3,9 +3,14 @@ package dev.weft.sql.engine.plan;
 import com.google.inject.Inject;
 import dev.weft.sql.engine.admission.Admission;
 import dev.weft.sql.extension.Query;
+import io.trino.cost.CostCalculator;
+import io.trino.cost.StatsCalculator;
 import io.trino.metadata.Metadata;
+import io.trino.sql.PlannerContext;
 import io.trino.sql.planner.PlanOptimizers;
 import io.trino.sql.planner.PlanOptimizersFactory;
+import io.trino.sql.planner.RuleStatsRecorder;
+import io.trino.sql.planner.iterative.IterativeOptimizer;
 import io.trino.sql.planner.optimizations.AdaptivePlanOptimizer;
 import io.trino.sql.planner.optimizations.PlanOptimizer;
 import io.trino.sql.planner.plan.PlanNode;
@@ -30,7 +35,14 @@ public final class Optimizers implements PlanOptimizersFactory {
     }
 
     @Inject
-    Optimizers(PlanOptimizers trinos, Metadata metadata, Admission admission) {
+    Optimizers(
+            PlanOptimizers trinos,
+            Metadata metadata,
+            Admission admission,
+            PlannerContext planner,
+            RuleStatsRecorder ruleStats,
+            StatsCalculator statistics,
+            CostCalculator costs) {
         this.trinos = trinos;
         List<PlanOptimizer> optimizers = new ArrayList<>(trinos.getPlanOptimizers());
         optimizers.add(CLEANING_OPTIMIZERS, new WhenRepeatable(new BreakTies()));
@@ -40,6 +52,8 @@ public final class Optimizers implements PlanOptimizersFactory {
                         new WhenRepeatable(new RefuseChance()),
                         new WhenRepeatable(new MakeAggregatesExact(metadata)),
                         new WhenRepeatable(new SortHistograms(metadata)),
+                        new SplitTimestampCasts(rules -> new IterativeOptimizer(
+                                "SplitTimestampCasts", planner, ruleStats, statistics, costs, rules)),
                         new SplitTableFunctions(),
                         new PassStubs()));
         optimizers.add(admission);
