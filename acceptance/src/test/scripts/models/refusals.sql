@@ -135,3 +135,8 @@ SELECT state, committed_version, error FROM system.jobs WHERE model = 'undefined
 > state | committed_version | error
 > failed | 6 | Training diverged: the loss or a weight is NaN or infinite at iteration 7
 DROP MODEL undefined_loss;
+
+-- State must not take the name of a table that every model has.
+CREATE MODEL refused AS SELECT x FROM points USING RECURSIVE
+    history[0] AS (SELECT r, c, m FROM TABLE(zero_blocks(1, 1))), history[i:1...] AS (SELECT r, c, m + 1 FROM history[i-1]);
+> ERROR: The state 'history' needs another name: models have a table of that one

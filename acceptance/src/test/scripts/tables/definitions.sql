@@ -125,3 +125,7 @@ CREATE TABLE t (x INTEGER) WITH (bucketed_by = ARRAY['x'], bucket_count = 0);
 > ERROR: line 1:60: Unable to set catalog 'weft' table property 'bucket_count' to [0]: bucket_count must be between 1 and 100000
 CREATE TABLE t (x ARRAY(INTEGER)) WITH (partitioned_by = ARRAY['x']);
 > ERROR: partitioned_by cannot use 'x', which is of type array(integer)
+
+-- One name is taken by the statements that change rows.
+CREATE TABLE clash ("$row_id" INTEGER);
+> ERROR: A column cannot be named '$row_id'

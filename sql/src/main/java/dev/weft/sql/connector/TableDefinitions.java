@@ -1,8 +1,10 @@
 package dev.weft.sql.connector;
 
 import static io.trino.spi.StandardErrorCode.INVALID_TABLE_PROPERTY;
+import static io.trino.spi.StandardErrorCode.NOT_SUPPORTED;
 import static io.trino.spi.type.VarcharType.VARCHAR;
 
+import dev.weft.sql.parquet.DataFileReader;
 import dev.weft.sql.parquet.StoredType;
 import dev.weft.sql.table.Column;
 import dev.weft.sql.table.Definition;
@@ -109,6 +111,13 @@ final class TableDefinitions {
                 stem + "$" + Long.toUnsignedString(ThreadLocalRandom.current().nextLong(), Character.MAX_RADIX));
     }
 
+    /** DELETE, UPDATE and MERGE add a column of this name to the table's own. */
+    static void checkName(String column) {
+        if (column.equals(DataFileReader.ROW_ID.field())) {
+            throw new TrinoException(NOT_SUPPORTED, "A column cannot be named '%s'".formatted(column));
+        }
+    }
+
     List<WeftColumn> handles(Definition definition) {
         return definition.columns().stream()
                 .map(column -> new WeftColumn(column.name(), column.field(), typeOf(column)))
@@ -147,6 +156,7 @@ final class TableDefinitions {
     }
 
     private static Column column(ColumnMetadata column, String field) {
+        checkName(column.getName());
         StoredType.check(column.getType());
         return new Column(
                 column.getName(),

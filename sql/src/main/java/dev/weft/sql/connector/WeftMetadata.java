@@ -174,6 +174,7 @@ final class WeftMetadata extends ReadMetadata {
 
     @Override
     public void renameColumn(ConnectorSession session, ConnectorTableHandle table, ColumnHandle column, String name) {
+        TableDefinitions.checkName(name);
         redefine(table, definition -> definition.withColumn(((WeftColumn) column).field(), old -> old.named(name)));
     }
 

@@ -21,6 +21,7 @@ import dev.weft.sql.extension.TableFunction;
 import dev.weft.sql.model.syntax.Printer;
 import dev.weft.sql.model.syntax.Statement;
 import dev.weft.sql.model.syntax.Statement.IfExists;
+import dev.weft.sql.model.tables.ModelTables;
 import dev.weft.sql.syntax.Excerpt;
 import dev.weft.sql.table.Tables;
 import dev.weft.store.OpenLease;
@@ -99,6 +100,7 @@ final class DefiningStatements {
             Model model = new Model(create.model(), UUID.randomUUID().toString(), Instant.now(), definition, inputs);
             bind(model, create.program());
             checkValidation(model);
+            ModelTables.checkNames(model);
             decide(
                     catalog,
                     snapshot -> isWanted(create, snapshot)

@@ -94,6 +94,18 @@ public final class ModelTables implements TableProvider {
         return tablesOf(Models.get(scope.snapshot(), schema));
     }
 
+    /** Refuses a program whose state could not be read, because another table has its name. */
+    public static void checkNames(Model model) {
+        slotsOf(model)
+                .map(slot -> slot.family().toLowerCase(Locale.ROOT))
+                .filter(name -> name.equals(OPTIMIZER_STATE) || OF_EVERY_MODEL.contains(name))
+                .findFirst()
+                .ifPresent(name -> {
+                    throw ModelException.invalid(
+                            "The state '%s' needs another name: models have a table of that one", name);
+                });
+    }
+
     private static List<String> tablesOf(Model model) {
         Stream<String> optimizer = model.options().network().map(_ -> OPTIMIZER_STATE).stream();
         return Stream.of(slotsOf(model).map(ModelTables::tableOf), optimizer, OF_EVERY_MODEL.stream())
