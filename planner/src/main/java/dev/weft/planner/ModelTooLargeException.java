@@ -19,9 +19,11 @@ public final class ModelTooLargeException extends RuntimeException {
     ModelTooLargeException(Shape matrix, int nodes, long offeredBytes) {
         super(String.format(
                 Locale.ROOT,
-                "The model is too large for this cluster: it has a matrix of %,d x %,d, and %d nodes have %.2f GB for training",
+                "The model is too large for this cluster: a matrix of %,d x %,d alone needs about %.2f GB of memory,"
+                        + " and %d nodes have %.2f GB for training",
                 matrix.rows(),
                 matrix.cols(),
+                matrix.whole().elements() / 1e9 * Float.BYTES,
                 nodes,
                 offeredBytes / 1e9));
     }
