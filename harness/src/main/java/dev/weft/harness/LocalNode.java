@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 
 /** One process of a {@link LocalCluster} and its folder, and what can befall them. */
 public final class LocalNode {
@@ -122,6 +123,19 @@ public final class LocalNode {
     /** The most that has been resident since the process started. */
     public long peakResidentBytes() {
         return memoryBytes("VmHWM:");
+    }
+
+    /** Of the living threads whose names begin so. */
+    public double cpuSecondsOfThreads(String prefix) {
+        try (Stream<Path> threads = Files.list(Path.of("/proc/" + pid() + "/task"))) {
+            return threads.filter(thread -> readIfThere(thread.resolve("comm")).startsWith(prefix))
+                    .map(thread -> readIfThere(thread.resolve("schedstat")))
+                    .filter(figures -> !figures.isEmpty())
+                    .mapToDouble(figures -> Long.parseLong(figures.split(" ")[0]) / 1e9)
+                    .sum();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private long memoryBytes(String field) {

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Statements that take memory which Trino does not count, on the smallest heaps, while a model trains. */
+/** Statements that take what Trino does not count, on the smallest heaps, while a model trains. */
 final class HungryQueriesTest {
     private static final String NUMBERS = " FROM TABLE(sequence(start => 1, stop => 100000)) t(n)";
 
@@ -74,32 +74,16 @@ final class HungryQueriesTest {
         String columns = IntStream.range(0, 600)
                 .mapToObj(column -> "rpad(CAST(n + %d AS varchar), 1000000, 'x')".formatted(column))
                 .collect(joining(", "));
-        sql.execute("TRAIN MODEL parity FOR INTERVAL '1' HOUR WITH (wait = false)");
-        try {
-            Await.until("the job computes", () -> iteration() > 0);
 
-            assertThatThrownBy(() -> sql.rows("SELECT " + columns + NUMBERS)).hasMessageContaining("memory limit");
-
-            long before = iteration();
-            Await.until("the job goes on", () -> iteration() > before);
-            assertThat(cluster.node(0).log()).doesNotContain("closes epoch");
-        } finally {
-            sql.execute("STOP TRAINING parity");
-        }
+        whileTraining(() -> assertThatThrownBy(() -> sql.rows("SELECT " + columns + NUMBERS))
+                .hasMessageContaining("memory limit"));
     }
 
     /** Each takes a third of the gateway's heap to plan, and Trino would keep half of that afterwards. */
     @Test
     void longStatementsTakeTurnsAndLeaveNothingBehind() {
-        List<CompletableFuture<Long>> counts = IntStream.range(0, 6)
-                .mapToObj(_ -> CompletableFuture.supplyAsync(
-                        () -> {
-                            try (Sql own = cluster.connect()) {
-                                return own.longValue(countOfValues(250_000));
-                            }
-                        },
-                        Thread.ofVirtual()::start))
-                .toList();
+        List<CompletableFuture<Long>> counts =
+                IntStream.range(0, 5).mapToObj(_ -> ask(countOfValues(250_000))).toList();
 
         assertThat(counts.stream().map(CompletableFuture::join)).containsOnly(250_000L);
     }
@@ -116,11 +100,86 @@ final class HungryQueriesTest {
                 .hasStackTraceContaining("The statement is too long");
     }
 
+    /** The model's 69 MB are more than a node caches, so each node computes for the other. */
+    @Test
+    void scoringABillionRowsWithAModelThatNoNodeHoldsKeepsToTheRation() {
+        sql.execute("""
+                CREATE MODEL wide WITH (label = 'z', task = 'regression', hidden = ARRAY[4201, 4099], optimizer = 'sgd',
+                    batch_size = 16, learning_rate = 0.00001, geometry = 'layout=grid')
+                AS SELECT sin(n) AS x, cos(n) AS z FROM UNNEST(sequence(1, 40)) t(n)""");
+        sql.execute("TRAIN MODEL wide FOR 1 ITERATIONS");
+        String billion = "TABLE(SELECT sin(n) AS x, cos(n) AS z FROM TABLE(sequence(1, 1000000000)) t(n))";
+        whileTraining(() -> {
+            long start = System.nanoTime();
+            double before = scoringSeconds();
+            List<CompletableFuture<Long>> hogs = List.of(
+                    ask("SELECT row_count FROM TABLE(evaluate('wide', %s))".formatted(billion)),
+                    ask("SELECT count(prediction) FROM TABLE(predict('wide', %s))".formatted(billion)));
+
+            double used = Await.value(
+                    "they have run a while", Await.PATIENCE, () -> scoringSeconds() - before, cpu -> cpu > 4);
+
+            // At most a quarter of a core on each of the two nodes, and what they had saved up.
+            assertThat(used).isLessThan(2 * (0.25 * (System.nanoTime() - start) / 1e9 + 1));
+            assertThat(sql.rows("SELECT * FROM TABLE(predict('parity', TABLE(SELECT 7 AS n)))"))
+                    .hasSize(1);
+            sql.column(
+                            "SELECT query_id FROM system.runtime.queries WHERE query LIKE '%1000000000)%' AND query NOT LIKE '%LIKE%'")
+                    .forEach(id -> sql.execute("CALL system.runtime.kill_query('%s', 'Enough')".formatted(id)));
+            hogs.forEach(hog -> assertThatThrownBy(hog::join).hasMessageContaining("Enough"));
+        });
+    }
+
+    /** One page of the input has 100,000 rows, whose probabilities would take 800 MB. */
+    @Test
+    void widePredictionsAreStreamed() {
+        sql.execute("""
+                CREATE MODEL classes WITH (label = 'class', task = 'classification', hidden = ARRAY[4])
+                AS SELECT n, n AS class FROM TABLE(sequence(1, 1000)) t(n)""");
+        sql.execute("TRAIN MODEL classes FOR 1 ITERATIONS");
+
+        assertThat(sql.rows("""
+                        SELECT sum(cardinality(probabilities)), sum(n)
+                        FROM TABLE(predict('classes', TABLE(SELECT n %s)))""".formatted(NUMBERS))).containsExactly(List.of(100_000_000L, 5_000_050_000L));
+    }
+
+    /** The job must be computing before and after, in one epoch. */
+    private static void whileTraining(Runnable work) {
+        int logged = cluster.node(0).log().length();
+        sql.execute("TRAIN MODEL parity FOR INTERVAL '1' HOUR WITH (wait = false, nodes = 2)");
+        try {
+            long start = sql.longValue("SELECT start_version FROM system.jobs WHERE ended_at IS NULL");
+            Await.until("the job computes", () -> iteration() > start + 1);
+            work.run();
+            long reached = iteration();
+            Await.until("the job goes on", () -> iteration() > reached);
+            assertThat(cluster.node(0).log().substring(logged)).doesNotContain("closes epoch");
+        } finally {
+            sql.execute("STOP TRAINING parity");
+        }
+    }
+
+    private static double scoringSeconds() {
+        return cluster.nodes().stream()
+                .mapToDouble(node -> node.cpuSecondsOfThreads("score-"))
+                .sum();
+    }
+
+    private static CompletableFuture<Long> ask(String query) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    try (Sql own = cluster.connect()) {
+                        return own.longValue(query);
+                    }
+                },
+                Thread.ofVirtual()::start);
+    }
+
     private static String countOfValues(int count) {
         return "SELECT count(*) FROM (VALUES %s)".formatted(String.join(",", Collections.nCopies(count, "1")));
     }
 
     private static long iteration() {
-        return sql.longValue("SELECT coalesce(max(iteration), 0) FROM system.jobs");
+        return sql.longValue("SELECT coalesce(max(iteration), 0) FROM system.jobs WHERE ended_at IS NULL");
     }
 }

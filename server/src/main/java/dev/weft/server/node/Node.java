@@ -77,6 +77,7 @@ final class Node implements AutoCloseable {
                 access,
                 EngineSettings.of(settings.directory(), exposure, training::isComputing),
                 extensions));
+        scorers.rationBy(engine.ration());
         if (cluster.self().gateway()) {
             own(new Scheduler(cluster.catalog(), training));
         }

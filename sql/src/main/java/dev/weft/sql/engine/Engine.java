@@ -17,6 +17,7 @@ import dev.weft.sql.extension.Queries;
 import dev.weft.sql.extension.TableFunction;
 import dev.weft.sql.extension.TableProvider;
 import dev.weft.store.Store;
+import dev.weft.trainer.score.Ration;
 import io.airlift.bootstrap.Bootstrap;
 import io.airlift.bootstrap.LifeCycleManager;
 import io.airlift.log.Logger;
@@ -116,6 +117,11 @@ public final class Engine implements AutoCloseable {
     /** On a gateway: whether a member is alive and has finished starting, so that statements use it. */
     public static boolean isServing(Membership membership, String nodeId) {
         return LiveNodes.isServing(membership, nodeId);
+    }
+
+    /** For work that clients' queries cause outside the engine. */
+    public Ration ration() {
+        return part(CpuRation.class);
     }
 
     /** Only a gateway has them. */

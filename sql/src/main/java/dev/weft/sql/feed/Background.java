@@ -14,7 +14,10 @@ public final class Background<T> implements AutoCloseable {
     private final FutureTask<T> task;
 
     public Background(Executor executor, Supplier<T> work) {
-        CpuAccount account = CpuAccount.current();
+        this(executor, CpuAccount.current(), work);
+    }
+
+    public Background(Executor executor, CpuAccount account, Supplier<T> work) {
         task = new FutureTask<>(() -> account.charging(() -> UserErrors.reported(work))) {
             @Override
             protected void done() {

@@ -88,7 +88,7 @@ public final class EvaluateFunction extends ScoringFunction<EvaluateFunction.Han
         private Metrics metrics;
 
         Processor(Subject subject, Handle handle) {
-            super(scorers.threads());
+            super(scorers, subject);
             this.subject = subject;
             this.handle = handle;
         }
@@ -108,7 +108,7 @@ public final class EvaluateFunction extends ScoringFunction<EvaluateFunction.Han
         }
 
         private void score(Page page) {
-            Scorer scorer = scorers.of(subject);
+            Scorer scorer = scorer();
             var rows = handle.input().rows(page);
             var labels = new LabelEncoder(target(), handle.input().columns());
             var features = new FeatureEncoder(scorer.encoding(), handle.input().columns());
@@ -131,7 +131,7 @@ public final class EvaluateFunction extends ScoringFunction<EvaluateFunction.Han
         }
 
         private Target target() {
-            return scorers.of(subject).target().orElseThrow();
+            return scorer().target().orElseThrow();
         }
     }
 }

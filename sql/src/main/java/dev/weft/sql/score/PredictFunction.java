@@ -74,7 +74,7 @@ public final class PredictFunction extends ScoringFunction<PredictFunction.Handl
         private long rowsBefore;
 
         Processor(Subject subject, Handle handle) {
-            super(scorers.threads());
+            super(scorers, subject);
             this.subject = subject;
             input = handle.input();
             predictionType = handle.predictionType();
@@ -82,7 +82,7 @@ public final class PredictFunction extends ScoringFunction<PredictFunction.Handl
 
         @Override
         Optional<Page> add(Page page) {
-            Scorer scorer = scorers.of(subject);
+            Scorer scorer = scorer();
             int rows = page.getPositionCount();
             BlockBuilder predictions = predictionType.createBlockBuilder(null, rows);
             BlockBuilder probabilities = NUMBERS.createBlockBuilder(null, rows);

@@ -24,7 +24,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 
 /** Sends activations and partial sums to the nodes that store a product's tiles, and serves such visits. */
@@ -32,12 +35,21 @@ final class Holders {
     private static final Logger LOG = Logger.get(Holders.class);
 
     /** The bytes are the activations and then, unless they are all zeros, the sums; the answer is the new sums. */
-    private static final Endpoint<Visit, Void> MULTIPLY = new Endpoint<>("score.multiply", Visit.class, Void.class);
+    private static final Endpoint<Visit, Answer> MULTIPLY = new Endpoint<>("score.multiply", Visit.class, Answer.class);
 
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
     private static final int VISITS_AT_ONCE = 6;
 
-    record Visit(Factor factor, int rows) {
+    private static final Duration BACK_OFF_MIN = Duration.ofMillis(50);
+    private static final Duration BACK_OFF_MAX = Duration.ofSeconds(5);
+
+    enum Answer {
+        SUMS,
+        BUSY
+    }
+
+    /** @param paced whether it is a client's, and so must keep to the holder's ration */
+    record Visit(Factor factor, int rows, boolean paced) {
         int leftBytes() {
             return Math.toIntExact((long) rows * factor.inner().length() * Float.BYTES);
         }
@@ -59,19 +71,14 @@ final class Holders {
     private final ClusterNode node;
     private final Store store;
     private final Panels panels;
+    private final Crews crews;
 
-    /** @param threads do the arithmetic for other nodes; a virtual thread would keep its carrier from all other calls */
-    Holders(ClusterNode node, Store store, Panels panels, ExecutorService threads) {
+    Holders(ClusterNode node, Store store, Panels panels, Crews crews) {
         this.node = node;
         this.store = store;
         this.panels = panels;
-        node.rpc()
-                .handleParcels(
-                        MULTIPLY,
-                        request -> new Parcel<>(
-                                null,
-                                threads.submit(() -> serve(request.value(), request.data()))
-                                        .get()));
+        this.crews = crews;
+        node.rpc().handleParcels(MULTIPLY, this::receive);
     }
 
     /** @param factors in ascending order of the inner index */
@@ -119,7 +126,7 @@ final class Holders {
     }
 
     private static Call call(Matrix left, Factor factor, Matrix product) {
-        Visit visit = new Visit(factor, left.rows());
+        Visit visit = new Visit(factor, left.rows(), Pacer.isPacing());
         Span rows = Span.of(left.rows());
         ByteBuffer bytes = ByteBuffer.allocate(visit.leftBytes() + (visit.carriesSums() ? visit.sumsBytes() : 0));
         left.window(new Rect(rows, factor.inner()))
@@ -153,18 +160,39 @@ final class Holders {
         return Optional.empty();
     }
 
+    /** A busy holder is waited for: to fetch its tile instead would cost both nodes more. */
     private ByteBuffer visit(Member holder, Call call) {
-        AtomicReference<ByteBuffer> answer = new AtomicReference<>();
+        for (long pause = BACK_OFF_MIN.toNanos(); ; pause = Math.min(2 * pause, BACK_OFF_MAX.toNanos())) {
+            Parcel<Answer> answer = ask(holder, call);
+            if (answer.value() == Answer.SUMS) {
+                return answer.data();
+            }
+            Pacer.nap(ThreadLocalRandom.current().nextLong(pause / 2, pause));
+        }
+    }
+
+    private Parcel<Answer> ask(Member holder, Call call) {
+        AtomicReference<Parcel<Answer>> answer = new AtomicReference<>();
         Together.run(
-                List.of(new Parcel<>(call.visit(), call.bytes())),
-                request -> answer.set(
-                        node.rpc().exchange(holder, MULTIPLY, request, TIMEOUT).data()),
+                List.of(new Parcel<>(call.visit(), call.bytes().duplicate())),
+                request -> answer.set(node.rpc().exchange(holder, MULTIPLY, request, TIMEOUT)),
                 () -> {
                     if (!node.membership().isAlive(holder.id())) {
                         throw new HolderLost();
                     }
                 });
         return answer.get();
+    }
+
+    /** The caller's virtual thread would keep its carrier from all other calls if it did the arithmetic itself. */
+    private Parcel<Answer> receive(Parcel<Visit> request) throws InterruptedException, ExecutionException {
+        var sums = new FutureTask<>(() -> serve(request.value(), request.data()));
+        try {
+            (request.value().paced() ? crews.pacedVisits : crews.promptVisits).execute(sums);
+        } catch (RejectedExecutionException _) {
+            return Parcel.of(Answer.BUSY);
+        }
+        return new Parcel<>(Answer.SUMS, sums.get());
     }
 
     private ByteBuffer serve(Visit visit, ByteBuffer bytes) {

@@ -67,6 +67,7 @@ final class Panels {
                 Packed packedLeft = Products.packLeft(
                         slice, false, arena.allocate(Products.leftBytes(slice.rows(), slice.cols()), Matrix.ALIGNMENT));
                 for (Span outer : cut(factor.outer())) {
+                    Pacer.awaitTurn();
                     Rect rect = factor.transposed() ? new Rect(outer, inner) : new Rect(inner, outer);
                     multiply(
                             packedLeft,

@@ -13,7 +13,6 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -23,6 +22,12 @@ public final class Scorer {
     private static final long ACTIVATION_BYTES_MAX = 8L << 20;
     private static final int CHUNK_ROWS_MAX = 512;
     private static final int CHUNK_ROWS_MIN = 8;
+
+    /** Rows times bytes of weights. Each byte takes half an operation, so this is some tens of milliseconds. */
+    private static final long SLICE_WORK = 4L << 30;
+
+    private static final int SLICE_ROWS_MAX = 8192;
+    private static final int SLICE_RESULT_BYTES = 4 << 20;
 
     public interface Predictions {
         /** @param values a classifier's probabilities, or else the row of {@code PREDICT}; the next call overwrites it */
@@ -36,6 +41,7 @@ public final class Scorer {
     private final Weights weights;
     private final int chunkRows;
     private final int width;
+    private final long briefRows;
 
     Scorer(Program program, long version, Encoding encoding, Function<Forward, Weights> weights) {
         this.program = program;
@@ -46,6 +52,19 @@ public final class Scorer {
         chunkRows = Integer.highestOneBit(
                 Math.clamp(ACTIVATION_BYTES_MAX / Float.BYTES / smallest.widthMax(), CHUNK_ROWS_MIN, CHUNK_ROWS_MAX));
         width = smallest.resultWidth();
+        briefRows = Math.min(
+                SLICE_ROWS_MAX,
+                Math.min(SLICE_WORK / Math.max(1, smallest.stateBytes()), SLICE_RESULT_BYTES / Double.BYTES / width));
+    }
+
+    /** How many rows to score at a time: enough to be efficient, and otherwise little work with a small result. */
+    public int sliceRows() {
+        return (int) Math.max(1, briefRows / chunkRows) * chunkRows;
+    }
+
+    /** Whether so many rows take this node a moment, and other nodes nothing. */
+    public boolean isBrief(long rows) {
+        return rows <= briefRows && weights.holders().isEmpty();
     }
 
     public Encoding encoding() {
@@ -70,9 +89,7 @@ public final class Scorer {
     /** @param inputs the encoded features of each row */
     public void score(int rows, IntFunction<float[]> inputs, Predictions predictions) {
         for (int first = 0; first < rows; first += chunkRows) {
-            if (Thread.currentThread().isInterrupted()) {
-                throw new CancellationException("Scoring was cancelled");
-            }
+            Pacer.awaitTurn();
             Span chunk = new Span(first, Math.min(rows, first + chunkRows));
             // Rows do not affect each other, so padding to a few sizes saves binding the program for every size.
             int padded = Math.max(CHUNK_ROWS_MIN, Integer.highestOneBit(2 * chunk.length() - 1));

@@ -6,6 +6,7 @@ import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import com.google.common.util.concurrent.UncheckedExecutionException;
 import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.Loop;
 import dev.weft.store.Store;
 import dev.weft.trainer.model.Model;
 import dev.weft.trainer.version.Contents;
@@ -13,10 +14,8 @@ import dev.weft.trainer.version.Version;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 
 /** Scoring on one node: its threads, and the weights that it has cached. */
 public final class Scorers implements AutoCloseable {
@@ -29,10 +28,8 @@ public final class Scorers implements AutoCloseable {
     private final Store store;
     private final Panels panels;
     private final Holders holders;
-    private final ExecutorService scoringThreads;
-
-    /** Apart from the scoring threads, which wait for these on other nodes. */
-    private final ScheduledExecutorService holderThreads;
+    private final Crews crews;
+    private final Loop eviction;
 
     private final LoadingCache<Subject, Scorer> scorers = CacheBuilder.newBuilder()
             .maximumSize(SCORERS_MAX)
@@ -42,13 +39,15 @@ public final class Scorers implements AutoCloseable {
     /** @param cacheBytes for weights, off the heap. A version that needs more is scored where it is stored */
     public Scorers(ClusterNode node, Store store, int threads, long cacheBytes) {
         this.store = store;
-        scoringThreads = Executors.newFixedThreadPool(
-                threads + 1, Thread.ofPlatform().daemon().name("score-", 0).factory());
-        holderThreads = Executors.newScheduledThreadPool(
-                threads, Thread.ofPlatform().daemon().name("score-holder-", 0).factory());
+        crews = new Crews(threads);
         panels = new Panels(store, node.clock(), cacheBytes);
-        holders = new Holders(node, store, panels, holderThreads);
-        holderThreads.scheduleWithFixedDelay(() -> panels.evict(KEPT_WHEN_IDLE, 0), 1, 1, TimeUnit.MINUTES);
+        holders = new Holders(node, store, panels, crews);
+        eviction = Loop.start("score-eviction", () -> Duration.ofMinutes(1), () -> panels.evict(KEPT_WHEN_IDLE, 0));
+    }
+
+    /** From now on, holds {@link #pacedThreads} to the ration, and what those of other nodes ask of this one. */
+    public void rationBy(Ration ration) {
+        crews.rationBy(ration);
     }
 
     /** Cached. It reads the version's manifest, but no weights. */
@@ -61,9 +60,14 @@ public final class Scorers implements AutoCloseable {
         }
     }
 
-    /** Score on these, as their number is what bounds the memory that activations take. */
+    /** For the system's own scoring, and for what is {@link Scorer#isBrief brief}. */
     public ExecutorService threads() {
-        return scoringThreads;
+        return crews.prompt;
+    }
+
+    /** For the rest of clients' scoring. */
+    public Executor pacedThreads() {
+        return crews.paced;
     }
 
     private Scorer load(Subject subject) {
@@ -85,7 +89,7 @@ public final class Scorers implements AutoCloseable {
 
     @Override
     public void close() {
-        scoringThreads.shutdownNow();
-        holderThreads.shutdownNow();
+        crews.close();
+        eviction.close();
     }
 }

@@ -1,6 +1,7 @@
 package dev.weft.sql.engine.admission;
 
 import dev.weft.sql.extension.CpuAccount;
+import dev.weft.trainer.score.Ration;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
@@ -9,7 +10,7 @@ import java.util.function.LongSupplier;
  * loses, all lose. The ration is a balance of CPU time that refills steadily. Brief work may overdraw it, and long work
  * then waits until the debt is repaid.
  */
-public final class CpuRation {
+public final class CpuRation implements Ration {
     private static final double SHARE = 0.2;
 
     /** What long work gets even when brief work has taken the whole share. */
@@ -38,6 +39,16 @@ public final class CpuRation {
     /** For starting, watching and ending tasks, which is charged but never held back. */
     public CpuAccount forOverhead() {
         return cpuNanos -> charge(cpuNanos, true);
+    }
+
+    @Override
+    public void charge(long cpuNanos) {
+        charge(cpuNanos, false);
+    }
+
+    @Override
+    public long waitNanos() {
+        return waitNanos(false);
     }
 
     synchronized void charge(long cpuNanos, boolean brief) {
