@@ -29,6 +29,9 @@ import java.util.TreeMap;
 public final class Sweeper {
     private static final int DELETIONS_PER_SWEEP_MAX = 10_000;
 
+    /** The stamps of real lists are odd. */
+    private static final long BROKEN_LIST = 2;
+
     private final LocalCopies copies;
     private final GroupView view;
     private final Inbox inbox;
@@ -59,6 +62,8 @@ public final class Sweeper {
         } else {
             requireList(edit.fromStamp());
         }
+        // If this fails half way, no order may go with what is left.
+        listStamp = BROKEN_LIST;
         listed.addAll(FileRefs.read(files));
         FileRefs.read(files).forEach(listed::remove);
         listStamp = edit.toStamp();

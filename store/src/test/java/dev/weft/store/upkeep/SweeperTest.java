@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.catalog.Transaction;
+import dev.weft.cluster.rpc.Parcel;
+import dev.weft.cluster.rpc.RemoteFailure;
 import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
 import dev.weft.store.Placement;
 import dev.weft.store.node.StoreNode;
 import dev.weft.store.simulation.FakeDisk;
+import dev.weft.store.transfer.FileRefs;
 import dev.weft.testkit.MemoryCluster;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -43,6 +46,29 @@ final class SweeperTest {
 
         sweep(advance(), Set.of());
         assertThat(disk.names()).isEmpty();
+    }
+
+    /** Such as for want of memory. The order may be a delayed one, or come from a steward that has been replaced. */
+    @Test
+    void obeysNoOrderForAListThatAFailedEditHasChanged() {
+        StoreNode store = start();
+        FileRef file = store.write(store.openLease("test").lease(), Placement.table(), ByteBuffer.allocate(1))
+                .ref();
+        ByteBuffer files = ByteBuffer.allocate(100);
+        FileRefs.write(List.of(file), files);
+        FileRefs.write(List.of(), files);
+        replaceList(1, files.flip());
+        assertThatThrownBy(() -> replaceList(3, files.limit(10))).isInstanceOf(RemoteFailure.class);
+
+        var sweep = new Sweep(1, new Horizon(advance(), Set.of(), 0), 0, List.of(), List.of());
+        assertThatThrownBy(() -> node.rpc().call(node.self(), Sweep.RUN, sweep, Duration.ofMinutes(1)))
+                .hasMessage("This node has another list of live files");
+        assertThat(disk.names()).containsExactly(file.toString());
+    }
+
+    private void replaceList(long stamp, ByteBuffer files) {
+        var edit = new Parcel<>(new Sweep.Edit(Sweep.EMPTY_LIST, stamp), files);
+        node.rpc().exchange(node.self(), Sweep.EDIT, edit, Duration.ofMinutes(1));
     }
 
     private StoreNode start() {
