@@ -220,6 +220,24 @@ abstract class ReadMetadata implements ConnectorMetadata {
         });
     }
 
+    /** A {@link SmallScan}, if it is one. */
+    @Override
+    public Optional<Object> getInfo(ConnectorSession session, ConnectorTableHandle table) {
+        Optional<SmallScan> small = switch (names.source(table)) {
+            // The estimate reads only a few manifests, where the search for small files might read them all.
+            case Source.Stored _
+            when getTableStatistics(session, table).getRowCount().getValue() > SmallScan.ROWS_MAX -> Optional.empty();
+            case Source.Stored stored ->
+                SmallScan.of(manifests
+                        .files(stored.version().roots())
+                        .stream(((ScanHandle) table).files(stored.version(), TupleDomain.all())));
+            case Source.Provided(var _, ProvidedTable.Distributed provided) ->
+                SmallScan.of(provided.estimatedRows(), provided.bytes());
+            case Source.Provided _ -> SmallScan.NOTHING;
+        };
+        return small.map(Object.class::cast);
+    }
+
     private TableStatistics statistics(TableVersion version, ScanHandle scan) {
         Statistics known = new Statistics(
                 manifests,

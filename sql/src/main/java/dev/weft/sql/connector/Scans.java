@@ -1,5 +1,8 @@
 package dev.weft.sql.connector;
 
+import dev.weft.sql.table.WeftError;
+import dev.weft.cluster.catalog.CatalogUnavailable;
+import io.trino.spi.TrinoException;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.Membership;
 import dev.weft.sql.extension.Part;
@@ -149,10 +152,23 @@ final class Scans implements ConnectorSplitManager, ConnectorPageSourceProvider 
                 table.columns().stream().map(ColumnMetadata::getName).toList();
         return Rows.toPage(
                         table.columns().stream().map(ColumnMetadata::getType).toList(),
-                        table.rows().apply(predicate))
+                        rows(table, predicate))
                 .getColumns(columns.stream()
                         .mapToInt(column -> names.indexOf(column.name()))
                         .toArray());
+    }
+
+    /** The gateway has waited long enough for the others already, and no restart would choose another node. */
+    private static List<List<Object>> rows(ProvidedTable.Computed table, TupleDomain<String> predicate) {
+        try {
+            return table.rows().apply(predicate);
+        } catch (RuntimeException e) {
+            Throwable cause = e instanceof TrinoException ? e.getCause() : e;
+            if (cause instanceof CatalogUnavailable) {
+                throw WeftError.CATALOG_UNAVAILABLE.withoutRestart(e.getMessage(), cause);
+            }
+            throw e;
+        }
     }
 
     private ConnectorSplitSource splits(List<Part> parts) {

@@ -15,7 +15,6 @@ import java.util.concurrent.ThreadLocalRandom;
  */
 final class SplitPlacer {
     private static final long SMALL_SCAN_BYTES = 8 << 20;
-    private static final long TINY_SCAN_BYTES = 2 << 20;
     private static final int FEW_NODES = 16;
 
     private final Optional<HostAddress> tinyScanHost;
@@ -34,7 +33,7 @@ final class SplitPlacer {
             started = true;
             if (last
                     && tinyScanHost.isPresent()
-                    && batch.stream().mapToLong(FileSplit::length).sum() <= TINY_SCAN_BYTES) {
+                    && batch.stream().mapToLong(FileSplit::length).sum() <= SmallScan.BYTES_MAX) {
                 return batch.stream().map(split -> split.on(tinyScanHost.get())).toList();
             }
             boolean small = last && batch.stream().mapToLong(FileSplit::work).sum() <= SMALL_SCAN_BYTES;

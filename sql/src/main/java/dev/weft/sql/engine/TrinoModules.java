@@ -1,5 +1,6 @@
 package dev.weft.sql.engine;
 
+import dev.weft.sql.engine.nodes.SmallStatements;
 import static io.airlift.jaxrs.JaxrsBinder.jaxrsBinder;
 
 import com.google.inject.Binder;
@@ -84,6 +85,9 @@ final class TrinoModules {
             Multibinder.newSetBinder(binder, SystemSessionPropertiesProvider.class)
                     .addBinding()
                     .to(RepeatableProperty.class);
+            Multibinder.newSetBinder(binder, SystemSessionPropertiesProvider.class)
+                    .addBinding()
+                    .to(SmallStatements.Property.class);
             jaxrsBinder(binder).bindInstance(new Probes(extensions));
             binder.bind(ClusterNode.class).toInstance(node);
             binder.install(new TaskModule(node.self().gateway()));
@@ -143,6 +147,7 @@ final class TrinoModules {
                 .in(Singleton.class);
         binder.bind(PlanOptimizersFactory.class).to(Optimizers.class).in(Singleton.class);
         binder.bind(PlanOptimizers.class).in(Singleton.class);
+        binder.bind(SmallStatements.class).in(Singleton.class);
         binder.bind(Admission.class).in(Singleton.class);
         binder.bind(Remains.class).in(Singleton.class);
         binder.bind(QueryPreparer.class).to(LongStatements.class).in(Singleton.class);

@@ -21,6 +21,12 @@ public enum WeftError implements ErrorCodeSupplier {
         return new ErrorCode(FIRST_CODE + ordinal(), name(), ErrorType.EXTERNAL);
     }
 
+    /** The engine restarts a statement after any other of these errors, if it can. */
+    public TrinoException withoutRestart(String message, Throwable cause) {
+        ErrorCode code = new ErrorCode(toErrorCode().getCode(), name(), ErrorType.EXTERNAL, true);
+        return new TrinoException(() -> code, message, cause);
+    }
+
     public TrinoException because(String message, Throwable cause) {
         return new TrinoException(this, message, cause);
     }

@@ -1,5 +1,6 @@
 package dev.weft.store.upkeep;
 
+import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Deadline;
@@ -59,6 +60,6 @@ public final class Stewardship {
             }
             cluster.clock().sleep(PAUSE);
         }
-        throw new ClusterException("The state of the files is not known yet, because no gateway has been leading");
+        throw new CatalogUnavailable("The state of the files is not known yet, because no gateway has been leading; try again", null);
     }
 }

@@ -139,7 +139,7 @@ final class StoreNodeTest {
         nodes.get(1).cluster().close();
         assertThatThrownBy(() -> store(2).readAll(file))
                 .hasMessage(
-                        "File %s cannot be reached now (machine machine-0 has no good copy; machine machine-1 does not answer)",
+                        "File %s cannot be reached now (machine machine-0 has no good copy; machine machine-1 does not answer); this can be retried",
                         file);
 
         nodes.getFirst().cluster().membership().remove(id(1));

@@ -1,5 +1,6 @@
 package dev.weft.sql.engine.admission;
 
+import dev.weft.sql.engine.nodes.SmallStatements;
 import static io.trino.spi.StandardErrorCode.QUERY_QUEUE_FULL;
 
 import com.google.inject.Inject;
@@ -40,13 +41,15 @@ public final class Admission implements PlanOptimizer {
     private final StatsCalculator statistics;
     private final CostCalculator costs;
     private final TaskCountEstimator nodes;
+    private final SmallStatements small;
 
     @Inject
     Admission(
             Provider<DispatchManager> dispatcher,
             StatsCalculator statistics,
             CostCalculator costs,
-            TaskCountEstimator nodes) {
+            TaskCountEstimator nodes, SmallStatements small) {
+        this.small = small;
         this.dispatcher = dispatcher;
         this.statistics = statistics;
         this.costs = costs;
@@ -64,6 +67,7 @@ public final class Admission implements PlanOptimizer {
                 .filter(found -> found.getState() == QueryState.PLANNING);
         if (query.isPresent() && !Origin.isSystem(session)) {
             Holdings.narrow(plan);
+            small.consider(query.get(), session, plan);
             switch (weigh(plan, context)) {
                 case LIGHT -> {}
                 case SCAN -> awaitTurn(scans, "scans", query.get());

@@ -10,10 +10,10 @@ import io.trino.operator.PageTooLargeException;
 import io.trino.server.TaskUpdateRequest;
 
 /** Another node's {@link TaskService}. */
-record DistantHost(Link link, Wire wire) implements TaskHost {
+record DistantHost(Link link, Wire wire, String caller) implements TaskHost {
     @Override
     public TaskStatus update(TaskId task, TaskUpdateRequest update) {
-        Parcel<String> request = new Parcel<>(task.toString(), wire.encode(update));
+        Parcel<Wire.Update> request = new Parcel<>(new Wire.Update(task.toString(), caller), wire.encode(update));
         return wire.decode(call(task, Wire.UPDATE, request).data(), TaskStatus.class);
     }
 

@@ -1,5 +1,6 @@
 package dev.weft.sql.engine.task;
 
+import dev.weft.cluster.membership.Member;
 import com.google.inject.Inject;
 import com.google.inject.Singleton;
 import dev.weft.cluster.ClusterNode;
@@ -9,20 +10,20 @@ import dev.weft.cluster.rpc.Rpc;
 /** The way to each node's tasks. */
 @Singleton
 final class Hosts {
-    private final Address self;
+    private final Member self;
     private final Rpc rpc;
     private final LocalHost local;
     private final Wire wire;
 
     @Inject
     Hosts(ClusterNode node, LocalHost local, Wire wire) {
-        this.self = node.self().address();
+        this.self = node.self();
         this.rpc = node.rpc();
         this.local = local;
         this.wire = wire;
     }
 
     TaskHost at(Address address) {
-        return address.equals(self) ? local : new DistantHost(new Link(rpc, address), wire);
+        return address.equals(self.address()) ? local : new DistantHost(new Link(rpc, address), wire, self.id());
     }
 }

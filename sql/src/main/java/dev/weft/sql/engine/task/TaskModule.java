@@ -15,6 +15,7 @@ public record TaskModule(boolean gateway) implements Module {
         binder.bind(Wire.class);
         binder.bind(LocalHost.class);
         binder.bind(Hosts.class);
+        binder.bind(Orphans.class).in(Singleton.class);
         binder.bind(TaskService.class).in(Singleton.class);
         binder.bind(LocationFactory.class).to(TaskLocations.class).in(Singleton.class);
         binder.bind(DirectExchangeClientSupplier.class).to(Exchanges.class).in(Singleton.class);

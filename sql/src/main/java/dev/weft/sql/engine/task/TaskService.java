@@ -13,19 +13,22 @@ public final class TaskService {
     private final LocalHost host;
     private final Wire wire;
     private final HeavyWork heavy;
+    private final Orphans orphans;
 
     @Inject
-    TaskService(LocalHost host, Wire wire, HeavyWork heavy) {
+    TaskService(LocalHost host, Wire wire, HeavyWork heavy, Orphans orphans) {
+        this.orphans = orphans;
         this.host = host;
         this.wire = wire;
         this.heavy = heavy;
     }
 
     public void serve(Rpc rpc) {
-        rpc.handleParcels(
-                Wire.UPDATE,
-                call -> reply(() ->
-                        host.update(TaskId.valueOf(call.value()), wire.decode(call.data(), TaskUpdateRequest.class))));
+        rpc.handleParcels(Wire.UPDATE, call -> {
+            TaskId task = TaskId.valueOf(call.value().task());
+            orphans.note(task, call.value().gateway());
+            return reply(() -> host.update(task, wire.decode(call.data(), TaskUpdateRequest.class)));
+        });
         rpc.handleParcels(Wire.WATCH, call -> {
             TaskId task = TaskId.valueOf(call.value().task());
             host.awaitChange(task, call.value().seen());

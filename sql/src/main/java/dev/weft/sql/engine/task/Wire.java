@@ -20,18 +20,20 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
 
-/** The calls about tasks. Trino's own records travel beside ours, in its JSON. The names carry the format's version. */
+/** The calls about tasks. Trino's own records travel beside ours, in its JSON. */
 @Singleton
 final class Wire {
-    static final Endpoint<String, Void> UPDATE = new Endpoint<>("task.1.update", String.class, Void.class);
-    static final Endpoint<Watch, Void> WATCH = new Endpoint<>("task.1.watch", Watch.class, Void.class);
-    static final Endpoint<String, Void> END = new Endpoint<>("task.1.end", String.class, Void.class);
-    static final Endpoint<Read, Pages> READ = new Endpoint<>("task.1.read", Read.class, Pages.class);
-    static final Endpoint<Release, Void> RELEASE = new Endpoint<>("task.1.release", Release.class, Void.class);
-    static final Endpoint<Void, Void> PING = new Endpoint<>("task.1.ping", Void.class, Void.class);
+    static final Endpoint<Update, Void> UPDATE = new Endpoint<>("task.update", Update.class, Void.class);
+    static final Endpoint<Watch, Void> WATCH = new Endpoint<>("task.watch", Watch.class, Void.class);
+    static final Endpoint<String, Void> END = new Endpoint<>("task.end", String.class, Void.class);
+    static final Endpoint<Read, Pages> READ = new Endpoint<>("task.read", Read.class, Pages.class);
+    static final Endpoint<Release, Void> RELEASE = new Endpoint<>("task.release", Release.class, Void.class);
+    static final Endpoint<Void, Void> PING = new Endpoint<>("task.ping", Void.class, Void.class);
 
     private final JsonMapper json;
     private final HeavyWork heavy;
+
+    record Update(String task, String gateway) {}
 
     record Watch(String task, Seen seen) {}
 

@@ -73,7 +73,8 @@ final class BlockTable {
                 .mapToLong(
                         tile -> Math.ceilDiv(tile.rect().bytes(), tile.block().bytes()))
                 .sum();
-        return new ProvidedTable.Distributed(columns, blocks, predicate -> parts(store, version, tiles, predicate));
+        long bytes = tiles.stream().mapToLong(tile -> tile.rect().bytes()).sum();
+        return new ProvidedTable.Distributed(columns, blocks, bytes, predicate -> parts(store, version, tiles, predicate));
     }
 
     private static List<Part> parts(Store store, long version, List<Tile> tiles, TupleDomain<String> predicate) {

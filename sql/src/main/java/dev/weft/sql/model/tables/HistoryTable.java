@@ -27,13 +27,14 @@ final class HistoryTable {
             new ColumnMetadata("samples_per_second", DOUBLE),
             new ColumnMetadata("holdout_loss", DOUBLE));
 
+    private static final int ROW_BYTES = 20;
     private static final int PAGE_ROWS = 4096;
 
     private HistoryTable() {}
 
     static ProvidedTable of(Store store, History history, long iterations, int batchSize) {
         return new ProvidedTable.Distributed(
-                COLUMNS, iterations, predicate -> parts(store, history, batchSize, predicate));
+                COLUMNS, iterations, iterations * ROW_BYTES, predicate -> parts(store, history, batchSize, predicate));
     }
 
     private static List<Part> parts(Store store, History history, int batchSize, TupleDomain<String> predicate) {
