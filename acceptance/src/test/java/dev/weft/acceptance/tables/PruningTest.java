@@ -34,7 +34,8 @@ final class PruningTest {
         assertThat(lookup.answer())
                 .isEqualTo(3 * sql.longValue("SELECT count(*) FROM tpch.tiny.orders WHERE custkey = 370"));
         assertThat(lookup.nodes()).isEqualTo(1);
-        assertThat(lookup.rowsRead()).isLessThan(45_000 / 10);
+        assertThat(lookup.splits()).as("one file of each write").isEqualTo(3);
+        assertThat(lookup.rowsRead()).as("the engine sees only the rows with the key").isEqualTo(lookup.answer());
     }
 
     @Test
@@ -53,9 +54,9 @@ final class PruningTest {
         sql.execute(
                 "CREATE TABLE sorted AS SELECT a * 1000 + b AS n FROM UNNEST(sequence(0, 999)) s(a), UNNEST(sequence(0, 999)) t(b)");
 
-        Footprint lookup = Footprint.of(sql, "SELECT count(*) FROM sorted WHERE n = 500000");
+        Footprint lookup = Footprint.of(sql, "SELECT count(*) FROM sorted WHERE n BETWEEN 500000 AND 500001");
 
-        assertThat(lookup.answer()).isEqualTo(1L);
+        assertThat(lookup.answer()).isEqualTo(2L);
         assertThat(lookup.rowsRead()).isLessThan(1_000_000 / 2);
     }
 }

@@ -1,5 +1,6 @@
 package dev.weft.acceptance.tables;
 
+import io.trino.jdbc.TrinoResultSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,7 +15,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
-/** Statements whose workers die under them. The gateway is dedicated, so the workers do all the scanning and writing. */
+/** Statements whose nodes die under them. The gateway is dedicated, so the workers do all the scanning and writing. */
 final class WorkerLossTest {
     private static final String SOURCE = "SELECT orderkey, linenumber, comment FROM tpch.\"sf0.1\".lineitem";
     private static final String DIGEST = "SELECT count(*), to_hex(checksum(ROW(orderkey, linenumber, comment))) FROM ";
@@ -61,6 +62,44 @@ final class WorkerLossTest {
         } finally {
             cluster.startAll();
         }
+    }
+
+    @Test
+    void aSmallQueryGivesNoTaskToAWorkerThatCouldHoldItUp() {
+        sql.execute("CREATE TABLE nations AS SELECT * FROM tpch.tiny.nation");
+        String grouped = "SELECT regionkey, count(*) FROM nations GROUP BY 1 ORDER BY 1";
+        String multiplied = "SELECT n, count(*) FROM nations, UNNEST(sequence(0, nationkey)) t(n) GROUP BY 1";
+
+        assertThat(sql.rows(grouped)).hasSize(5).allMatch(row -> row.getLast().equals(5L));
+        assertThat(tasksOnWorkers("query = '%s'".formatted(grouped))).isZero();
+        assertThat(sql.rows(multiplied)).hasSize(25);
+        assertThat(tasksOnWorkers("query = '%s'".formatted(multiplied)))
+                .as("its size has no bound")
+                .isPositive();
+    }
+
+    @Test
+    void aGatewayThatDiesLeavesNoTasksAndRefusesNobodyWhenItIsBack() throws SQLException {
+        Statement unread = sql.connection().createStatement();
+        assertThat(unread.executeQuery(WIDE).next()).isTrue();
+        String query = unread.getResultSet().unwrap(TrinoResultSet.class).getQueryId();
+        String running = "SELECT count(*) FROM system.runtime.tasks WHERE query_id = '%s' AND \"end\" IS NULL"
+                .formatted(query);
+        assertThat(sql.longValue(running)).isPositive();
+
+        cluster.node(0).kill();
+        cluster.node(0).start();
+        // The driver knocks until the port opens, which is some seconds before the gateway can serve.
+        assertThat(sql.longValue("SELECT 1")).isOne();
+
+        cluster.awaitHealthy();
+        assertThat(sql.longValue(running)).isZero();
+    }
+
+    private static long tasksOnWorkers(String condition) {
+        return sql.longValue("""
+                SELECT count(*) FROM system.runtime.tasks JOIN system.runtime.nodes USING (node_id)
+                JOIN system.runtime.queries USING (query_id) WHERE NOT coordinator AND %s""".formatted(condition));
     }
 
     @Test

@@ -120,7 +120,7 @@ final class Scans implements ConnectorSplitManager, ConnectorPageSourceProvider 
             return new EmptyPageSource();
         }
         if (split instanceof FileSplit part) {
-            return new DataFileReader(
+            DataFileReader rows = new DataFileReader(
                     bytes,
                     part.file(),
                     part.start(),
@@ -128,6 +128,7 @@ final class Scans implements ConnectorSplitManager, ConnectorPageSourceProvider 
                     columns.stream().map(WeftColumn::inFile).toList(),
                     predicate,
                     memory);
+            return KeySearch.over(rows, columns.stream().map(WeftColumn::field).toList(), predicate);
         }
         Part part = Part.of(split);
         if (part.gateway()
