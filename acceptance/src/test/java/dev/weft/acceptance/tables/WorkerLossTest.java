@@ -1,5 +1,9 @@
 package dev.weft.acceptance.tables;
 
+import dev.weft.harness.Await;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.io.IOException;
 import io.trino.jdbc.TrinoResultSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -80,20 +84,35 @@ final class WorkerLossTest {
 
     @Test
     void aGatewayThatDiesLeavesNoTasksAndRefusesNobodyWhenItIsBack() throws SQLException {
-        Statement unread = sql.connection().createStatement();
-        assertThat(unread.executeQuery(WIDE).next()).isTrue();
-        String query = unread.getResultSet().unwrap(TrinoResultSet.class).getQueryId();
+        ResultSet result = sql.connection().createStatement().executeQuery(WIDE);
+        assertThat(result.next()).isTrue();
+        String query = result.unwrap(TrinoResultSet.class).getQueryId();
         String running = "SELECT count(*) FROM system.runtime.tasks WHERE query_id = '%s' AND \"end\" IS NULL"
                 .formatted(query);
         assertThat(sql.longValue(running)).isPositive();
 
         cluster.node(0).kill();
         cluster.node(0).start();
-        // The driver knocks until the port opens, which is some seconds before the gateway can serve.
-        assertThat(sql.longValue("SELECT 1")).isOne();
-
-        cluster.awaitHealthy();
+        try {
+            // The port opens some time before the gateway can serve.
+            Await.until("the port is open", () -> isOpen(cluster.port()));
+            assertThat(sql.longValue("SELECT 1")).isOne();
+        } finally {
+            cluster.awaitHealthy();
+        }
         assertThat(sql.longValue(running)).isZero();
+        assertThatThrownBy(() -> readToTheEnd(result)).hasMessageContaining("can be retried");
+    }
+
+    private static boolean isOpen(int port) throws IOException {
+        new Socket(InetAddress.getLoopbackAddress(), port).close();
+        return true;
+    }
+
+    private static void readToTheEnd(ResultSet result) throws SQLException {
+        while (result.next()) {
+            result.getString(1);
+        }
     }
 
     private static long tasksOnWorkers(String condition) {
@@ -120,11 +139,7 @@ final class WorkerLossTest {
                 ResultSet result = statement.executeQuery(WIDE)) {
             assertThat(result.next()).isTrue();
             cluster.node(2).kill();
-            assertThatThrownBy(() -> {
-                        while (result.next()) {
-                            result.getString(1);
-                        }
-                    })
+            assertThatThrownBy(() -> readToTheEnd(result))
                     .hasMessageContaining("can be retried");
         } finally {
             cluster.startAll();
