@@ -10,7 +10,8 @@ public final class UnreadableFileException extends StoreException {
     public UnreadableFileException(FileRef file, List<String> machines, boolean lost, String details) {
         super(
                 lost ? Reason.LOST : Reason.UNREACHABLE,
-                (lost ? "File %s is lost (%s)" : "File %s cannot be reached now (%s); this can be retried").formatted(file, details));
+                (lost ? "File %s is lost (%s)" : "File %s cannot be reached now (%s); this can be retried")
+                        .formatted(file, details));
         this.file = file;
         this.machines = List.copyOf(machines);
     }

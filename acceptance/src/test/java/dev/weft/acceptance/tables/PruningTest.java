@@ -35,7 +35,9 @@ final class PruningTest {
                 .isEqualTo(3 * sql.longValue("SELECT count(*) FROM tpch.tiny.orders WHERE custkey = 370"));
         assertThat(lookup.nodes()).isEqualTo(1);
         assertThat(lookup.splits()).as("one file of each write").isEqualTo(3);
-        assertThat(lookup.rowsRead()).as("the engine sees only the rows with the key").isEqualTo(lookup.answer());
+        assertThat(lookup.rowsRead())
+                .as("the engine sees only the rows with the key")
+                .isEqualTo(lookup.answer());
     }
 
     @Test

@@ -1,16 +1,16 @@
 package dev.weft.acceptance.tables;
 
-import dev.weft.harness.Await;
-import java.net.InetAddress;
-import java.net.Socket;
-import java.io.IOException;
-import io.trino.jdbc.TrinoResultSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weft.harness.Await;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.LocalNode;
 import dev.weft.harness.Sql;
+import io.trino.jdbc.TrinoResultSet;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -30,7 +30,12 @@ final class WorkerLossTest {
 
     @BeforeAll
     static void start() {
-        cluster = LocalCluster.of(4).gateways(1).dedicatedGateways().start();
+        cluster = LocalCluster.of(4)
+                .gateways(1)
+                .dedicatedGateways()
+                // So that it is not Trino's last resort that ends a dead gateway's tasks.
+                .javaOptions("-Dweft.trino.task.client.timeout=1h")
+                .start();
         sql = cluster.connect();
     }
 
@@ -87,8 +92,8 @@ final class WorkerLossTest {
         ResultSet result = sql.connection().createStatement().executeQuery(WIDE);
         assertThat(result.next()).isTrue();
         String query = result.unwrap(TrinoResultSet.class).getQueryId();
-        String running = "SELECT count(*) FROM system.runtime.tasks WHERE query_id = '%s' AND \"end\" IS NULL"
-                .formatted(query);
+        String running =
+                "SELECT count(*) FROM system.runtime.tasks WHERE query_id = '%s' AND \"end\" IS NULL".formatted(query);
         assertThat(sql.longValue(running)).isPositive();
 
         cluster.node(0).kill();
@@ -100,7 +105,7 @@ final class WorkerLossTest {
         } finally {
             cluster.awaitHealthy();
         }
-        assertThat(sql.longValue(running)).isZero();
+        Await.until("its tasks have ended", () -> sql.longValue(running) == 0);
         assertThatThrownBy(() -> readToTheEnd(result)).hasMessageContaining("can be retried");
     }
 
@@ -139,8 +144,7 @@ final class WorkerLossTest {
                 ResultSet result = statement.executeQuery(WIDE)) {
             assertThat(result.next()).isTrue();
             cluster.node(2).kill();
-            assertThatThrownBy(() -> readToTheEnd(result))
-                    .hasMessageContaining("can be retried");
+            assertThatThrownBy(() -> readToTheEnd(result)).hasMessageContaining("can be retried");
         } finally {
             cluster.startAll();
         }

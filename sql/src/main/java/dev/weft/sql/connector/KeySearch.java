@@ -77,7 +77,9 @@ final class KeySearch implements ConnectorPageSource {
     }
 
     private boolean isKey(Block keys, int row) {
-        return key instanceof Slice text ? text.equals(type.getSlice(keys, row)) : type.getLong(keys, row) == (long) key;
+        return key instanceof Slice text
+                ? text.equals(type.getSlice(keys, row))
+                : type.getLong(keys, row) == (long) key;
     }
 
     @Override

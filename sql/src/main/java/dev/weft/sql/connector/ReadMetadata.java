@@ -228,9 +228,8 @@ abstract class ReadMetadata implements ConnectorMetadata {
             case Source.Stored _
             when getTableStatistics(session, table).getRowCount().getValue() > SmallScan.ROWS_MAX -> Optional.empty();
             case Source.Stored stored ->
-                SmallScan.of(manifests
-                        .files(stored.version().roots())
-                        .stream(((ScanHandle) table).files(stored.version(), TupleDomain.all())));
+                SmallScan.of(manifests.files(stored.version().roots()).stream(
+                        ((ScanHandle) table).files(stored.version(), TupleDomain.all())));
             case Source.Provided(var _, ProvidedTable.Distributed provided) ->
                 SmallScan.of(provided.estimatedRows(), provided.bytes());
             case Source.Provided _ -> SmallScan.NOTHING;

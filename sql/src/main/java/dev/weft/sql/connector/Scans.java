@@ -1,18 +1,18 @@
 package dev.weft.sql.connector;
 
-import dev.weft.sql.table.WeftError;
 import dev.weft.cluster.catalog.CatalogUnavailable;
-import io.trino.spi.TrinoException;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.Membership;
 import dev.weft.sql.extension.Part;
 import dev.weft.sql.extension.ProvidedTable;
 import dev.weft.sql.extension.Rows;
 import dev.weft.sql.parquet.DataFileReader;
+import dev.weft.sql.table.WeftError;
 import dev.weft.sql.table.manifest.Manifests;
 import dev.weft.store.Store;
 import io.trino.spi.HostAddress;
 import io.trino.spi.Page;
+import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ColumnHandle;
 import io.trino.spi.connector.ColumnMetadata;
 import io.trino.spi.connector.ConnectorPageSource;
@@ -151,9 +151,7 @@ final class Scans implements ConnectorSplitManager, ConnectorPageSourceProvider 
     private static Page compute(ProvidedTable.Computed table, List<WeftColumn> columns, TupleDomain<String> predicate) {
         List<String> names =
                 table.columns().stream().map(ColumnMetadata::getName).toList();
-        return Rows.toPage(
-                        table.columns().stream().map(ColumnMetadata::getType).toList(),
-                        rows(table, predicate))
+        return Rows.toPage(table.columns().stream().map(ColumnMetadata::getType).toList(), rows(table, predicate))
                 .getColumns(columns.stream()
                         .mapToInt(column -> names.indexOf(column.name()))
                         .toArray());

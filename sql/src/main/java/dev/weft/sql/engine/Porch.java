@@ -1,8 +1,5 @@
 package dev.weft.sql.engine;
 
-import java.lang.annotation.Annotation;
-import jakarta.ws.rs.container.ContainerResponseContext;
-import jakarta.ws.rs.container.ContainerResponseFilter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.inject.Inject;
 import dev.weft.cluster.base.Deadline;
@@ -10,10 +7,13 @@ import io.trino.server.StartupStatus;
 import jakarta.annotation.Priority;
 import jakarta.ws.rs.container.ContainerRequestContext;
 import jakarta.ws.rs.container.ContainerRequestFilter;
+import jakarta.ws.rs.container.ContainerResponseContext;
+import jakarta.ws.rs.container.ContainerResponseFilter;
 import jakarta.ws.rs.container.PreMatching;
 import jakarta.ws.rs.core.HttpHeaders;
 import jakarta.ws.rs.core.MediaType;
 import jakarta.ws.rs.core.Response;
+import java.lang.annotation.Annotation;
 import java.time.Duration;
 
 /**
@@ -24,8 +24,10 @@ import java.time.Duration;
 @PreMatching
 @Priority(2)
 public final class Porch implements ContainerRequestFilter, ContainerResponseFilter {
-    private static final String STARTING = "This gateway is starting; nothing was changed, and the statement can be retried";
-    private static final String FORGOTTEN = "This gateway has restarted, or has forgotten the statement; a query can be retried, and a write may or may not have been applied";
+    private static final String STARTING =
+            "This gateway is starting; nothing was changed, and the statement can be retried";
+    private static final String FORGOTTEN =
+            "This gateway has restarted, or has forgotten the statement; a query can be retried, and a write may or may not have been applied";
 
     private static final Duration WAIT_MAX = Duration.ofSeconds(2);
     private static final Duration GLANCE_EVERY = Duration.ofMillis(20);

@@ -1,6 +1,5 @@
 package dev.weft.sql.engine;
 
-import dev.weft.sql.engine.nodes.SmallStatements;
 import static io.airlift.jaxrs.JaxrsBinder.jaxrsBinder;
 
 import com.google.inject.Binder;
@@ -24,6 +23,7 @@ import dev.weft.sql.engine.heap.BodyLimit;
 import dev.weft.sql.engine.heap.GuardedFunctions;
 import dev.weft.sql.engine.heap.HeapGuard;
 import dev.weft.sql.engine.nodes.LiveNodes;
+import dev.weft.sql.engine.nodes.SmallStatements;
 import dev.weft.sql.engine.nodes.WarmNodeSelector;
 import dev.weft.sql.engine.plan.Optimizers;
 import dev.weft.sql.engine.plan.RepeatableProperty;

@@ -18,6 +18,9 @@ public sealed interface ProvidedTable {
 
     /** A table whose parts are read by {@link TableProvider#read}, where they lie. */
     record Distributed(
-            List<ColumnMetadata> columns, long estimatedRows, long bytes, Function<TupleDomain<String>, List<Part>> parts)
+            List<ColumnMetadata> columns,
+            long estimatedRows,
+            long bytes,
+            Function<TupleDomain<String>, List<Part>> parts)
             implements ProvidedTable {}
 }

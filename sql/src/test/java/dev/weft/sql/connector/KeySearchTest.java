@@ -25,7 +25,8 @@ final class KeySearchTest {
     @Test
     void onlyTheRowsWithTheKeyReachTheEngine() {
         assertThat(idsWhere("id", Domain.singleValue(BIGINT, 700L))).containsExactly(700L);
-        assertThat(idsWhere("name", Domain.singleValue(VARCHAR, utf8Slice("n7")))).containsExactly(7L, 307L, 607L, 907L);
+        assertThat(idsWhere("name", Domain.singleValue(VARCHAR, utf8Slice("n7"))))
+                .containsExactly(7L, 307L, 607L, 907L);
         assertThat(idsWhere("id", Domain.singleValue(BIGINT, -1L))).isEmpty();
     }
 
@@ -38,7 +39,8 @@ final class KeySearchTest {
     void whatIsNoLookupIsLeftToTheEngine() {
         assertThat(idsWhere("odd", Domain.singleValue(BIGINT, 1L))).hasSize(ROWS);
         assertThat(idsWhere("rare", Domain.singleValue(BIGINT, 0L, true))).hasSize(ROWS);
-        assertThat(idsWhere("id", Domain.multipleValues(BIGINT, List.of(1L, 2L)))).hasSize(ROWS);
+        assertThat(idsWhere("id", Domain.multipleValues(BIGINT, List.of(1L, 2L))))
+                .hasSize(ROWS);
         assertThat(idsWhere("unread", Domain.singleValue(BIGINT, 1L))).hasSize(ROWS);
     }
 

@@ -1,9 +1,9 @@
 package dev.weft.store.upkeep;
 
-import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Deadline;
+import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.rpc.Endpoint;
 import dev.weft.cluster.rpc.RpcException;
@@ -60,6 +60,7 @@ public final class Stewardship {
             }
             cluster.clock().sleep(PAUSE);
         }
-        throw new CatalogUnavailable("The state of the files is not known yet, because no gateway has been leading; try again", null);
+        throw new CatalogUnavailable(
+                "The state of the files is not known yet, because no gateway has been leading; try again", null);
     }
 }

@@ -1,10 +1,10 @@
 package dev.weft.sql.engine.admission;
 
-import dev.weft.sql.engine.nodes.SmallStatements;
 import static io.trino.spi.StandardErrorCode.QUERY_QUEUE_FULL;
 
 import com.google.inject.Inject;
 import com.google.inject.Provider;
+import dev.weft.sql.engine.nodes.SmallStatements;
 import io.trino.Session;
 import io.trino.cost.CachingCostProvider;
 import io.trino.cost.CachingStatsProvider;
@@ -48,7 +48,8 @@ public final class Admission implements PlanOptimizer {
             Provider<DispatchManager> dispatcher,
             StatsCalculator statistics,
             CostCalculator costs,
-            TaskCountEstimator nodes, SmallStatements small) {
+            TaskCountEstimator nodes,
+            SmallStatements small) {
         this.small = small;
         this.dispatcher = dispatcher;
         this.statistics = statistics;

@@ -91,8 +91,11 @@ public final class SmallStatements {
             when metadata.getInfo(session, scan.getTable()).orElse(null) instanceof SmallScan(long rows, long bytes) ->
                 new Size(rows, bytes);
             case ValuesNode values -> new Size(values.getRowCount(), 0);
-            case JoinNode _ -> all.withRows((1 + inputs.getFirst().rows()) * (1 + inputs.getLast().rows()));
-            case GroupIdNode sets -> all.withRows(all.rows() * sets.getGroupingSets().size());
+            case JoinNode _ ->
+                all.withRows(
+                        (1 + inputs.getFirst().rows()) * (1 + inputs.getLast().rows()));
+            case GroupIdNode sets ->
+                all.withRows(all.rows() * sets.getGroupingSets().size());
             case TableFunctionProcessorNode _ when all.rows() > SCORED_ROWS_MAX -> Size.UNKNOWN;
             default -> inputs.isEmpty() ? Size.UNKNOWN : all;
         };

@@ -25,13 +25,16 @@ import java.util.stream.Collectors;
 public record WarmNodeSelector(NodeSelector uniform) implements NodeSelector {
     private static final int WARM_NODES_MIN = 8;
 
-    public record Factory(UniformNodeSelectorFactory uniform, SmallStatements small, InternalNode gateway) implements NodeSelectorFactory {
+    public record Factory(UniformNodeSelectorFactory uniform, SmallStatements small, InternalNode gateway)
+            implements NodeSelectorFactory {
         @Inject
         public Factory {}
 
         @Override
         public NodeSelector createNodeSelector(Session session) {
-            return small.contains(session.getQueryId()) ? new GatewayOnly(gateway) : new WarmNodeSelector(uniform.createNodeSelector(session));
+            return small.contains(session.getQueryId())
+                    ? new GatewayOnly(gateway)
+                    : new WarmNodeSelector(uniform.createNodeSelector(session));
         }
     }
 

@@ -1,6 +1,5 @@
 package dev.weft.sql.engine.task;
 
-import dev.weft.cluster.membership.Member;
 import com.google.inject.Inject;
 import com.google.inject.Singleton;
 import dev.weft.cluster.ClusterNode;
@@ -10,20 +9,22 @@ import dev.weft.cluster.rpc.Rpc;
 /** The way to each node's tasks. */
 @Singleton
 final class Hosts {
-    private final Member self;
+    private final Address self;
+    private final String bootId;
     private final Rpc rpc;
     private final LocalHost local;
     private final Wire wire;
 
     @Inject
     Hosts(ClusterNode node, LocalHost local, Wire wire) {
-        this.self = node.self();
+        this.self = node.self().address();
+        this.bootId = node.bootId();
         this.rpc = node.rpc();
         this.local = local;
         this.wire = wire;
     }
 
     TaskHost at(Address address) {
-        return address.equals(self.address()) ? local : new DistantHost(new Link(rpc, address), wire, self.id());
+        return address.equals(self) ? local : new DistantHost(new Link(rpc, address, bootId), wire);
     }
 }

@@ -31,6 +31,7 @@ public final class TaskService {
         });
         rpc.handleParcels(Wire.WATCH, call -> {
             TaskId task = TaskId.valueOf(call.value().task());
+            orphans.heard(call.value().gateway());
             host.awaitChange(task, call.value().seen());
             return reply(() -> host.report(task, call.value().seen()));
         });
@@ -46,7 +47,10 @@ public final class TaskService {
             host.release(TaskId.valueOf(release.task()), release.buffer());
             return null;
         });
-        rpc.handle(Wire.PING, _ -> null);
+        rpc.handle(Wire.PING, caller -> {
+            orphans.heard(caller);
+            return null;
+        });
     }
 
     /** All in one turn of a thread: on a node that trains, each hand-over waits for the core. */

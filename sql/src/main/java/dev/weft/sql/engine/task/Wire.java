@@ -28,14 +28,14 @@ final class Wire {
     static final Endpoint<String, Void> END = new Endpoint<>("task.end", String.class, Void.class);
     static final Endpoint<Read, Pages> READ = new Endpoint<>("task.read", Read.class, Pages.class);
     static final Endpoint<Release, Void> RELEASE = new Endpoint<>("task.release", Release.class, Void.class);
-    static final Endpoint<Void, Void> PING = new Endpoint<>("task.ping", Void.class, Void.class);
+    static final Endpoint<String, Void> PING = new Endpoint<>("task.ping", String.class, Void.class);
 
     private final JsonMapper json;
     private final HeavyWork heavy;
 
     record Update(String task, String gateway) {}
 
-    record Watch(String task, Seen seen) {}
+    record Watch(String task, String gateway, Seen seen) {}
 
     record Read(String task, Cursor cursor) {}
 

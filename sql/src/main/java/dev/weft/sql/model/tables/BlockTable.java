@@ -74,7 +74,8 @@ final class BlockTable {
                         tile -> Math.ceilDiv(tile.rect().bytes(), tile.block().bytes()))
                 .sum();
         long bytes = tiles.stream().mapToLong(tile -> tile.rect().bytes()).sum();
-        return new ProvidedTable.Distributed(columns, blocks, bytes, predicate -> parts(store, version, tiles, predicate));
+        return new ProvidedTable.Distributed(
+                columns, blocks, bytes, predicate -> parts(store, version, tiles, predicate));
     }
 
     private static List<Part> parts(Store store, long version, List<Tile> tiles, TupleDomain<String> predicate) {
