@@ -80,3 +80,15 @@ To see that the simulation can fail, we removed one safeguard at a time.
 
 The last three guard against coincidences too rare for 300 schedules, so each has a test that arranges it, in
 `StoreNodeTest` and `SweeperTest`, and that fails without it.
+
+## What only reading found
+
+The simulation never puts a lost disk back, never cancels a drain, and never fails a call half way. A later reading of the
+code found one bug behind each of those gaps. Each now has a test that failed first.
+
+- **Disks that come back.** When nodes start without their disks, new ids displace the old. If a manifest was out of reach too, a
+  new steward saw no file in its children's group, and no member to wait for, so it dropped the group. The disks then came
+  back and deleted the only copies as strays. While any file may be unlisted, a group now changes only on the report of a
+  holder that had all of it.
+- **A cancelled drain.** Every change to a group was conditional, but removing the drained node was not. It now is.
+- **Half an edit.** A failed edit left a node's list emptied under its old stamp, and a delayed order could sweep by it.
