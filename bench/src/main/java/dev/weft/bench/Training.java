@@ -65,7 +65,7 @@ final class Training implements Callable<Integer> {
     @Option(names = "--geometry", description = "Such as 'layout = grid'.")
     String geometry = "";
 
-    @Option(names = "--commit-every", description = "Iterations between commits (default: the system's choice).")
+    @Option(names = "--commit-every", description = "Iterations between commits (default: the system's choice). Also measures what one costs.")
     int commitEvery;
 
     @Option(names = "--model", description = "The model's name (default: ${DEFAULT-VALUE}).")
@@ -219,6 +219,7 @@ final class Training implements Callable<Integer> {
                 last.get(1),
                 firstLoss,
                 lastLoss);
+        reportCommits(sql);
         rate("steady", batch / steadySeconds, parameters);
         samplesPerSecond = done * batch / elapsed;
         rate("whole statement", samplesPerSecond, parameters);
@@ -227,6 +228,27 @@ final class Training implements Callable<Integer> {
             return 1;
         }
         return 0;
+    }
+
+    private void reportCommits(Sql sql) {
+        // The last commit comes when the job ends, so the interval is that between the two before it.
+        double[] times = numbers(sql, "SELECT to_unixtime(committed_at) FROM %s.versions WHERE version > 0 ORDER BY 1 DESC");
+        if (times.length >= 3) {
+            System.out.printf(Locale.ROOT, "commits: %.1f s apart at the end%n", times[1] - times[2]);
+        }
+        CommitCost.of(numbers(sql, "SELECT seconds FROM %s.history WHERE iteration > 0 ORDER BY iteration"), commitEvery)
+                .ifPresent(cost -> System.out.printf(
+                        Locale.ROOT,
+                        "a commit delays the job by %.3f s, give or take %.3f, over %d commits%n",
+                        cost.seconds(),
+                        cost.error(),
+                        cost.commits()));
+    }
+
+    private double[] numbers(Sql sql, String queryOfModel) {
+        return sql.column(queryOfModel.formatted(model)).stream()
+                .mapToDouble(value -> ((Number) value).doubleValue())
+                .toArray();
     }
 
     private void rate(String label, double rate, long parameters) {
