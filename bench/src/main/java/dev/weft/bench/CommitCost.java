@@ -22,7 +22,9 @@ record CommitCost(double seconds, double error, int commits) {
         int half = commitEvery / 2;
         // The first commit is left out, as its code is not yet compiled.
         double[] costs = IntStream.iterate(
-                        2 * commitEvery, at -> half > 0 && at + commitEvery <= iterations.length, at -> at + commitEvery)
+                        2 * commitEvery,
+                        at -> half > 0 && at + commitEvery <= iterations.length,
+                        at -> at + commitEvery)
                 .mapToDouble(at -> sum(iterations, at, half)
                         - (sum(iterations, at - half, half) + sum(iterations, at + half, half)) / 2)
                 .toArray();

@@ -65,7 +65,9 @@ final class Training implements Callable<Integer> {
     @Option(names = "--geometry", description = "Such as 'layout = grid'.")
     String geometry = "";
 
-    @Option(names = "--commit-every", description = "Iterations between commits (default: the system's choice). Also measures what one costs.")
+    @Option(
+            names = "--commit-every",
+            description = "Iterations between commits (default: the system's choice). Also measures what one costs.")
     int commitEvery;
 
     @Option(names = "--model", description = "The model's name (default: ${DEFAULT-VALUE}).")
@@ -232,11 +234,14 @@ final class Training implements Callable<Integer> {
 
     private void reportCommits(Sql sql) {
         // The last commit comes when the job ends, so the interval is that between the two before it.
-        double[] times = numbers(sql, "SELECT to_unixtime(committed_at) FROM %s.versions WHERE version > 0 ORDER BY 1 DESC");
+        double[] times =
+                numbers(sql, "SELECT to_unixtime(committed_at) FROM %s.versions WHERE version > 0 ORDER BY 1 DESC");
         if (times.length >= 3) {
             System.out.printf(Locale.ROOT, "commits: %.1f s apart at the end%n", times[1] - times[2]);
         }
-        CommitCost.of(numbers(sql, "SELECT seconds FROM %s.history WHERE iteration > 0 ORDER BY iteration"), commitEvery)
+        CommitCost.of(
+                        numbers(sql, "SELECT seconds FROM %s.history WHERE iteration > 0 ORDER BY iteration"),
+                        commitEvery)
                 .ifPresent(cost -> System.out.printf(
                         Locale.ROOT,
                         "a commit delays the job by %.3f s, give or take %.3f, over %d commits%n",

@@ -92,6 +92,7 @@ final class Calibration {
             shallow.run();
         });
         exercises.add(() -> Products.packLeft(x, false, buffer));
+        exercises.add(() -> Products.packRight(x, false, buffer));
         exercises.add(() -> Products.packRight(x, true, buffer));
         exercises.add(() -> Fingerprint.of(x, 0, 0, 0));
         Matrix line = Matrix.zeros(1, 150);

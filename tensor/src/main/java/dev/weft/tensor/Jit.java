@@ -24,7 +24,7 @@ final class Jit {
     private static final String NEVER_INLINED = """
             ["-dev/weft/tensor/Generated*.*", "-dev/weft/tensor/Strips.*", "-dev/weft/tensor/Curves.*",
              "-dev/weft/tensor/RandomStrips.*", "-dev/weft/tensor/Bitmaps.*Row", "-dev/weft/tensor/Exponents.*",
-             "-dev/weft/tensor/TightRows.*", "-dev/weft/tensor/Transposes.*", "-dev/weft/tensor/Packing.copyFlushed",
+             "-dev/weft/tensor/TightRows.*", "-dev/weft/tensor/Packing.copy*",
              "-dev/weft/tensor/Folds.foldRow", "-dev/weft/tensor/Raw.fillVectors"]""";
     private static final String DIRECTIVE = """
             [{match: ["dev/weft/tensor/Generated*.*", "dev/weft/tensor/Curves.*", "dev/weft/tensor/RandomStrips.*",

@@ -1,6 +1,7 @@
 package dev.weft.tensor;
 
 import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.CD_float;
 import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_long;
 import static java.lang.constant.ConstantDescs.CD_void;
@@ -26,6 +27,7 @@ import java.util.function.Consumer;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.Vector;
+import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorSpecies;
 
 /**
@@ -38,6 +40,7 @@ final class KernelWriter {
     private static final ClassDesc FLOAT_VECTOR = describe(FloatVector.class);
     private static final ClassDesc INT_VECTOR = describe(IntVector.class);
     private static final ClassDesc VECTOR = describe(Vector.class);
+    private static final ClassDesc MASK = describe(VectorMask.class);
     private static final ClassDesc RAW = describe(Raw.class);
     private static final ClassDesc SPECIES = describe(VectorSpecies.class);
     private static final ClassDesc SEGMENT = describe(MemorySegment.class);
@@ -167,6 +170,36 @@ final class KernelWriter {
                 .loadConstant(offset)
                 .ladd();
         code.invokeinterface(SEGMENT, "get", MethodTypeDesc.of(CD_int, INT_LAYOUT, CD_long));
+    }
+
+    /** Loads consecutive vectors of ints, from a fixed address, into new variables. */
+    int[] loadInts(long address, int count) {
+        int[] slots = new int[count];
+        for (int i = 0; i < count; i++) {
+            code.getstatic(RAW, "INTS", SPECIES);
+            memory().loadConstant(address + (long) i * Raw.VECTOR_BYTES).getstatic(RAW, "ORDER", ORDER);
+            code.invokestatic(
+                    INT_VECTOR, "fromMemorySegment", MethodTypeDesc.of(INT_VECTOR, SPECIES, SEGMENT, CD_long, ORDER));
+            slots[i] = keep();
+        }
+        return slots;
+    }
+
+    /** Pushes those lanes of two vectors, numbered through both, that a vector of ints names. */
+    void pushPicked(int picks, int first, int second) {
+        code.aload(picks);
+        code.aload(first).invokevirtual(FLOAT_VECTOR, "reinterpretAsInts", MethodTypeDesc.of(INT_VECTOR));
+        code.aload(second).invokevirtual(FLOAT_VECTOR, "reinterpretAsInts", MethodTypeDesc.of(INT_VECTOR));
+        code.invokevirtual(INT_VECTOR, "selectFrom", MethodTypeDesc.of(INT_VECTOR, VECTOR, VECTOR));
+        code.invokevirtual(INT_VECTOR, "reinterpretAsFloats", MethodTypeDesc.of(FLOAT_VECTOR));
+    }
+
+    /** Pushes a vector with +0 in the lanes whose magnitude is below a float variable. */
+    void pushFlushed(int vector, int smallest) {
+        code.aload(vector).fconst_0();
+        code.aload(vector).invokevirtual(FLOAT_VECTOR, "abs", MethodTypeDesc.of(FLOAT_VECTOR));
+        code.fload(smallest).invokevirtual(FLOAT_VECTOR, "lt", MethodTypeDesc.of(MASK, CD_float));
+        code.invokevirtual(FLOAT_VECTOR, "blend", MethodTypeDesc.of(FLOAT_VECTOR, CD_float, MASK));
     }
 
     /** Stops the JIT from moving later loads ahead of earlier ones. On x86 this takes no instruction. */

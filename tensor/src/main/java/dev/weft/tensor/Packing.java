@@ -22,6 +22,9 @@ final class Packing {
     /** Rows of zeros after each left slab, for tiles that reach past its end. */
     private static final int SPARE_ROWS = Products.ROW_ALIGN - 1;
 
+    /** The source of a right operand is read along so many rows at once, which the processor can still foresee. */
+    private static final int BAND_ROWS = 8;
+
     /** Products of values this large are never subnormal, which would be over a hundred times slower. */
     static final float SMALLEST = 0x1p-50f;
 
@@ -63,19 +66,49 @@ final class Packing {
     static void right(long from, long stride, boolean transpose, int inner, int cols, long to) {
         for (int k = 0; k < inner; k += DEPTH) {
             int depth = Math.min(DEPTH, inner - k);
+            long slab = to + rightOffset(inner, cols, k, 0);
+            long panelBytes = (long) depth * PANEL_ROW_BYTES;
+            if (cols % PANEL != 0) {
+                Raw.fillVectors(slab + cols / PANEL * panelBytes, panelBytes, 0);
+            }
+            if (transpose) {
+                transposedPanels(from + (long) k * Float.BYTES, stride, depth, cols, slab);
+            } else {
+                panels(from + k * stride, stride, depth, cols, slab);
+            }
+        }
+    }
+
+    private static void transposedPanels(long from, long stride, int depth, int cols, long slab) {
+        for (int col = 0; col < cols; col += PANEL) {
+            long panel = slab + (long) col * depth * Float.BYTES;
+            int width = Math.min(PANEL, cols - col);
+            Transposes.copy(from + col * stride, stride, width, depth, panel, PANEL_ROW_BYTES, SMALLEST);
+        }
+    }
+
+    private static void panels(long from, long stride, int depth, int cols, long slab) {
+        for (int row = 0; row < depth; row += BAND_ROWS) {
+            int rows = Math.min(BAND_ROWS, depth - row);
             for (int col = 0; col < cols; col += PANEL) {
-                int width = Math.min(PANEL, cols - col);
-                long panel = to + rightOffset(inner, cols, k, col);
-                if (width < PANEL) {
-                    Raw.fillVectors(panel, (long) depth * PANEL_ROW_BYTES, 0);
-                }
-                if (transpose) {
-                    long corner = from + col * stride + (long) k * Float.BYTES;
-                    Transposes.copy(corner, stride, width, depth, panel, PANEL_ROW_BYTES, SMALLEST);
+                long source = from + row * stride + (long) col * Float.BYTES;
+                long target = slab + (long) col * depth * Float.BYTES + (long) row * PANEL_ROW_BYTES;
+                if (col + PANEL <= cols) {
+                    copyPanelRows(source, stride, rows, target);
                 } else {
-                    long corner = from + k * stride + (long) col * Float.BYTES;
-                    copyFlushed(corner, stride, depth, width, panel, PANEL_ROW_BYTES);
+                    copyFlushed(source, stride, rows, cols - col, target, PANEL_ROW_BYTES);
                 }
+            }
+        }
+    }
+
+    private static void copyPanelRows(long from, long stride, int rows, long to) {
+        for (int row = 0; row < rows; row++) {
+            long source = (from + row * stride) & Raw.ADDRESS_MASK;
+            long target = (to + (long) row * PANEL_ROW_BYTES) & Raw.ADDRESS_MASK;
+            for (int at = 0; at < PANEL_ROW_BYTES; at += VECTOR_BYTES) {
+                FloatVector x = FloatVector.fromMemorySegment(FLOATS, ALL, source + at, ORDER);
+                x.blend(0f, x.abs().lt(SMALLEST)).intoMemorySegment(ALL, target + at, ORDER);
             }
         }
     }

@@ -1,29 +1,15 @@
 package dev.weft.tensor;
 
-import static dev.weft.tensor.Raw.ALL;
-import static dev.weft.tensor.Raw.FLOATS;
-import static dev.weft.tensor.Raw.INTS;
 import static dev.weft.tensor.Raw.LANES;
-import static dev.weft.tensor.Raw.ORDER;
-import static dev.weft.tensor.Raw.VECTOR_BYTES;
 
 import java.lang.ref.Reference;
-import java.util.stream.IntStream;
-import jdk.incubator.vector.FloatVector;
-import jdk.incubator.vector.IntVector;
 
-/**
- * Swaps rows and columns, in bands of as many rows as a vector has lanes. Interleaving the two halves of such a band
- * log2(lanes) times leaves each of its columns in one vector.
- */
+/** Swaps rows and columns. */
 public final class Transposes {
-    private static final int BAND_COLS = 128;
-    private static final int BAND_BYTES = BAND_COLS * VECTOR_BYTES;
-    /** Picks lanes from two vectors in turn. */
-    private static final int[] ALTERNATING =
-            IntStream.range(0, 2 * LANES).map(i -> i / 2 + i % 2 * LANES).toArray();
+    /** The rows whose values fill a cache line of the result. */
+    private static final int BAND_ROWS = Matrix.ALIGNMENT / Float.BYTES;
 
-    private static final Scratch BANDS = new Scratch();
+    private static final TransposeKernel SQUARE = TransposeKernel.generate();
 
     private Transposes() {}
 
@@ -41,55 +27,16 @@ public final class Transposes {
             copyOneByOne(from, fromStride, rows, cols, to, toStride, smallest);
             return;
         }
-        long scratch = BANDS.take(2 * BAND_BYTES).address();
-        // A ragged edge is covered by a last band that overlaps the one before it.
-        for (int start = 0; start < cols; start += BAND_COLS) {
-            int stop = Math.min(cols, start + BAND_COLS);
-            for (int row = 0; row < rows; row += LANES) {
-                int top = Math.min(row, rows - LANES);
-                for (int done = start; done < stop; ) {
-                    int left = Math.min(done, cols - LANES);
-                    int width = Math.min(BAND_COLS, Math.max(LANES, (stop - left) / LANES * LANES));
-                    long columns =
-                            shuffle(from + top * fromStride + (long) left * Float.BYTES, fromStride, width, scratch);
-                    scatter(columns, width, to + left * toStride + (long) top * Float.BYTES, toStride, smallest);
-                    done = left + width;
+        for (int band = 0; band < rows; band += BAND_ROWS) {
+            for (int col = 0; col < cols; col += LANES) {
+                for (int row = band; row < Math.min(rows, band + BAND_ROWS); row += LANES) {
+                    // A ragged edge is covered by a last square that overlaps the one before it.
+                    long top = Math.min(row, rows - LANES);
+                    long left = Math.min(col, cols - LANES);
+                    long source = from + top * fromStride + left * Float.BYTES;
+                    SQUARE.run(source, fromStride, to + left * toStride + top * Float.BYTES, toStride, smallest);
                 }
             }
-        }
-    }
-
-    /** Returns where in the scratch memory the band's columns are. */
-    private static long shuffle(long from, long stride, int width, long scratch) {
-        int rowBytes = width * Float.BYTES;
-        int half = LANES / 2;
-        for (int row = 0; row < half; row++) {
-            interleave(from + row * stride, from + (row + half) * stride, scratch + 2L * row * rowBytes, rowBytes);
-        }
-        long current = scratch;
-        for (int rows = half; rows > 1; rows /= 2) {
-            long other = current == scratch ? scratch + BAND_BYTES : scratch;
-            interleave(current, current + (long) half * rowBytes, other, half * rowBytes);
-            current = other;
-        }
-        return current;
-    }
-
-    private static void interleave(long first, long second, long to, int bytes) {
-        for (long at = 0; at < bytes; at += VECTOR_BYTES) {
-            IntVector low = IntVector.fromArray(INTS, ALTERNATING, 0);
-            IntVector high = IntVector.fromArray(INTS, ALTERNATING, LANES);
-            IntVector x = IntVector.fromMemorySegment(INTS, ALL, first + at, ORDER);
-            IntVector y = IntVector.fromMemorySegment(INTS, ALL, second + at, ORDER);
-            low.selectFrom(x, y).intoMemorySegment(ALL, to + 2 * at, ORDER);
-            high.selectFrom(x, y).intoMemorySegment(ALL, to + 2 * at + VECTOR_BYTES, ORDER);
-        }
-    }
-
-    private static void scatter(long from, int vectors, long to, long toStride, float smallest) {
-        for (long i = 0; i < vectors; i++) {
-            FloatVector x = FloatVector.fromMemorySegment(FLOATS, ALL, from + i * VECTOR_BYTES, ORDER);
-            x.blend(0f, x.abs().lt(smallest)).intoMemorySegment(ALL, to + i * toStride, ORDER);
         }
     }
 
