@@ -106,7 +106,7 @@ final class WorkerLossTest {
             cluster.awaitHealthy();
         }
         Await.until("its tasks have ended", () -> sql.longValue(running) == 0);
-        assertThatThrownBy(() -> readToTheEnd(result)).hasMessageContaining("can be retried");
+        assertThatThrownBy(() -> readToTheEnd(result)).hasStackTraceContaining("can be retried");
     }
 
     private static boolean isOpen(int port) throws IOException {
