@@ -55,11 +55,17 @@ public final class Faults implements Callable<Integer> {
     @Option(names = "--nodes", description = "Three of them are gateways.")
     private int nodes = 7;
 
+    @Option(names = "--memory", description = "Of each node. With 1G, a wide model is short of memory.")
+    private String memory = "2G";
+
     @Option(names = "--kinds", split = ",", description = "Only these: ${COMPLETION-CANDIDATES}.")
     private List<Kind> kinds;
 
     @Option(names = "--storms", description = "The share of episodes with several faults at once.")
     private double stormShare = 0.5;
+
+    @Option(names = "--backups", description = "Also make backups throughout, and restore some in the end.")
+    private boolean backups;
 
     @Option(names = "--dir", description = "A new folder for the logs and the record. Default: a temporary one.")
     private Path dir;
@@ -124,7 +130,7 @@ public final class Faults implements Callable<Integer> {
                 if (servers == null) {
                     breakOwnCluster(folder, recorder);
                 } else {
-                    watchCluster(recorder);
+                    watchCluster(folder, recorder);
                 }
             } catch (IllegalStateException | AssertionError e) {
                 recorder.trouble(e.getMessage());
@@ -145,11 +151,11 @@ public final class Faults implements Callable<Integer> {
             throw new IllegalArgumentException(
                     "A run needs four nodes or more, and a kind of fault that is possible here");
         }
-        try (var rig = new Rig(nodes, folder, possible.contains(Kind.CLOCK_JUMP))) {
+        try (var rig = new Rig(nodes, folder, memory, possible.contains(Kind.CLOCK_JUMP))) {
             Workload workload =
                     workload(IntStream.range(0, Rig.GATEWAYS).mapToObj(rig::url).toList(), recorder);
             workload.runWithoutFaults(nodes);
-            workload.start();
+            start(workload, folder);
             workload.auditDisks(rig::disksHolding);
             new Nemesis(rig, workload, recorder, seed, possible, stormShare)
                     .run(faults, recorder.now() + seconds * 1000L);
@@ -157,14 +163,21 @@ public final class Faults implements Callable<Integer> {
         }
     }
 
-    private void watchCluster(Recorder recorder) throws InterruptedException {
+    private void watchCluster(Path folder, Recorder recorder) throws InterruptedException {
         Workload workload = workload(servers, recorder);
         workload.runWithoutFaults(workload.countNodes());
-        workload.start();
+        start(workload, folder);
         System.out.println("READY: inject faults for " + seconds + " s, then leave every node up");
         Thread.sleep(Duration.ofSeconds(seconds));
         System.out.println("Finishing");
         workload.finish();
+    }
+
+    private void start(Workload workload, Path folder) {
+        workload.start();
+        if (backups) {
+            workload.backUpTo(folder.resolve("backups"));
+        }
     }
 
     private Workload workload(List<URI> urls, Recorder recorder) {

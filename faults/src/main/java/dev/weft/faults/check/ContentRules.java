@@ -15,18 +15,22 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
-/** Rules about what a version holds. All models of a run have one definition, so they must all have the same bits. */
+/** Rules about what a version holds. The nightly models of a run have one definition and the rest another, so each kind has one set of bits. */
 final class ContentRules {
     private static final Set<String> STORED_PARTS = Set.of("weights", "biases", "optimizer_state");
 
     /** One thing that one answer said about one version or iteration. */
-    private record Claim(Call call, String topic, String value) {}
+    private record Claim(Call call, String topic, String value) {
+        String definitionAndTopic() {
+            return call.isNightly() ? "nightly " + topic : topic;
+        }
+    }
 
     private ContentRules() {}
 
     static void oneVersionToARead(History history, Consumer<String> violation) {
         Map<String, String> blockCounts = new HashMap<>();
-        for (Call call : history.answers(Ask.BLOCKS, Ask.PREDICT)) {
+        for (Call call : history.answers(Ask.BLOCKS, Ask.PREDICT, Ask.BLOCK, Ask.EXPORT)) {
             Set<Long> versions =
                     call.rows().stream().map(row -> number(row, 0)).collect(Collectors.toCollection(TreeSet::new));
             Set<String> parts = call.rows().stream().map(row -> row.get(1)).collect(Collectors.toSet());
@@ -70,11 +74,11 @@ final class ContentRules {
         Map<String, Claim> reference = new HashMap<>();
         claims.stream()
                 .filter(claim -> claim.call().client().equals(Call.REFERENCE))
-                .forEach(claim -> reference.put(claim.topic(), claim));
+                .forEach(claim -> reference.put(claim.definitionAndTopic(), claim));
         if (!reference.containsKey("weights of version " + history.setup().target())) {
             violation.accept("the record has no run without faults to compare with");
         }
-        claims.forEach(claim -> compare(reference.get(claim.topic()), claim, violation));
+        claims.forEach(claim -> compare(reference.get(claim.definitionAndTopic()), claim, violation));
         for (Call call : history.answers(Ask.LOSSES)) {
             for (int index = 0; index < call.rows().size(); index++) {
                 if (number(call.rows().get(index), 0) != index + 1) {
@@ -104,19 +108,26 @@ final class ContentRules {
 
     private static List<Claim> claims(History history) {
         List<Claim> claims = new ArrayList<>();
-        for (Call call : history.answers(Ask.BLOCKS, Ask.PREDICT, Ask.VERSIONS, Ask.LOSSES, Ask.TRAIN)) {
+        for (Call call : history.answers(
+                Ask.BLOCKS, Ask.PREDICT, Ask.BLOCK, Ask.EXPORT, Ask.VERSIONS, Ask.LOSSES, Ask.TRAIN, Ask.STOP)) {
             for (List<String> row : call.rows()) {
                 claims.add(
                         switch (call.ask()) {
                             case VERSIONS -> new Claim(call, "fingerprint of version " + row.get(0), row.get(1));
-                            case TRAIN -> new Claim(call, "fingerprint of version " + row.get(1), row.get(6));
-                            case LOSSES -> new Claim(call, "loss of iteration " + row.get(0), row.get(1));
+                            case TRAIN, STOP -> new Claim(call, "fingerprint of version " + row.get(1), row.get(6));
+                            case LOSSES ->
+                                new Claim(
+                                        call,
+                                        "loss of iteration " + row.get(0),
+                                        row.subList(1, row.size()).toString());
                             default ->
                                 new Claim(
                                         call, row.get(1) + " of version " + row.get(0), row.get(2) + "/" + row.get(3));
                         });
             }
         }
+        // A job that is stopped at once has no version.
+        claims.removeIf(claim -> claim.call().ask() == Ask.STOP && claim.value() == null);
         return claims;
     }
 }

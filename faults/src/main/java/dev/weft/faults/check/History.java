@@ -24,9 +24,17 @@ public record History(Setup setup, List<Call> calls, List<Fault> faults, List<Tr
         if (events.isEmpty() || !(events.getFirst() instanceof Setup setup) || setup.format() != Setup.FORMAT) {
             throw new IllegalArgumentException("This is not a record of format " + Setup.FORMAT);
         }
+        List<Fault> forgotten = all(events, Fault.class)
+                .filter(fault -> fault.effect() == Effect.FORGOTTEN)
+                .toList();
         return new History(
                 setup,
                 all(events, Call.class)
+                        .map(call -> call.succeeded()
+                                        && forgotten.stream()
+                                                .anyMatch(fault -> fault.overlaps(call.start(), call.end()))
+                                ? call.unanswered()
+                                : call)
                         .sorted(Comparator.comparingLong(Call::start))
                         .toList(),
                 all(events, Fault.class)
@@ -39,16 +47,23 @@ public record History(Setup setup, List<Call> calls, List<Fault> faults, List<Tr
         return events.stream().filter(type::isInstance).map(type::cast);
     }
 
-    List<Call> answers(Ask... asks) {
+    List<Call> sent(Ask... asks) {
         List<Ask> wanted = List.of(asks);
-        return calls.stream()
-                .filter(call -> call.succeeded() && wanted.contains(call.ask()))
-                .toList();
+        return calls.stream().filter(call -> wanted.contains(call.ask())).toList();
+    }
+
+    List<Call> answers(Ask... asks) {
+        return sent(asks).stream().filter(Call::succeeded).toList();
+    }
+
+    History withoutNightlyModels() {
+        return new History(
+                setup, calls.stream().filter(call -> !call.isNightly()).toList(), faults, troubles);
     }
 
     /** The answers that tell which version is the latest. */
     List<Call> sightings() {
-        return answers(Ask.BLOCKS, Ask.PREDICT, Ask.VERSIONS, Ask.TRAIN).stream()
+        return answers(Ask.BLOCKS, Ask.PREDICT, Ask.BLOCK, Ask.EXPORT, Ask.VERSIONS, Ask.TRAIN).stream()
                 .filter(call -> call.argument() == Call.NO_ARGUMENT)
                 .toList();
     }

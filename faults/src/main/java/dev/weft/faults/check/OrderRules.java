@@ -41,6 +41,7 @@ final class OrderRules {
             }
         }
         noVanishing(history, violation);
+        noUntraining(history, violation);
     }
 
     private static void notOlder(Call call, Call earlier, Consumer<String> violation) {
@@ -63,6 +64,20 @@ final class OrderRules {
                     && call.error().matches("(?s).*(Table|Schema|Model) '[^']*' does not exist.*")
                     && call.start() > seen.getOrDefault(call.subject(), Long.MAX_VALUE)
                     && call.end() < dropped.getOrDefault(call.subject(), Long.MAX_VALUE)) {
+                violation.accept(call.describe() + " was told: " + call.error());
+            }
+        }
+    }
+
+    private static void noUntraining(History history, Consumer<String> violation) {
+        Map<String, Long> trained = new HashMap<>();
+        history.sightings().stream()
+                .filter(call -> versionSeen(call) != History.NO_VERSION)
+                .forEach(call -> trained.merge(call.subject(), call.end(), Math::min));
+        for (Call call : history.calls()) {
+            if (!call.succeeded()
+                    && call.error().contains("has no version yet")
+                    && call.start() > trained.getOrDefault(call.subject(), Long.MAX_VALUE)) {
                 violation.accept(call.describe() + " was told: " + call.error());
             }
         }

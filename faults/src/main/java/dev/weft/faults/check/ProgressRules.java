@@ -43,11 +43,11 @@ final class ProgressRules {
 
     static void recovers(History history, Consumer<String> violation) {
         history.troubles().forEach(trouble -> violation.accept(trouble.what() + " (at " + trouble.at() + ")"));
-        for (Call call : history.answers(Ask.JOBS)) {
+        for (Call call : history.answers(Ask.JOBS, Ask.RUNS)) {
             call.rows().stream()
                     .filter(job -> job.get(1).equals("failed"))
                     .forEach(job -> violation.accept(
-                            "job %s of %s failed: %s".formatted(job.get(0), call.subject(), job.get(7))));
+                            "job %s of %s failed: %s".formatted(job.get(0), call.subject(), job.getLast())));
         }
         for (Ask ask : List.of(Ask.BLOCKS, Ask.LOSSES, Ask.BATCHES)) {
             if (history.answers(ask).stream().noneMatch(call -> call.client().equals(Call.LAST))) {

@@ -15,6 +15,12 @@ public enum Promise {
     NO_MINORITY_COMMIT("a minority commits nothing", OrderRules::noMinorityCommit),
     SOURCE_UNCHANGED("tables hold what was written, and nothing else", TableRules::unchanged),
     WRITES_KEPT("no confirmed write is lost or doubled", TableRules::writesKept),
+    UPDATES_IN_ORDER("updates of a row are made once, in one order", MarkRules::oneOrder),
+    LOOKUPS_FRESH("a lookup shows every update confirmed before it", MarkRules::lookupsAreFresh),
+    REFUSALS_CHANGE_NOTHING("a write that is said to have changed nothing has not", ErrorRules::refusalsChangeNothing),
+    FAILURES_SAY_RETRY("a query that fails says that it can be retried", ErrorRules::failuresSayRetry),
+    STOPS_ALIKE("early stopping ends where the held-out losses say", NightlyRules::stopsAlike),
+    FIRES_ONCE("each time of a schedule starts one job, or says why not", NightlyRules::firesOnce),
     NOTHING_LOST("no file is reported lost", CopyRules::nothingLost),
     STALLS_EXPLAINED("a stalled job says why", ProgressRules::stallsExplained),
     RECOVERS("jobs finish, statements end and nodes stay up", ProgressRules::recovers);

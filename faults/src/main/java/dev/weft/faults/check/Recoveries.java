@@ -41,7 +41,7 @@ final class Recoveries {
     }
 
     static List<Recovery> in(History history) {
-        var recoveries = new Recoveries(history);
+        var recoveries = new Recoveries(history.withoutNightlyModels());
         List<List<Fault>> episodes = episodes(history.faults());
         List<Recovery> all = new ArrayList<>();
         for (int index = 0; index < episodes.size(); index++) {

@@ -13,6 +13,12 @@ enum Harm {
     OLD_DISK(Effect.ERASED, false),
     FLIP_FILES(Effect.CORRUPTED, false),
     FLIP_CATALOG(Effect.ERASED, false),
+    /** The node is drained, and then wiped. That must cost no copy, so it excuses nothing. */
+    DRAIN(Effect.DEGRADED, false),
+    /** One gateway is dead for good and another restarts. {@code weft recover} must then lose nothing. */
+    RECOVER(Effect.ERASED, false),
+    /** Two gateways lose the catalog, and {@code weft recover} goes on from the third, which is behind. */
+    RECOVER_BEHIND(Effect.ERASED, false),
     FILL(Effect.DEGRADED, true),
     FAIL_DISK(Effect.CORRUPTED, true),
     CUT(Effect.CUT_OFF, true),
@@ -32,6 +38,11 @@ enum Harm {
     Harm(Effect effect, boolean needsSandbox) {
         this.effect = effect;
         this.needsSandbox = needsSandbox;
+    }
+
+    /** The operator must know which gateways run, so no other fault may come meanwhile. */
+    boolean comesAlone() {
+        return this == RECOVER || this == RECOVER_BEHIND;
     }
 
     boolean isInNetwork() {

@@ -19,6 +19,7 @@ public final class Nemesis {
     private static final int STORM_STAGGER_MILLIS = 3000;
     private static final int EPISODES_PER_BACKUP = 8;
 
+    private final Rig rig;
     private final List<Node> nodes;
     private final Workload workload;
     private final Recorder recorder;
@@ -27,6 +28,7 @@ public final class Nemesis {
     private final double stormShare;
 
     public Nemesis(Rig rig, Workload workload, Recorder recorder, long seed, List<Kind> kinds, double stormShare) {
+        this.rig = rig;
         this.nodes = rig.nodes();
         this.workload = workload;
         this.recorder = recorder;
@@ -80,7 +82,7 @@ public final class Nemesis {
             threads.add(Thread.ofPlatform()
                     .uncaughtExceptionHandler(
                             (_, failure) -> recorder.trouble("Could not inject " + strike.kind() + ": " + failure))
-                    .start(() -> strike.run(workload)));
+                    .start(() -> strike.run(rig, workload)));
         }
         for (Thread thread : threads) {
             thread.join();

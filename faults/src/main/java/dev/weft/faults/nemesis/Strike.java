@@ -1,11 +1,14 @@
 package dev.weft.faults.nemesis;
 
+import dev.weft.faults.record.Effect;
 import dev.weft.faults.record.Event.Fault;
 import dev.weft.faults.record.Recorder;
 import dev.weft.faults.rig.Disk;
 import dev.weft.faults.rig.Network;
 import dev.weft.faults.rig.Node;
+import dev.weft.faults.rig.Rig;
 import dev.weft.faults.workload.Workload;
+import dev.weft.harness.Await;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
@@ -44,7 +47,9 @@ final class Strike {
 
     /** Two faults can share the network, but not a process or a disk, and only one may destroy copies. */
     boolean clashesWith(Strike other) {
-        if (kind.harm.effect.destroysCopies() && other.kind.harm.effect.destroysCopies()) {
+        if (kind.harm.comesAlone()
+                || other.kind.harm.comesAlone()
+                || (kind.harm.effect.destroysCopies() && other.kind.harm.effect.destroysCopies())) {
             return true;
         }
         return !kind.harm.isInNetwork()
@@ -52,12 +57,20 @@ final class Strike {
                 && victims.stream().anyMatch(other.victims::contains);
     }
 
-    void run(Workload workload) {
+    void run(Rig rig, Workload workload) {
         switch (kind.harm) {
             case KILL -> whileDead(_ -> {});
             case WIPE -> whileDead(Disk::wipe);
             case OLD_DISK -> whileDead(Disk::restoreBackup);
             case FLIP_CATALOG -> whileDead(disk -> disk.flipBits("cluster", 3, random));
+            case DRAIN -> {
+                hold(() -> workload.drain(victims.getFirst().name()));
+                Node.kill(victims);
+                onDisks(Disk::wipe);
+                victims.forEach(Node::start);
+            }
+            case RECOVER -> recover(rig, workload);
+            case RECOVER_BEHIND -> workload.withoutRedefining(() -> recoverBehind(rig, workload));
             case POWER_LOSS -> {
                 // Frozen first, so that no node lives to see its disk go.
                 Node.pause(victims);
@@ -111,6 +124,41 @@ final class Strike {
                     sleep(random.nextLong(200, 1500));
                 });
         }
+    }
+
+    private void recover(Rig rig, Workload workload) {
+        Node dead = victims.getFirst();
+        Node.kill(victims);
+        holdFrom(recorder.now(), () -> {});
+        victims.getLast().start();
+        recoverCatalog(rig, workload);
+        dead.disk().wipe();
+        dead.start();
+    }
+
+    /** The survivor comes first among the others. It must have caught up with all that is not to be forgotten. */
+    private void recoverBehind(Rig rig, Workload workload) {
+        Node survivor = others.getFirst();
+        long behindFrom = recorder.now();
+        workload.awaitAnswerFrom(survivor.name());
+        Node.kill(List.of(survivor));
+        sleep(millis);
+        Node.kill(victims);
+        long lostAt = recorder.now();
+        recorder.add(new Fault("forgotten", Effect.FORGOTTEN, List.of(survivor.name()), behindFrom, lostAt, storm));
+        victims.getFirst().disk().wipe();
+        victims.getLast().disk().loseCatalog();
+        holdFrom(lostAt, () -> {});
+        survivor.start();
+        victims.forEach(Node::start);
+        recoverCatalog(rig, workload);
+    }
+
+    private static void recoverCatalog(Rig rig, Workload workload) {
+        Await.until("the catalog is recovered", () -> {
+            rig.recoverCatalog();
+            return workload.leader().isPresent();
+        });
     }
 
     private void squeeze(Workload workload) {

@@ -13,6 +13,7 @@ enum Victims {
     WORKER,
     FOLLOWER,
     LEADER,
+    TWO_GATEWAYS,
     ANY,
     MINORITY,
     /** Every gateway, with as many workers as still leaves them short of a majority. */
@@ -31,6 +32,11 @@ enum Victims {
                         .limit(1)
                         .toList();
             case LEADER -> List.of(leader);
+            case TWO_GATEWAYS ->
+                shuffled.stream()
+                        .filter(node -> node.index() < Rig.GATEWAYS)
+                        .limit(2)
+                        .toList();
             case ANY -> shuffled.subList(0, 1);
             case MINORITY -> shuffled.subList(0, (nodes.size() - 1) / 2);
             case GATEWAYS_IN_MINORITY ->

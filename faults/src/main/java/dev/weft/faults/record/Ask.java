@@ -6,9 +6,13 @@ public enum Ask {
     BLOCKS,
     /** {@code version, part, count, checksum} of the predictions for some fixed rows. */
     PREDICT,
-    /** {@code version, fingerprint, min_copies, committed_at} of every kept version. */
+    /** The same, of one block of the weights. */
+    BLOCK,
+    /** The same, of the tensors in an exported file. */
+    EXPORT,
+    /** {@code version, fingerprint, min_copies, committed_at} of every kept version; if nightly, {@code best_version, stopped_early}. */
     VERSIONS,
-    /** {@code iteration, loss} of every committed iteration. */
+    /** {@code iteration, loss} of every committed iteration; if nightly, {@code holdout_loss}. */
     LOSSES,
     /** {@code version}, and the fewest distinct machines that say they hold one of its files. */
     PLACEMENT,
@@ -18,13 +22,34 @@ public enum Ask {
     JOBS,
     /** TRAIN with waiting: {@code model, version, iterations, loss, seconds, samples_per_second, fingerprint, job_id}. */
     TRAIN,
+    /** STOP TRAINING: the same, if it stopped a job. */
+    STOP,
+    /** {@code job_id, state, query_id, start_version, committed_version, error} of a nightly model's jobs. */
+    RUNS,
+    /** {@code model, schedule, time_zone, trains, next_run, last_run, last_job_id, skipped_because}. */
+    SCHEDULES,
     /** Writes the batch of rows that the argument numbers. It is sent once only. */
     APPEND,
     /** {@code batch, rows, distinct ids, intact rows} for batch 0 and all batches above the argument. */
     BATCHES,
     /** {@code id, label} of the row of batch 0 whose id is the argument. */
     LOOKUP,
+    /** Adds the argument to the end of its key's row, or makes that row. It is sent once only. */
+    MARK,
+    /** {@code key, marks} for the key that is the argument, or for all. */
+    MARKS,
+    /** {@code weft backup}. What a restore of it shows is recorded as having been read while it ran. */
+    BACKUP,
     DROP,
     /** Any other statement. No rule reads its answer. */
-    OTHER
+    OTHER;
+
+    /** Whether it is SQL that only reads. */
+    public boolean isQuery() {
+        return switch (this) {
+            case BLOCKS, PREDICT, BLOCK, VERSIONS, LOSSES, PLACEMENT, JOBS, RUNS, SCHEDULES, BATCHES, LOOKUP, MARKS ->
+                true;
+            case EXPORT, DISKS, TRAIN, STOP, APPEND, MARK, BACKUP, DROP, OTHER -> false;
+        };
+    }
 }

@@ -15,7 +15,9 @@ public enum Effect {
     /** The nodes run, but badly or only now and then. */
     DEGRADED,
     /** The nodes' clocks are wrong, and so are the times that they put on commits. */
-    WRONG_TIME;
+    WRONG_TIME,
+    /** The catalog is later recovered from a gateway that missed this time, so what clients heard in it binds nobody. */
+    FORGOTTEN;
 
     public boolean silences() {
         return this == DOWN || this == ERASED || this == PAUSED || this == CUT_OFF;

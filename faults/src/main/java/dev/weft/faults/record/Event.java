@@ -1,5 +1,6 @@
 package dev.weft.faults.record;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
@@ -42,6 +43,16 @@ public sealed interface Event {
 
         public boolean succeeded() {
             return error == null;
+        }
+
+        @JsonIgnore
+        public boolean isNightly() {
+            return subject.contains(Nights.INFIX);
+        }
+
+        /** As if the client had heard nothing. */
+        public Call unanswered() {
+            return new Call(client, gateway, ask, subject, argument, sql, start, end, List.of(), "No answer");
         }
 
         public String describe() {

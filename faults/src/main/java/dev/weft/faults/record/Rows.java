@@ -5,6 +5,7 @@ public final class Rows {
     private static final int FIRST_BATCH_ROWS = 2000;
     private static final int LATER_BATCH_ROWS = 3;
     private static final int CLASSES = 7;
+    private static final int MARKS_PER_KEY = 25;
 
     /** {@link #label} in SQL. */
     public static final String LABEL = "id * id % 1009 % " + CLASSES;
@@ -17,6 +18,11 @@ public final class Rows {
 
     public static long firstId(long batch) {
         return batch == 0 ? 0 : FIRST_BATCH_ROWS + batch * LATER_BATCH_ROWS;
+    }
+
+    /** The row that a mark is added to. */
+    public static long keyOf(long mark) {
+        return mark / MARKS_PER_KEY;
     }
 
     public static long label(long id) {

@@ -45,6 +45,11 @@ public final class Disk {
         shell("rm -rf '%1$s'; mkdir '%1$s'; ln -s '%2$s' '%1$s/logs'", data(), logs);
     }
 
+    /** Keeps the node's identity and its files. */
+    public synchronized void loseCatalog() {
+        shell("rm -r '%s/cluster/raft'", data());
+    }
+
     /** The node must be still meanwhile. */
     void backUp() {
         shell("rm -rf '%2$s'; cp -a '%1$s' '%2$s'", data(), backup);

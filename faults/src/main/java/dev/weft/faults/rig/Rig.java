@@ -15,17 +15,19 @@ public final class Rig implements AutoCloseable {
 
     private final List<Node> nodes = new ArrayList<>();
     private final PortRange ports;
+    private final Path secret;
+    private final String gateways;
     private boolean closed;
 
-    public Rig(int size, Path dir, boolean settableClocks) {
+    public Rig(int size, Path dir, String memory, boolean settableClocks) {
         Runtime.getRuntime().addShutdownHook(new Thread(this::close));
         if (Sandbox.isInside()) {
             Network.create(size);
         }
         ports = PortRange.claim(size);
-        Path secret = dir.resolve("secret");
+        secret = dir.resolve("secret");
         Distribution.weft("secret", secret.toString()).orThrow();
-        String gateways = IntStream.range(0, GATEWAYS)
+        gateways = IntStream.range(0, GATEWAYS)
                 .mapToObj(index -> url(index).getAuthority())
                 .collect(Collectors.joining(","));
         for (int index = 0; index < size; index++) {
@@ -38,7 +40,7 @@ public final class Rig implements AutoCloseable {
                             "--port=" + url(index).getPort(),
                             "--secret-file=" + secret,
                             "--trust-clients",
-                            "--memory=2G",
+                            "--memory=" + memory,
                             "--threads=1"),
                     settableClocks));
         }
@@ -53,6 +55,11 @@ public final class Rig implements AutoCloseable {
     /** The gateways come first. */
     public List<Node> nodes() {
         return List.copyOf(nodes);
+    }
+
+    public void recoverCatalog() {
+        Distribution.weft("recover", "--gateways=" + gateways, "--secret-file=" + secret)
+                .orThrow();
     }
 
     public int disksHolding(String file) {

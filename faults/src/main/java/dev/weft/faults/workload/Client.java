@@ -4,6 +4,7 @@ import dev.weft.faults.record.Ask;
 import dev.weft.faults.record.Event.Call;
 import dev.weft.faults.record.Recorder;
 import dev.weft.harness.Sql;
+import java.sql.Timestamp;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -39,7 +40,9 @@ final class Client {
         String error = null;
         try {
             rows = CompletableFuture.supplyAsync(
-                            () -> run(gateway, statement.sql()),
+                            () -> statement.ask() == Ask.EXPORT
+                                    ? Export.fetch(gateway, statement.sql())
+                                    : run(gateway, statement.sql()),
                             task -> Thread.ofPlatform().daemon().start(task))
                     .get(limit.toSeconds(), TimeUnit.SECONDS);
         } catch (ExecutionException e) {
@@ -94,10 +97,16 @@ final class Client {
     static List<List<String>> run(Gateway gateway, String text) {
         try (Sql sql = Sql.connect(gateway.jdbcUrl(), System.getProperty("user.name"))) {
             return sql.rows(text).stream()
-                    .map(row -> row.stream()
-                            .map(value -> value == null ? null : value.toString())
-                            .toList())
+                    .map(row -> row.stream().map(Client::text).toList())
                     .toList();
         }
+    }
+
+    private static String text(Object value) {
+        return switch (value) {
+            case null -> null;
+            case Timestamp time -> String.valueOf(time.getTime());
+            default -> value.toString();
+        };
     }
 }

@@ -2,6 +2,7 @@ package dev.weft.faults.workload;
 
 import dev.weft.faults.record.Ask;
 import dev.weft.faults.record.Event.Call;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -20,6 +21,14 @@ record Model(Table source, int round, Shape shape) {
 
     Model next() {
         return new Model(source, round + 1, shape);
+    }
+
+    /** The model of another round, if this is the name of one. */
+    Optional<Model> relative(String name) {
+        String prefix = source.name() + "_model";
+        return name.startsWith(prefix)
+                ? Optional.of(new Model(source, Integer.parseInt(name.substring(prefix.length())), shape))
+                : Optional.empty();
     }
 
     Statement create(long seed) {
@@ -50,7 +59,7 @@ record Model(Table source, int round, Shape shape) {
 
     /** Scans four tables in one statement, so that each must come from the same version. */
     Statement blocks(long version) {
-        String asOf = version == Call.NO_ARGUMENT ? "" : " FOR VERSION AS OF " + version;
+        String asOf = asOf(version);
         String stored = Stream.of("weights", "biases", "optimizer_state")
                 .map(table -> """
                 SELECT version, '%s', count(*), to_hex(checksum(ROW(layer, row_offset, col_offset, to_array(block)))) \
@@ -60,6 +69,25 @@ record Model(Table source, int round, Shape shape) {
                 SELECT max(iteration), 'history', count(*), to_hex(checksum(ROW(iteration, loss))) \
                 FROM %s.history%s HAVING count(*) > 0""".formatted(name(), asOf);
         return new Statement(Ask.BLOCKS, name(), version, stored + " UNION ALL " + history);
+    }
+
+    Statement block(long version) {
+        return new Statement(Ask.BLOCK, name(), version, """
+                SELECT version, 'first block', 1, CAST(norm(block) AS varchar) FROM %s.weights%s \
+                WHERE layer = 1 AND row_offset = 0 AND col_offset = 0""".formatted(name(), asOf(version)));
+    }
+
+    Statement export(long version) {
+        return new Statement(
+                Ask.EXPORT,
+                name(),
+                version,
+                "/weft/models/v1/safetensors?model=" + name()
+                        + (version == Call.NO_ARGUMENT ? "" : "&version=" + version));
+    }
+
+    private static String asOf(long version) {
+        return version == Call.NO_ARGUMENT ? "" : " FOR VERSION AS OF " + version;
     }
 
     Statement predict(long version) {

@@ -1,13 +1,14 @@
 package dev.weft.faults.workload;
 
+import static dev.weft.faults.workload.Crew.THINKING;
+
 import dev.weft.faults.record.Ask;
 import dev.weft.faults.record.Event.Call;
 import dev.weft.faults.record.Event.Setup;
 import dev.weft.faults.record.Recorder;
 import dev.weft.faults.record.Rows;
 import dev.weft.harness.Await;
-import java.time.Duration;
-import java.util.ArrayList;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
@@ -19,7 +20,6 @@ import java.util.stream.Stream;
 
 /** Trains one model after another, while analysts read the model and the tables and writers add to them. */
 public final class Workload {
-    private static final Duration THINKING = Duration.ofMillis(400);
     private static final int RECENT_BATCHES = 60;
 
     private final List<Gateway> gateways;
@@ -30,13 +30,16 @@ public final class Workload {
     private final Table ledger;
     private final Client operator;
     private final AtomicLong lastBatch = new AtomicLong();
-    private final List<Thread> clients = new ArrayList<>();
+    private final Table archive;
+    private final Crew crew;
+    private final HotKeys hotKeys;
+    private final NightShift nightShift;
     private int nodes;
     private Thread trainer;
+    private Optional<Backups> backups = Optional.empty();
     private volatile Model model;
     private volatile long newestVersion;
     private volatile boolean lastRound;
-    private volatile boolean over;
 
     public Workload(List<Gateway> gateways, Recorder recorder, long seed, Shape shape) {
         this.gateways = gateways;
@@ -45,7 +48,11 @@ public final class Workload {
         this.shape = shape;
         source = new Table("faults" + recorder.now() / 1000);
         ledger = new Table(source.name() + "_ledger");
-        operator = client("operator");
+        archive = new Table(source.name() + "_archive");
+        crew = new Crew(gateways, recorder);
+        hotKeys = new HotKeys(crew, source.name() + "_marks");
+        nightShift = new NightShift(crew, recorder, archive, seed);
+        operator = crew.client("operator");
     }
 
     /** Makes the tables, and trains and reads the model that all others must equal. Nothing may fail meanwhile. */
@@ -54,51 +61,66 @@ public final class Workload {
         recorder.add(new Setup(
                 Setup.FORMAT, seed, nodes, gateways.stream().map(Gateway::name).toList(), shape.target()));
         Await.until("the cluster is well", this::isWell);
-        Client client = client(Call.REFERENCE);
-        for (Table table : List.of(source, ledger)) {
+        Client client = crew.client(Call.REFERENCE);
+        for (Table table : List.of(source, ledger, archive)) {
             client.demand(table.create());
             client.demand(table.append(0, 0));
         }
+        client.demand(hotKeys.create());
+        nightShift.runWithoutFaults(client);
         model = new Model(source, 0, shape);
         Stream.of(model.create(seed), model.finish(nodes), model.losses(), model.placement())
                 .forEach(client::demand);
         List<List<String>> versions = client.demand(model.versions()).rows();
         gateways.parallelStream().forEach(gateway -> {
-            var reader = new Client(Call.REFERENCE, List.of(gateway), recorder);
+            var reader = crew.client(Call.REFERENCE, gateway);
             for (int index = gateways.indexOf(gateway); index < versions.size(); index += gateways.size()) {
                 long version = Long.parseLong(versions.get(index).getFirst());
-                reader.demand(model.blocks(version));
-                reader.demand(model.predict(version));
+                Stream.of(model.blocks(version), model.predict(version), model.block(version), model.export(version))
+                        .forEach(reader::demand);
             }
         });
     }
 
     /** Returns when the first round's job has started. */
     public void start() {
-        Client client = client("trainer");
+        Client client = crew.client("trainer");
         Model reference = model;
         begin(client, reference.next());
         client.demand(reference.drop());
-        trainer = spawn("trainer", () -> trainRounds(client));
+        trainer = crew.spawn("trainer", () -> trainRounds(client));
         for (Gateway gateway : gateways) {
-            repeat(new Client("analyst-" + gateway.name(), List.of(gateway), recorder), this::readModel);
-            repeat(new Client("watcher-" + gateway.name(), List.of(gateway), recorder), watcher -> {
-                watcher.send(model.jobs());
-                LockSupport.parkNanos(THINKING.multipliedBy(3).toNanos());
-            });
+            repeat(crew.client("analyst-" + gateway.name(), gateway), this::readModel);
+            Client watcher = crew.client("watcher-" + gateway.name(), gateway);
+            crew.repeat(THINKING.multipliedBy(4), () -> watcher.send(model.jobs()));
         }
-        repeat(client("roaming-analyst"), this::readModel);
-        repeat(client("table-analyst"), this::readTables);
+        repeat(crew.client("roaming-analyst"), this::readModel);
+        repeat(crew.client("table-analyst"), this::readTables);
         for (Table table : List.of(source, ledger)) {
             repeat(
-                    client("writer-" + table.name()),
+                    crew.client("writer-" + table.name()),
                     writer -> writer.send(table.append(lastBatch.incrementAndGet(), model.round())));
         }
+        Client exporter = crew.client("exporter");
+        crew.repeat(THINKING.multipliedBy(4), () -> exporter.send(model.export(Call.NO_ARGUMENT)));
+        hotKeys.start(() -> model.block(Call.NO_ARGUMENT));
+        nightShift.start();
+    }
+
+    /** Adds an operator who makes backups in this folder. Some are restored on this machine in the end. */
+    public void backUpTo(Path dir) {
+        backups = Optional.of(new Backups(recorder, dir));
+        backups.get().start(crew);
+    }
+
+    /** Runs the action while no model is created or dropped. */
+    public void withoutRedefining(Runnable action) {
+        crew.withoutRedefining(action);
     }
 
     /** Adds a client that counts the copies of each version's files by looking at the disks. */
     public void auditDisks(ToIntFunction<String> disksHolding) {
-        repeat(client("auditor"), auditor -> {
+        repeat(crew.client("auditor"), auditor -> {
             Model audited = model;
             Call files = auditor.send(audited.files());
             List<List<String>> counts = files.rows().stream()
@@ -136,9 +158,13 @@ public final class Workload {
             if (lastRound) {
                 return;
             }
-            begin(client, trained.next());
-            readWhole(client, trained);
-            client.insist(trained.drop());
+            crew.redefine(() -> {
+                // Once more, since a catalog that was recovered meanwhile may have lost the job's end.
+                client.insist(trained.finish(nodes));
+                begin(client, trained.next());
+                readWhole(client, trained);
+                client.insist(trained.drop());
+            });
         }
     }
 
@@ -201,6 +227,23 @@ public final class Workload {
         return operator.send(model.versions()).rows().stream().anyMatch(row -> Long.parseLong(row.get(3)) > time);
     }
 
+    /** Returns once the gateway has read the catalog. */
+    public void awaitAnswerFrom(String gateway) {
+        gateways.stream()
+                .filter(each -> each.name().equals(gateway))
+                .forEach(each -> crew.client("operator", each).insist(archive.lookup(0)));
+    }
+
+    /** Returns once the node has left the cluster. */
+    public void drain(String machine) {
+        var member =
+                new Statement(Ask.OTHER, "nodes", "SELECT 1 FROM system.nodes WHERE machine = '%s'".formatted(machine));
+        Await.until(machine + " is drained", () -> {
+            operator.send(new Statement(Ask.OTHER, "nodes", "DRAIN NODE '%s'".formatted(machine)));
+            return operator.insist(member).rows().isEmpty();
+        });
+    }
+
     /** The machine of the leading gateway, if one is known. */
     public Optional<String> leader() {
         return operator
@@ -214,39 +257,25 @@ public final class Workload {
     /** Lets the round finish, and reads everything once more through every gateway. */
     public void finish() throws InterruptedException {
         lastRound = true;
+        nightShift.wrapUp();
         trainer.join();
-        over = true;
-        for (Thread client : clients) {
-            client.join();
-        }
+        nightShift.join();
+        crew.dismiss();
+        var tableReads =
+                List.of(source.batchesAbove(0), ledger.batchesAbove(0), archive.batchesAbove(0), hotKeys.everything());
         Await.until("the cluster is well", this::isWell);
         for (Gateway gateway : gateways) {
-            var client = new Client(Call.LAST, List.of(gateway), recorder);
+            var client = crew.client(Call.LAST, gateway);
             readWhole(client, model);
-            Stream.of(model.placement(), model.jobs(), source.batchesAbove(0), ledger.batchesAbove(0))
-                    .forEach(client::insist);
+            Stream.of(model.placement(), model.jobs()).forEach(client::insist);
+            tableReads.forEach(client::insist);
         }
-        Stream.of(model.drop(), source.drop(), ledger.drop()).forEach(operator::insist);
-    }
-
-    private Client client(String name) {
-        return new Client(name, gateways, recorder);
+        Stream.of(model.drop(), source.drop(), ledger.drop(), archive.drop(), hotKeys.drop())
+                .forEach(operator::insist);
+        backups.ifPresent(made -> made.restore(tableReads, model));
     }
 
     private void repeat(Client client, Consumer<Client> step) {
-        clients.add(spawn("client", () -> {
-            while (!over) {
-                step.accept(client);
-                LockSupport.parkNanos(THINKING.toNanos());
-            }
-        }));
-    }
-
-    private Thread spawn(String name, Runnable work) {
-        return Thread.ofPlatform()
-                .name(name)
-                .daemon()
-                .uncaughtExceptionHandler((_, failure) -> recorder.trouble("A " + name + " stopped: " + failure))
-                .start(work);
+        crew.repeat(THINKING, () -> step.accept(client));
     }
 }

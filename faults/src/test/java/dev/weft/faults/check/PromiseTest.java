@@ -12,15 +12,24 @@ import dev.weft.faults.record.Event.Call;
 import dev.weft.faults.record.Event.Fault;
 import dev.weft.faults.record.Event.Setup;
 import dev.weft.faults.record.Event.Trouble;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test adds a lie to an honest record. Exactly the promises that the lie breaks must notice. */
 final class PromiseTest {
     private static final List<String> GATEWAYS = List.of("node-0", "node-1", "node-2");
+
+    private static final String NIGHTLY = "t_nightly1";
 
     private final List<Event> events = new ArrayList<>();
 
@@ -33,12 +42,26 @@ final class PromiseTest {
         answer(REFERENCE, 1, Ask.LOSSES, "r", NO_ARGUMENT, "1 0.9", "2 0.8");
         answer("writer", 2, Ask.APPEND, "t", 0);
         answer("writer", 20, Ask.APPEND, "t", 1);
-        fail(21, Ask.APPEND, "t", 2, "Connection reset");
+        fail(21, Ask.APPEND, "t", 2, "Error fetching results");
         read(11, Ask.BLOCKS, blocks(10));
         read(101, Ask.VERSIONS, "10 f10 2 10000", "20 f20 2 100000");
         answer(LAST, 200, Ask.BLOCKS, "m", NO_ARGUMENT, blocks(20));
         answer(LAST, 201, Ask.LOSSES, "m", NO_ARGUMENT, "1 0.9", "2 0.8");
         answer(LAST, 202, Ask.BATCHES, "t", 0, "0 2000 2000 2000", "1 3 3 3");
+
+        answer("marker", 30, Ask.MARK, "k", 1);
+        answer("marker", 31, Ask.MARK, "k", 2);
+        fail(32, Ask.MARK, "k", 3, "Error fetching results");
+        marks(33, "1 2");
+
+        // The held-out loss is lowest at the second check, so patience runs out at the sixth.
+        String[] losses = IntStream.rangeClosed(1, 60)
+                .mapToObj(n -> n + " 0.9 " + (n % 10 != 0 ? "NULL" : n == 20 ? "0.5" : "0.6"))
+                .toArray(String[]::new);
+        answer(REFERENCE, 1, Ask.LOSSES, "t_nightly0", NO_ARGUMENT, losses);
+        nightly(40, Ask.VERSIONS, "20 n20 2 39000 20 false", "27 n27 2 39500 20 false");
+        nightly(40, Ask.SCHEDULES, NIGHTLY + " cron UTC trains 42000 39000 7 NULL");
+        runs("7 finished 39 0 27", "8 stopped 42 27 33", "9 finished 45 33 60");
     }
 
     @Test
@@ -101,6 +124,12 @@ final class PromiseTest {
     @Test
     void rejectsAModelThatVanishes() {
         fail(102, Ask.BLOCKS, "m", NO_ARGUMENT, "line 1:15: Schema 'm' does not exist");
+        assertBroken(Promise.NEVER_BACKWARDS);
+    }
+
+    @Test
+    void rejectsAModelThatIsUntrainedAgain() {
+        fail(102, Ask.PREDICT, "m", NO_ARGUMENT, "Model 'm' has no version yet; TRAIN MODEL makes the first");
         assertBroken(Promise.NEVER_BACKWARDS);
     }
 
@@ -187,10 +216,120 @@ final class PromiseTest {
         assertBroken(Promise.WRITES_KEPT);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"Nothing was committed: …", "Node 3 failed; the statement can be retried", "…; try again"})
+    void rejectsAnInsertThatWasRefusedButMade(String error) {
+        fail(22, Ask.APPEND, "t", 4, error);
+        assertBroken();
+        answer("analyst", 300, Ask.BATCHES, "t", 3, "0 2000 2000 2000", "4 3 3 3");
+        assertBroken(Promise.REFUSALS_CHANGE_NOTHING);
+    }
+
+    @Test
+    void rejectsAnUpdateThatWasRefusedButMade() {
+        fail(34, Ask.MARK, "k", 4, "The change may or may not have been made: no majority; try again");
+        marks(35, "1 2 4");
+        assertBroken();
+        fail(36, Ask.MARK, "k", 5, "Another statement wrote meanwhile; nothing was changed");
+        marks(37, "1 2 4 5");
+        assertBroken(Promise.REFUSALS_CHANGE_NOTHING);
+    }
+
+    @Test
+    void rejectsAFailedQueryThatGivesNoAdvice() {
+        fail(50, Ask.LOOKUP, "t", 5, "Node 3 failed; the statement can be retried");
+        assertBroken();
+        fail(51, Ask.LOOKUP, "t", 5, "Trino server is still initializing");
+        assertBroken(Promise.FAILURES_SAY_RETRY);
+    }
+
+    @Test
+    void rejectsALookupThatLacksAConfirmedUpdate() {
+        marks(31, "1");
+        assertBroken();
+        marks(32, "1");
+        assertBroken(Promise.LOOKUPS_FRESH);
+    }
+
+    @Test
+    void rejectsALookupThatLacksWhatAnotherHasSeen() {
+        marks(34, "1 2 3");
+        marks(35, "1 2");
+        assertBroken(Promise.LOOKUPS_FRESH);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"2 1", "1 2 3 3", "1 2 9", "1 2,1 2"})
+    void rejectsUpdatesThatAreSwappedDoubledMadeUpOrInTwoRows(String rows) {
+        marks(34, rows.split(","));
+        assertBroken(Promise.UPDATES_IN_ORDER);
+    }
+
+    @Test
+    void letsARecoveryLoseOnlyWhatItsGatewayMissed() {
+        events.add(new Fault("forgotten", Effect.FORGOTTEN, List.of("node-2"), 34_000, 36_000));
+        answer("marker", 35, Ask.MARK, "k", 4);
+        marks(37, "1 2");
+        assertBroken();
+        answer("marker", 38, Ask.MARK, "k", 5);
+        marks(39, "1 2");
+        assertBroken(Promise.LOOKUPS_FRESH);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"BLOCK", "EXPORT"})
+    void rejectsAStaleOrWrongBlockOrExport(Ask ask) {
+        answer(REFERENCE, 1, ask, "r", 10, "10 part 1 right");
+        read(102, ask, "10 part 1 wrong");
+        assertBroken(Promise.NEVER_BACKWARDS, Promise.SAME_BITS);
+    }
+
+    @Test
+    void rejectsAnotherHeldOutLoss() {
+        nightly(50, Ask.LOSSES, "1 0.9 0.7");
+        assertBroken(Promise.SAME_BITS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"50, 20, true", "60, 20, false", "70, 20, false", "60, 60, true"})
+    void rejectsAnotherEndOrAnotherBestVersion(int version, int best, boolean stopped) {
+        nightly(50, Ask.VERSIONS, "20 n20 2 39000 20 false", "%d n 2 49000 %d %b".formatted(version, best, stopped));
+        assertBroken(Promise.STOPS_ALIKE);
+    }
+
+    @Test
+    void rejectsABestVersionThatIsNotKept() {
+        nightly(50, Ask.VERSIONS, "20 n20 2 39000 20 false", "60 n60 2 49000 20 true");
+        assertBroken();
+        nightly(51, Ask.VERSIONS, "60 n60 2 49000 20 true");
+        assertBroken(Promise.STOPS_ALIKE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "9 finished 45 33 60,10 finished 45 60 60",
+                "10 finished 49 33 60",
+                "7 finished 39 0 27,10 finished 48 0 27",
+                "10 finished 48 0 54"
+            })
+    void rejectsARunThatIsDoubledUntimelyRepeatedOrTooLong(String jobs) {
+        runs(jobs.split(","));
+        assertBroken(Promise.FIRES_ONCE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"45000 39000 7 NULL", "51000 48000 NULL NULL", "45000 42000 NULL busy", "39000 NULL NULL NULL"})
+    void rejectsATimeThatIsPassedOverUnexplainedDeniedOrDueAgain(String state) {
+        nightly(50, Ask.SCHEDULES, NIGHTLY + " cron UTC trains " + state);
+        assertBroken(Promise.FIRES_ONCE);
+    }
+
     @Test
     void rejectsALostFile() {
         fail(50, Ask.BLOCKS, "m", NO_ARGUMENT, "File x is lost (machine node-3 has no good copy)");
-        assertBroken(Promise.NOTHING_LOST);
+        assertBroken(Promise.FAILURES_SAY_RETRY, Promise.NOTHING_LOST);
     }
 
     @Test
@@ -238,12 +377,50 @@ final class PromiseTest {
         answer("analyst", second, ask, "m", NO_ARGUMENT, rows);
     }
 
+    private void nightly(long second, Ask ask, String... rows) {
+        answer("night-shift", second, ask, NIGHTLY, NO_ARGUMENT, rows);
+    }
+
+    /** Each job is its id, its state, the second at which it was due, and its first and last versions. */
+    private void runs(String... jobs) {
+        add(
+                "night-shift",
+                60,
+                Ask.RUNS,
+                NIGHTLY,
+                NO_ARGUMENT,
+                Stream.of(jobs)
+                        .map(job -> job.split(" "))
+                        .map(job -> Arrays.asList(
+                                job[0],
+                                job[1],
+                                "schedule " + Instant.ofEpochSecond(Long.parseLong(job[2])),
+                                job[3],
+                                job[4],
+                                null))
+                        .toList());
+    }
+
+    private void marks(long second, String... rows) {
+        add(
+                "crowd",
+                second,
+                Ask.MARKS,
+                "k",
+                0,
+                Stream.of(rows).map(marks -> List.of("0", marks)).toList());
+    }
+
     private void answer(String client, long second, Ask ask, String subject, long argument, String... rows) {
         List<List<String>> table = Stream.of(rows)
                 .map(row -> Stream.of(row.split(" "))
                         .map(cell -> cell.equals("NULL") ? null : cell)
                         .toList())
                 .toList();
+        add(client, second, ask, subject, argument, table);
+    }
+
+    private void add(String client, long second, Ask ask, String subject, long argument, List<List<String>> table) {
         events.add(new Call(
                 client, "node-0", ask, subject, argument, "", second * 1000, second * 1000 + 100, table, null));
     }

@@ -1,0 +1,115 @@
+package dev.weft.faults.workload;
+
+import dev.weft.faults.record.Ask;
+import dev.weft.faults.record.Event.Call;
+import dev.weft.faults.record.Recorder;
+import dev.weft.harness.Await;
+import dev.weft.harness.Command;
+import dev.weft.harness.Distribution;
+import dev.weft.harness.LocalCluster;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Backs up to one folder again and again while nodes fail, and in the end restores some of its states into a fresh cluster.
+ * A backup is one moment, so what it holds is recorded as a read that lasted as long as the backup, and judged like any other.
+ */
+final class Backups {
+    private static final Duration PAUSE = Duration.ofSeconds(8);
+    private static final int RESTORES_OF_EACH_KIND = 3;
+
+    /** The folder as a backup left it. If that broke off, it holds the last whole one or, just possibly, the new one. */
+    private record Copy(Path folder, long start, long end, boolean interrupted) {}
+
+    private final Recorder recorder;
+    private final Path dir;
+    private final List<Copy> copies = new ArrayList<>();
+
+    Backups(Recorder recorder, Path dir) {
+        this.recorder = recorder;
+        this.dir = dir;
+    }
+
+    void start(Crew crew) {
+        Command.run("mkdir", "-p", dir.toString()).orThrow();
+        crew.repeat(
+                PAUSE,
+                () -> backUp(crew.gateways().get(copies.size() % crew.gateways().size())));
+    }
+
+    private void backUp(Gateway gateway) {
+        String folder = dir.resolve("current").toString();
+        long start = recorder.now();
+        Command backup = Distribution.weft("backup", "--server=" + gateway.url(), folder);
+        long end = recorder.now();
+        boolean failed = backup.exitCode() != 0;
+        recorder.add(new Call(
+                "backer",
+                gateway.name(),
+                Ask.BACKUP,
+                "all",
+                Call.NO_ARGUMENT,
+                "",
+                start,
+                end,
+                List.of(),
+                failed ? backup.messages() : null));
+        if (!failed || !copies.isEmpty()) {
+            Path copy = dir.resolve(String.valueOf(copies.size()));
+            Command.run("cp", "-al", folder, copy.toString()).orThrow();
+            copies.add(new Copy(copy, failed ? copies.getLast().start() : start, end, failed));
+        }
+    }
+
+    /** Tries the backups that took longest, since a fault most likely hit those, and some that broke off. */
+    void restore(List<Statement> tableReads, Model anyModel) {
+        copies.sort(Comparator.comparingLong(copy -> copy.start() - copy.end()));
+        try (var fresh = LocalCluster.of(2).threads(2).start()) {
+            var gateway = new Gateway("restored", fresh.server(0));
+            Stream.of(true, false)
+                    .flatMap(interrupted -> copies.stream()
+                            .filter(copy -> copy.interrupted() == interrupted)
+                            .limit(RESTORES_OF_EACH_KIND))
+                    .forEach(copy -> {
+                        fresh.weft("restore", copy.folder().toString()).orThrow();
+                        read(gateway, copy, tableReads, anyModel);
+                        empty(gateway);
+                    });
+        }
+        Command.run("rm", "-rf", dir.toString());
+    }
+
+    private void read(Gateway gateway, Copy copy, List<Statement> tableReads, Model anyModel) {
+        Stream<Statement> modelReads = names(gateway, "SHOW MODELS").stream()
+                .flatMap(name -> anyModel.relative(name).stream())
+                .flatMap(model -> Stream.of(model.versions(), model.blocks(Call.NO_ARGUMENT), model.losses()));
+        Stream.concat(tableReads.stream(), modelReads)
+                .forEach(read -> recorder.add(new Call(
+                        "backup-" + copy.folder().getFileName(),
+                        gateway.name(),
+                        read.ask(),
+                        read.subject(),
+                        read.argument(),
+                        read.sql(),
+                        copy.start(),
+                        copy.end(),
+                        Client.run(gateway, read.sql()),
+                        null)));
+    }
+
+    /** A restored schedule may have started a job. */
+    private static void empty(Gateway gateway) {
+        for (String model : names(gateway, "SHOW MODELS")) {
+            Await.value(model + " is dropped", () -> Client.run(gateway, "DROP MODEL " + model));
+        }
+        names(gateway, "SHOW TABLES").forEach(table -> Client.run(gateway, "DROP TABLE " + table));
+    }
+
+    private static List<String> names(Gateway gateway, String listing) {
+        return Client.run(gateway, listing).stream().map(List::getFirst).toList();
+    }
+}

@@ -1,0 +1,97 @@
+package dev.weft.faults.workload;
+
+import dev.weft.faults.record.Ask;
+import dev.weft.faults.record.Event.Call;
+import dev.weft.faults.record.Rows;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * Two writers add numbered marks to the end of one row, so a lookup shows which updates were made and in what order. Crowds
+ * send that very lookup meanwhile: a gateway that shared a running one's answer with a latecomer would hide a confirmed mark.
+ */
+final class HotKeys {
+    private static final int CROWD = 4;
+    private static final int MARKS_PER_BURST = 2;
+    private static final Duration BETWEEN_BURSTS = Duration.ofSeconds(3);
+    private static final Duration BETWEEN_MARKS = Duration.ofSeconds(2);
+
+    private final Crew crew;
+    private final String table;
+    private final AtomicLong lastMark = new AtomicLong();
+
+    HotKeys(Crew crew, String table) {
+        this.crew = crew;
+        this.table = table;
+    }
+
+    Statement create() {
+        return new Statement(Ask.OTHER, table, """
+                CREATE TABLE IF NOT EXISTS %s (key bigint, marks varchar) \
+                WITH (bucketed_by = ARRAY['key'], bucket_count = 4)""".formatted(table));
+    }
+
+    /** Every other crowd asks for one block of the model instead. */
+    void start(Supplier<Statement> hotBlock) {
+        Client rival = crew.client("rival-marker");
+        crew.repeat(BETWEEN_MARKS, () -> rival.send(nextMark()));
+        Client marker = crew.client("marker");
+        crew.repeat(BETWEEN_BURSTS, () -> {
+            var random = ThreadLocalRandom.current();
+            Gateway gateway = crew.gateways().get(random.nextInt(crew.gateways().size()));
+            Client reader = crew.client("marker", gateway);
+            amidCrowd(gateway, random.nextBoolean() ? hotBlock : () -> lookup(lastMark.get()), () -> {
+                for (int turn = 0; turn < MARKS_PER_BURST; turn++) {
+                    reader.send(lookup(marker.send(nextMark()).argument()));
+                }
+            });
+        });
+    }
+
+    private void amidCrowd(Gateway gateway, Supplier<Statement> question, Runnable work) {
+        var done = new AtomicBoolean();
+        List<Thread> crowd = IntStream.range(0, CROWD)
+                .mapToObj(number -> crew.client("crowd-" + number, gateway))
+                .map(client -> crew.spawn("crowd", () -> {
+                    while (client.send(question.get()).succeeded() && !done.get()) {
+                        // Without a pause, so that some lookup is always under way.
+                    }
+                }))
+                .toList();
+        work.run();
+        done.set(true);
+        try {
+            for (Thread thread : crowd) {
+                thread.join();
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private Statement nextMark() {
+        long mark = lastMark.incrementAndGet();
+        return new Statement(Ask.MARK, table, mark, """
+                MERGE INTO %s t USING (VALUES (%d, '%d')) s(key, mark) ON t.key = s.key \
+                WHEN MATCHED THEN UPDATE SET marks = t.marks || ' ' || s.mark \
+                WHEN NOT MATCHED THEN INSERT VALUES (s.key, s.mark)""".formatted(table, Rows.keyOf(mark), mark));
+    }
+
+    private Statement lookup(long mark) {
+        long key = Rows.keyOf(mark);
+        return new Statement(Ask.MARKS, table, key, "SELECT key, marks FROM %s WHERE key = %d".formatted(table, key));
+    }
+
+    Statement everything() {
+        return new Statement(Ask.MARKS, table, Call.NO_ARGUMENT, "SELECT key, marks FROM " + table);
+    }
+
+    Statement drop() {
+        return new Table(table).drop();
+    }
+}
