@@ -68,6 +68,8 @@ final class BackupTest {
                         .as("of the same moment")
                         .isBetween(first - 1, first);
                 QUERIES.forEach(query -> assertThat(after.rows(query)).as(query).isEqualTo(before.rows(query)));
+                assertThat(after.rows("SHOW USERS").toString()).contains("backed_up_user", "backed_up_role");
+                assertThat(after.rows("SHOW GRANTS ON TABLE examples").toString()).contains("backed_up_role");
                 assertThat(after.column("SHOW SCHEDULES")).contains("saved");
 
                 String training = "TRAIN MODEL saved FOR 100 ITERATIONS";
@@ -89,6 +91,10 @@ final class BackupTest {
         sql.execute(
                 "CREATE TABLE in_several_pieces AS SELECT * FROM TABLE(generate_examples(rows => 12000)) LIMIT 11000");
         sql.execute("CREATE VIEW labels AS SELECT DISTINCT label FROM examples");
+        sql.execute("CREATE USER backed_up_user PASSWORD 'a long password'");
+        sql.execute("CREATE ROLE backed_up_role");
+        sql.execute("GRANT backed_up_role TO backed_up_user");
+        sql.execute("GRANT SELECT ON TABLE examples TO backed_up_role");
         sql.execute("CREATE TABLE first (n bigint)");
         sql.execute("CREATE TABLE second (n bigint)");
         sql.execute(

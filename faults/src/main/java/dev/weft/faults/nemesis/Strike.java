@@ -157,7 +157,7 @@ final class Strike {
     private static void recoverCatalog(Rig rig, Workload workload) {
         Await.until("the catalog is recovered", () -> {
             rig.recoverCatalog();
-            return workload.leader().isPresent();
+            return workload.hasCatalog();
         });
     }
 

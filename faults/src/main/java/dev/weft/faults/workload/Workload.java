@@ -227,6 +227,10 @@ public final class Workload {
         return operator.send(model.versions()).rows().stream().anyMatch(row -> Long.parseLong(row.get(3)) > time);
     }
 
+    public boolean hasCatalog() {
+        return operator.send(new Statement(Ask.OTHER, "nodes", "SHOW SCHEMAS")).succeeded();
+    }
+
     /** Returns once the gateway has read the catalog. */
     public void awaitAnswerFrom(String gateway) {
         gateways.stream()

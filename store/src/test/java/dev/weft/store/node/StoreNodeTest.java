@@ -202,6 +202,21 @@ final class StoreNodeTest {
     }
 
     @Test
+    void aDrainWaitsWhileAFileOfTheNodeIsLost() throws IOException {
+        start(4);
+        FileRef file = commit("t", Placement.modelVersion());
+        Files.delete(copy(0, file));
+        Files.delete(copy(1, file));
+
+        nodes.getFirst().cluster().membership().setState(id(1), Member.State.DRAINING);
+        upkeep();
+        assertThat(Member.in(cluster.catalog().snapshot(), id(1))).isPresent();
+        drop("t");
+        upkeep();
+        assertThat(Member.in(cluster.catalog().snapshot(), id(1))).isEmpty();
+    }
+
+    @Test
     void aLostManifestProtectsOlderFilesButNotLaterOnes() throws IOException {
         start(2);
         FileRef child;
