@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 final class HotKeys {
     private static final int CROWD = 4;
     private static final int MARKS_PER_BURST = 2;
+    private static final Duration BURST_MAX = Duration.ofSeconds(6);
     private static final Duration BETWEEN_BURSTS = Duration.ofSeconds(3);
     private static final Duration BETWEEN_MARKS = Duration.ofSeconds(2);
 
@@ -55,10 +56,11 @@ final class HotKeys {
 
     private void amidCrowd(Gateway gateway, Supplier<Statement> question, Runnable work) {
         var done = new AtomicBoolean();
+        long leaveAt = System.nanoTime() + BURST_MAX.toNanos();
         List<Thread> crowd = IntStream.range(0, CROWD)
                 .mapToObj(number -> crew.client("crowd-" + number, gateway))
                 .map(client -> crew.spawn("crowd", () -> {
-                    while (client.send(question.get()).succeeded() && !done.get()) {
+                    while (client.send(question.get()).succeeded() && !done.get() && System.nanoTime() - leaveAt < 0) {
                         // Without a pause, so that some lookup is always under way.
                     }
                 }))
