@@ -69,7 +69,8 @@ final class BackupTest {
                         .isBetween(first - 1, first);
                 QUERIES.forEach(query -> assertThat(after.rows(query)).as(query).isEqualTo(before.rows(query)));
                 assertThat(after.rows("SHOW USERS").toString()).contains("backed_up_user", "backed_up_role");
-                assertThat(after.rows("SHOW GRANTS ON TABLE examples").toString()).contains("backed_up_role");
+                assertThat(after.rows("SHOW GRANTS ON TABLE examples").toString())
+                        .contains("backed_up_role");
                 assertThat(after.column("SHOW SCHEDULES")).contains("saved");
 
                 String training = "TRAIN MODEL saved FOR 100 ITERATIONS";

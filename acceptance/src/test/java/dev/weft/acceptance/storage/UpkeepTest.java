@@ -7,6 +7,10 @@ import dev.weft.harness.Await;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
 import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -77,6 +81,34 @@ final class UpkeepTest {
             assertThat(beingRead).allMatch(file -> disks.holders(file).size() == Disks.COPIES);
         }
         disks.awaitCopies(beingRead, 0);
+    }
+
+    @Test
+    void aDroppedTableIsNotCollectedUnderABackup() throws Exception {
+        List<String> needed = createTable("upkeep_backed_up");
+        String backup = callBackups("POST", "").replace("\"", "");
+        try {
+            sql.execute("DROP TABLE upkeep_backed_up");
+            List<String> later = createTable("upkeep_later");
+            sql.execute("DROP TABLE upkeep_later");
+            disks.awaitCopies(later, 0);
+            assertThat(needed).allMatch(file -> disks.holders(file).size() == Disks.COPIES);
+        } finally {
+            callBackups("DELETE", "/" + backup);
+        }
+        disks.awaitCopies(needed, 0);
+    }
+
+    /** As {@code weft backup} begins and ends, but with no hurry in between. */
+    private String callBackups(String method, String path) throws Exception {
+        var request = HttpRequest.newBuilder(cluster.server(1).resolve("/weft/backups/v1" + path))
+                .header("X-Trino-User", "test")
+                .method(method, BodyPublishers.noBody());
+        try (var http = HttpClient.newHttpClient()) {
+            var response = http.send(request.build(), BodyHandlers.ofString());
+            assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
+            return response.body();
+        }
     }
 
     private List<String> createTable(String table) {

@@ -52,6 +52,11 @@ record Model(Table source, int round, Shape shape) {
         return new Statement(Ask.TRAIN, name(), train(nodes, true));
     }
 
+    /** No rule reads the plan. It is in the record to show what kind of training was tried. */
+    Statement explain(int nodes) {
+        return other("EXPLAIN " + train(nodes, true));
+    }
+
     private String train(int nodes, boolean wait) {
         return "TRAIN MODEL %s TO VERSION %d WITH (commit_every = %d, nodes = %d, wait = %b)"
                 .formatted(name(), shape.target(), shape.commitEvery(), nodes, wait);

@@ -69,7 +69,7 @@ public final class Workload {
         client.demand(hotKeys.create());
         nightShift.runWithoutFaults(client);
         model = new Model(source, 0, shape);
-        Stream.of(model.create(seed), model.finish(nodes), model.losses(), model.placement())
+        Stream.of(model.create(seed), model.explain(nodes), model.finish(nodes), model.losses(), model.placement())
                 .forEach(client::demand);
         List<List<String>> versions = client.demand(model.versions()).rows();
         gateways.parallelStream().forEach(gateway -> {
