@@ -11,6 +11,8 @@ enum Harm {
     SET_CLOCK(Effect.WRONG_TIME, false),
     WIPE(Effect.ERASED, false),
     OLD_DISK(Effect.ERASED, false),
+    /** The node comes up on an empty disk, as if its own were not mounted, and later on its own again. */
+    MISLAY_DISK(Effect.ERASED, false),
     FLIP_FILES(Effect.CORRUPTED, false),
     FLIP_CATALOG(Effect.ERASED, false),
     /** The node is drained, and then wiped. That must cost no copy, so it excuses nothing. */

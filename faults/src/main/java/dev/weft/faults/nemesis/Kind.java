@@ -31,6 +31,7 @@ public enum Kind {
     ONE_LINK(Harm.CUT_ONE_LINK, Victims.ANY, 4, 14, 5),
     FLAPPING(Harm.FLAP, Victims.ANY, 6, 14, 5),
     PACKET_LOSS(Harm.LOSE_PACKETS, Victims.ANY, 4, 10, 3),
+    MISLAID_DISK(Harm.MISLAY_DISK, Victims.ANY, 10, 25, 3),
     DRAIN(Harm.DRAIN, Victims.WORKER, 0, 1, 4),
     RECOVER(Harm.RECOVER, Victims.TWO_GATEWAYS, 0, 2, 3),
     RECOVER_BEHIND(Harm.RECOVER_BEHIND, Victims.TWO_GATEWAYS, 2, 8, 3),

@@ -63,6 +63,17 @@ final class Strike {
             case WIPE -> whileDead(Disk::wipe);
             case OLD_DISK -> whileDead(Disk::restoreBackup);
             case FLIP_CATALOG -> whileDead(disk -> disk.flipBits("cluster", 3, random));
+            case MISLAY_DISK -> {
+                Node.kill(victims);
+                long start = recorder.now();
+                onDisks(Disk::backUp);
+                onDisks(Disk::wipe);
+                victims.forEach(Node::start);
+                holdFrom(start, () -> {});
+                Node.kill(victims);
+                onDisks(Disk::restoreBackup);
+                victims.forEach(Node::start);
+            }
             case DRAIN -> {
                 hold(() -> workload.drain(victims.getFirst().name()));
                 Node.kill(victims);

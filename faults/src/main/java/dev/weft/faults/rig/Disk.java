@@ -51,7 +51,7 @@ public final class Disk {
     }
 
     /** The node must be still meanwhile. */
-    void backUp() {
+    public void backUp() {
         shell("rm -rf '%2$s'; cp -a '%1$s' '%2$s'", data(), backup);
     }
 

@@ -31,6 +31,10 @@ public final class Workload {
     private final Client operator;
     private final AtomicLong lastBatch = new AtomicLong();
     private final Table archive;
+
+    /** It stays, idle, through all the faults. */
+    private final Model reference;
+
     private final Crew crew;
     private final HotKeys hotKeys;
     private final NightShift nightShift;
@@ -49,6 +53,7 @@ public final class Workload {
         source = new Table("faults" + recorder.now() / 1000);
         ledger = new Table(source.name() + "_ledger");
         archive = new Table(source.name() + "_archive");
+        reference = new Model(source, 0, shape);
         crew = new Crew(gateways, recorder);
         hotKeys = new HotKeys(crew, source.name() + "_marks");
         nightShift = new NightShift(crew, recorder, archive, seed);
@@ -68,7 +73,7 @@ public final class Workload {
         }
         client.demand(hotKeys.create());
         nightShift.runWithoutFaults(client);
-        model = new Model(source, 0, shape);
+        model = reference;
         Stream.of(model.create(seed), model.explain(nodes), model.finish(nodes), model.losses(), model.placement())
                 .forEach(client::demand);
         List<List<String>> versions = client.demand(model.versions()).rows();
@@ -85,9 +90,7 @@ public final class Workload {
     /** Returns when the first round's job has started. */
     public void start() {
         Client client = crew.client("trainer");
-        Model reference = model;
         begin(client, reference.next());
-        client.demand(reference.drop());
         trainer = crew.spawn("trainer", () -> trainRounds(client));
         for (Gateway gateway : gateways) {
             repeat(crew.client("analyst-" + gateway.name(), gateway), this::readModel);
@@ -102,7 +105,11 @@ public final class Workload {
                     writer -> writer.send(table.append(lastBatch.incrementAndGet(), model.round())));
         }
         Client exporter = crew.client("exporter");
-        crew.repeat(THINKING.multipliedBy(4), () -> exporter.send(model.export(Call.NO_ARGUMENT)));
+        crew.repeat(THINKING.multipliedBy(4), () -> {
+            exporter.send(model.export(Call.NO_ARGUMENT));
+            exporter.send(reference.export(ThreadLocalRandom.current().nextInt(shape.target() / shape.commitEvery() + 1)
+                    * (long) shape.commitEvery()));
+        });
         hotKeys.start(() -> model.block(Call.NO_ARGUMENT));
         nightShift.start();
     }
@@ -271,10 +278,11 @@ public final class Workload {
         for (Gateway gateway : gateways) {
             var client = crew.client(Call.LAST, gateway);
             readWhole(client, model);
-            Stream.of(model.placement(), model.jobs()).forEach(client::insist);
+            readWhole(client, reference);
+            Stream.of(model.placement(), reference.placement(), model.jobs()).forEach(client::insist);
             tableReads.forEach(client::insist);
         }
-        Stream.of(model.drop(), source.drop(), ledger.drop(), archive.drop(), hotKeys.drop())
+        Stream.of(model.drop(), reference.drop(), source.drop(), ledger.drop(), archive.drop(), hotKeys.drop())
                 .forEach(operator::insist);
         backups.ifPresent(made -> made.restore(tableReads, model));
     }
