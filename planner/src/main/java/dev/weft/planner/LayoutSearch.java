@@ -30,6 +30,7 @@ final class LayoutSearch {
     private static final int PIECE_WIDTH = 1024;
     private static final List<Integer> MICRO_BATCHES = List.of(64, 96, 128, 256, 512);
     private static final int MICRO_BATCH_DEFAULT = 128;
+    private static final int GROUP_ROWS = 512;
     private static final int SHRINKING_ROUNDS_MAX = 6;
     private static final int BALANCING_ROUNDS_MAX = 8;
 
@@ -334,7 +335,17 @@ final class LayoutSearch {
                 best = Pricing.cost(plan) < Pricing.cost(best) && fits(plan) ? plan : best;
             }
         }
-        return best;
+        return withBestGroups(trial, best);
+    }
+
+    /** The gradient of a batch's last group cannot fill the wait for that group, so a small batch may need smaller ones. */
+    private Plan withBestGroups(Trial trial, Plan plan) {
+        if (workload.batchRows() > 4 * GROUP_ROWS) {
+            return plan;
+        }
+        int rows = Math.min(GROUP_ROWS, workload.batchRows()) / 2;
+        Plan halved = trial.pricing().at(plan.layout().microBatch(), rows);
+        return Pricing.cost(halved) < Pricing.cost(plan) && fits(halved) ? halved : plan;
     }
 
     private Trial attempt(Arrangement arrangement, double[] shares, Means means) {
@@ -368,6 +379,7 @@ final class LayoutSearch {
                 homes,
                 geometry.block(),
                 microBatch,
+                GROUP_ROWS,
                 PIECE_WIDTH,
                 Thrift.NONE,
                 costs.wireEffort());

@@ -57,7 +57,11 @@ final class Pricing {
 
     /** If nothing fits, the plan that comes nearest. */
     Plan at(int microBatch) {
-        Layout layout = tiling.withMicroBatch(microBatch);
+        return at(microBatch, tiling.groupRowsMax());
+    }
+
+    Plan at(int microBatch, int groupRowsMax) {
+        Layout layout = tiling.withMicroBatch(microBatch).withGroupRowsMax(groupRowsMax);
         Estimate time = Estimator.estimate(List.of(schedule), layout, machines, costs);
         if (!means.thrifty()) {
             return new Plan(layout, footprints.addTo(time, layout, machines, Set.of()));

@@ -95,6 +95,14 @@ final class PlannerTest {
     }
 
     @Test
+    void aSmallBatchIsSummedInPartsOnlyIfThereIsAWaitToFill() {
+        Program program = network(Collections.nCopies(11, 2048), 512);
+        Plan pipeline = Planner.plan(program, Geometry.DEFAULT, workers(8), Costs.LOOPBACK);
+        assertThat(pipeline.layout().groupRows()).isLessThanOrEqualTo(256);
+        assertThat(plan(program, workers(1)).layout().groupRows()).isEqualTo(512);
+    }
+
+    @Test
     void aMatrixOfMoreThanTwoBillionElementsIsOnNoOneNode() {
         Layout layout = plan(network(List.of(50_021, 50_021), 512), workers(60)).layout();
         assertThat(layout.homes())

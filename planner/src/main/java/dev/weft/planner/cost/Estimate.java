@@ -20,17 +20,20 @@ public record Estimate(
 
     /**
      * The node that sets the pace is idle from when it passes the last micro-batch back until the first of the next
-     * iteration reaches it: one round trip. It fills that with the gradients that it has put off, as far as they go.
+     * iteration reaches it: one round trip. It fills that with the gradients that it has put off, as far as they go:
+     * at the head of the pipeline, all but the last group's.
      * Through a window, no more rows pass in a round trip than it holds.
      */
     public double seconds() {
         double idle = QUEUEING * roundTripSeconds * (1 - 1.0 / nodes.size());
+        double putOff = inFlight.window() < 1 ? inFlight.window() : 1 - inFlight.group();
         double seconds = nodes.stream()
-                .mapToDouble(
-                        node -> node.busySeconds() + Math.max(0, idle - node.deferredSeconds() * inFlight.window()))
+                .mapToDouble(node -> node.busySeconds() + Math.max(0, idle - node.deferredSeconds() * putOff))
                 .max()
                 .orElseThrow();
-        return Math.max(seconds, (idle + inFlight.group() * busiestSeconds()) / inFlight.window());
+        return inFlight.window() < 1
+                ? Math.max(seconds, (idle + inFlight.group() * busiestSeconds()) / inFlight.window())
+                : seconds;
     }
 
     public boolean spills() {

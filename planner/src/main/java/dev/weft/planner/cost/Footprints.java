@@ -43,8 +43,7 @@ public final class Footprints {
     }
 
     private Estimate.InFlight inFlight(Layout layout) {
-        double group = (double) layout.groupRows() / batchRows;
-        double window = group * layout.groupsInFlight();
-        return window < 1 ? new Estimate.InFlight(window, group) : Estimate.InFlight.ALL;
+        double group = Math.min(1, (double) layout.groupRows() / batchRows);
+        return new Estimate.InFlight(Math.min(1, group * layout.groupsInFlight()), group);
     }
 }

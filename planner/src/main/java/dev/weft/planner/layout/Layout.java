@@ -11,6 +11,7 @@ import java.util.List;
  * @param machines for each node of the run, its index in the list of machines that was offered
  * @param replicas how many equal sets of nodes each hold the model and take a part of the batch
  * @param homes where the matrices that cause most of the work live, in the last replica; the rest follows from these
+ * @param groupRowsMax sums over the batch read and write a whole tile each time, so they wait for about this many rows
  * @param pieceWidth the most columns of a result that one task computes
  */
 public record Layout(
@@ -20,12 +21,11 @@ public record Layout(
         List<Home> homes,
         int block,
         int microBatch,
+        int groupRowsMax,
         int pieceWidth,
         Thrift thrift,
         Wire.Effort wire) {
 
-    /** Sums over the batch read and write a whole tile each time, so they wait for about this many rows. */
-    private static final int GROUP_ROWS = 512;
     /** A window moves on by a whole group, and the pipeline would drain if that were most of it. */
     private static final int GROUPS_IN_A_WINDOW = 4;
 
@@ -50,7 +50,7 @@ public record Layout(
     }
 
     public int groupRows() {
-        int rows = thrift.window() == 0 ? GROUP_ROWS : Math.min(GROUP_ROWS, thrift.window() / GROUPS_IN_A_WINDOW);
+        int rows = thrift.window() == 0 ? groupRowsMax : Math.min(groupRowsMax, thrift.window() / GROUPS_IN_A_WINDOW);
         return Math.max(1, rows / microBatch) * microBatch;
     }
 
@@ -60,10 +60,15 @@ public record Layout(
     }
 
     public Layout withMicroBatch(int rows) {
-        return new Layout(strategy, machines, replicas, homes, block, rows, pieceWidth, thrift, wire);
+        return new Layout(strategy, machines, replicas, homes, block, rows, groupRowsMax, pieceWidth, thrift, wire);
+    }
+
+    public Layout withGroupRowsMax(int rows) {
+        return new Layout(strategy, machines, replicas, homes, block, microBatch, rows, pieceWidth, thrift, wire);
     }
 
     public Layout with(Thrift other) {
-        return new Layout(strategy, machines, replicas, homes, block, microBatch, pieceWidth, other, wire);
+        return new Layout(
+                strategy, machines, replicas, homes, block, microBatch, groupRowsMax, pieceWidth, other, wire);
     }
 }

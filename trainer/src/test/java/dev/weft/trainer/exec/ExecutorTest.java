@@ -143,6 +143,7 @@ final class ExecutorTest {
                 planned.homes(),
                 planned.block(),
                 planned.microBatch(),
+                planned.groupRowsMax(),
                 pick(random, 64, 1024),
                 random.nextInt(4) == 0 ? new Thrift(0, true, true, List.of()) : Thrift.NONE,
                 pick(random, Wire.Effort.values()));
