@@ -12,7 +12,7 @@ public record Plan(Layout layout, Estimate estimate) {
         return estimate.seconds();
     }
 
-    boolean fits(List<Machine> offered) {
+    public boolean fits(List<Machine> offered) {
         return fullness(offered) <= 1;
     }
 

@@ -45,6 +45,13 @@ public final class Planner {
         return search(program, geometry, machines, costs, Optional.of(lineup));
     }
 
+    /** What a layout would cost that gives up nothing for the sake of memory. */
+    public static Plan price(Program program, Layout layout, List<Machine> machines, Costs costs) {
+        int batchRows = Workload.of(program.step(program.steadyFrom())).batchRows();
+        return new Pricing(layout, Pricing.Means.NONE, steadyIteration(program), batchRows, machines, costs)
+                .at(layout.microBatch());
+    }
+
     private static Plan search(
             Program program, Geometry geometry, List<Machine> machines, Costs costs, Optional<Lineup> previous) {
         refuseAbsurdSizes(program, machines);
@@ -75,7 +82,7 @@ public final class Planner {
     }
 
     /** The frames of a run. A window lets rows through a whole iteration, so then no iteration is cut. */
-    public static Iterator<Frame> frames(Program program, long firstIteration, Layout layout) {
+    public static Frames frames(Program program, long firstIteration, Layout layout) {
         return layout.thrift().window() > 0
                 ? Frames.oneIterationEach(program, firstIteration)
                 : Frames.from(program, firstIteration);

@@ -36,6 +36,7 @@ public final class Estimator {
         double packing;
         double network;
         double deferred;
+        double flops;
         double sent;
         double received;
         final BitSet senders = new BitSet();
@@ -78,6 +79,7 @@ public final class Estimator {
                     tally.network / cores,
                     0,
                     tally.deferred / cores,
+                    tally.flops,
                     (long) tally.sent,
                     (long) tally.received,
                     0,
@@ -91,14 +93,16 @@ public final class Estimator {
         Machine machine = machines.get(task.node());
         int slices = task.sliceCount(layout);
         blockOperations += slices;
+        tally.flops +=
+                task.work() instanceof Work.Multiply || task.work() instanceof Work.MultiplyUnpacked ? task.flops() : 0;
         double seconds = seconds(task, slices, machine);
         switch (task.work()) {
             case Work.Send send -> {
-                tally.network += seconds * machine.linkFactor();
+                tally.network += seconds;
                 trip.send(task, send.transfer(), travel(task, send, slices));
             }
             case Work.Receive receive -> {
-                tally.network += seconds * machine.linkFactor();
+                tally.network += seconds;
                 trip.receive(task, receive.transfer());
             }
             default -> {
@@ -125,10 +129,9 @@ public final class Estimator {
     private static double flops(Task task, int slices) {
         double written = task.write().map(view -> view.rect().elements()).orElse(0L);
         return switch (task.work()) {
-            case Work.Multiply(int inner, var _) ->
-                2 * written * inner + FLOPS_PER_WEIGHT_STREAMED * streamed(task, slices);
-            case Work.MultiplyUnpacked(var _, int inner, var _) ->
-                2 * written * inner + FLOPS_PER_ELEMENT_PACKED * (streamed(task, slices) + read(task));
+            case Work.Multiply _ -> task.flops() + FLOPS_PER_WEIGHT_STREAMED * streamed(task, slices);
+            case Work.MultiplyUnpacked _ ->
+                task.flops() + FLOPS_PER_ELEMENT_PACKED * (streamed(task, slices) + read(task));
             case Work.Pack _ -> FLOPS_PER_ELEMENT_PACKED * written;
             case Work.Compute _, Work.Aggregate _, Work.Transpose _, Work.Copy _, Work.Fetch _ ->
                 FLOPS_PER_ELEMENT_TOUCHED * (written + read(task));
@@ -164,7 +167,7 @@ public final class Estimator {
         Tally sender = tallies.get(task.node());
         sender.sent += bytes;
         Machine machine = machines.get(task.node());
-        sender.network += machine.linkSeconds(hop / 2);
+        sender.network += hop / 2 / machine.flops();
         List<Integer> route = send.route();
         double passedOn = (route.size() - 1.0) / route.size();
         Set<Integer> ahead = strides.computeIfAbsent(route.size(), Relay::strides);
@@ -172,12 +175,13 @@ public final class Estimator {
             Tally taker = tallies.get(route.get(index));
             taker.received += bytes;
             taker.sent += bytes * passedOn;
-            taker.network += machines.get(route.get(index)).linkSeconds(hop / 2 * (1 + passedOn));
+            taker.network +=
+                    hop / 2 * (1 + passedOn) / machines.get(route.get(index)).flops();
             taker.senders.set(task.node());
             for (int stride : ahead) {
                 taker.senders.set(route.get(Math.floorMod(index - stride, route.size())));
             }
         }
-        return Relay.depth(route.size()) * (machine.linkSeconds(hop / slices) + costs.latencySeconds());
+        return Relay.depth(route.size()) * (hop / slices / machine.flops() + costs.latencySeconds());
     }
 }

@@ -5,6 +5,7 @@ package dev.weft.planner.cost;
  *
  * @param reliefSeconds spent on spilling, and on recomputing that is not yet among its tasks
  * @param deferredSeconds the part of its time that goes to sums over the batch, which nobody waits for
+ * @param flops of its products
  * @param fanIn how many nodes it receives from
  */
 public record NodeLoad(
@@ -13,6 +14,7 @@ public record NodeLoad(
         double networkSeconds,
         double reliefSeconds,
         double deferredSeconds,
+        double flops,
         long bytesSent,
         long bytesReceived,
         long memoryBytes,
@@ -33,6 +35,7 @@ public record NodeLoad(
                 networkSeconds,
                 seconds,
                 deferredSeconds,
+                flops,
                 bytesSent,
                 bytesReceived,
                 bytes,

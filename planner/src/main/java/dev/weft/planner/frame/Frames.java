@@ -87,17 +87,17 @@ public final class Frames implements Iterator<Frame> {
         this.nextIteration = firstIteration;
     }
 
-    public static Iterator<Frame> from(Program program, long firstIteration) {
+    public static Frames from(Program program, long firstIteration) {
         return from(program, firstIteration, ByteCutter.DEFAULT);
     }
 
     /** With every rewrite, but no frame spans iterations or is a part of one. */
-    public static Iterator<Frame> oneIterationEach(Program program, long firstIteration) {
+    public static Frames oneIterationEach(Program program, long firstIteration) {
         return from(program, firstIteration, new IterationCutter());
     }
 
     /** The first frame sees the state of version {@code firstIteration - 1} in its slots, and nothing else. */
-    public static Iterator<Frame> from(Program program, long firstIteration, Cutter cutter) {
+    public static Frames from(Program program, long firstIteration, Cutter cutter) {
         return new Frames(program, firstIteration, cutter);
     }
 
@@ -108,8 +108,13 @@ public final class Frames implements Iterator<Frame> {
 
     @Override
     public Frame next() {
+        return next(Integer.MAX_VALUE);
+    }
+
+    /** @param iterationsMax for a frame that is to be shorter than the cutter would have it */
+    public Frame next(int iterationsMax) {
         if (!pending.hasNext()) {
-            List<Turn> turns = nextWindow();
+            List<Turn> turns = nextWindow(iterationsMax);
             Step before = nextIteration == 0 ? null : program.step(nextIteration - 1);
             if (!turns.equals(window) || before != beforeWindow) {
                 List<Frame> planned =
@@ -125,10 +130,10 @@ public final class Frames implements Iterator<Frame> {
         return pending.next();
     }
 
-    private List<Turn> nextWindow() {
+    private List<Turn> nextWindow(int iterationsMax) {
         List<Turn> turns = new ArrayList<>(List.of(turn(nextIteration)));
         int operators = turns.getFirst().size();
-        while (nextIteration > 0 && cutter.admits(turns.size() + 1, operators)) {
+        while (nextIteration > 0 && turns.size() < iterationsMax && cutter.admits(turns.size() + 1, operators)) {
             Turn next = turn(nextIteration + turns.size());
             operators += next.size();
             if (!cutter.admits(turns.size() + 1, operators)) {

@@ -6,7 +6,7 @@ import dev.weft.tensor.Wire;
 import java.util.List;
 
 /**
- * The planner's decisions for one epoch of a job. With the program, it is all that a node needs to derive its schedule.
+ * The planner's decisions for a job. With the program, it is all that a node needs to derive its schedule.
  *
  * @param machines for each node of the run, its index in the list of machines that was offered
  * @param replicas how many equal sets of nodes each hold the model and take a part of the batch
@@ -57,6 +57,10 @@ public record Layout(
     /** How many groups of rows a node may have under way. */
     public int groupsInFlight() {
         return thrift.window() == 0 ? Integer.MAX_VALUE : Math.max(1, thrift.window() / groupRows());
+    }
+
+    public Layout withHomes(List<Home> others) {
+        return new Layout(strategy, machines, replicas, others, block, microBatch, pieceWidth, thrift, wire);
     }
 
     public Layout withMicroBatch(int rows) {

@@ -1,6 +1,11 @@
 package dev.weft.planner.layout;
 
 import dev.weft.tensor.Rect;
+import java.util.List;
 
 /** A rectangle of a matrix, and the node that has it. Nodes count from 0 in the order of {@link Layout#machines}. */
-public record Tile(Rect rect, int node) {}
+public record Tile(Rect rect, int node) {
+    public static Rect hull(List<Tile> tiles) {
+        return tiles.stream().map(Tile::rect).reduce(Rect::hull).orElseThrow();
+    }
+}

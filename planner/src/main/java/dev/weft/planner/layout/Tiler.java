@@ -15,7 +15,7 @@ public final class Tiler {
      * A cut between rows sends dense partial sums forward and sparse errors back. A cut between columns sends only
      * sparse values both ways, so there should be more of those.
      */
-    private static final double ROW_CUT_PRICE = 1.5;
+    static final double ROW_CUT_PRICE = 1.5;
 
     public record Share(int node, double weight) {}
 
@@ -23,14 +23,17 @@ public final class Tiler {
 
     /** A node whose share rounds to no block gets no tile. */
     public static List<Tile> tile(Shape shape, List<Share> shares, int block) {
-        List<List<Share>> strips = strips(shares, stripCount(shape, shares.size(), block));
+        return cut(shape.whole(), strips(shares, stripCount(shape, shares.size(), block)), block);
+    }
+
+    static List<Tile> cut(Rect whole, List<List<Share>> strips, int block) {
         List<Span> widths =
-                divide(shape.cols(), strips.stream().map(Tiler::weight).toList(), block);
+                divide(whole.cols().length(), strips.stream().map(Tiler::weight).toList(), block);
         List<Tile> tiles = new ArrayList<>();
         for (int strip = 0; strip < strips.size(); strip++) {
             List<Share> members = strips.get(strip);
-            List<Span> heights =
-                    divide(shape.rows(), members.stream().map(Share::weight).toList(), block);
+            List<Span> heights = divide(
+                    whole.rows().length(), members.stream().map(Share::weight).toList(), block);
             for (int member = 0; member < members.size(); member++) {
                 Rect rect = new Rect(heights.get(member), widths.get(strip));
                 if (rect.elements() > 0) {
@@ -63,7 +66,7 @@ public final class Tiler {
         return strips;
     }
 
-    private static double weight(List<Share> shares) {
+    static double weight(List<Share> shares) {
         return shares.stream().mapToDouble(Share::weight).sum();
     }
 

@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
-/** Where each slot lives for the whole of a run. The layout settles the heavy ones, and first use the others. */
+/** Where each slot lives under one layout. The layout settles the heavy ones, and first use the others. */
 final class Homes {
     private static final long ONE_NODE_ELEMENTS_MAX = 1 << 18;
 
@@ -26,14 +26,16 @@ final class Homes {
     Homes(Layout layout) {
         this.layout = layout;
         for (Layout.Home home : layout.homes()) {
-            Rect whole =
-                    home.tiles().stream().map(Tile::rect).reduce(Rect::hull).orElseThrow();
-            homes.put(new Key(home.slot(), whole), home.tiles());
+            homes.put(new Key(home.slot(), Tile.hull(home.tiles())), home.tiles());
         }
     }
 
     Optional<List<Tile>> find(Slot slot, Shape shape) {
-        return Optional.ofNullable(homes.get(new Key(slot, shape.whole())));
+        return find(slot, shape.whole());
+    }
+
+    Optional<List<Tile>> find(Slot slot, Rect whole) {
+        return Optional.ofNullable(homes.get(new Key(slot, whole)));
     }
 
     /** The slot's home, which becomes the proposed one if it has none yet and that is made of whole blocks. */

@@ -9,11 +9,13 @@ import dev.weft.planner.frame.Frame;
 import dev.weft.planner.layout.Layout;
 import dev.weft.planner.layout.Tile;
 import dev.weft.planner.schedule.Lowering.Outlet;
+import dev.weft.tensor.Rect;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.IntPredicate;
 
@@ -27,7 +29,8 @@ public final class Scheduler {
     private final Layout layout;
     private final IntPredicate nodes;
     private final Homes homes;
-    private final Map<Slot, List<Tile>> slots = new HashMap<>();
+    private final Map<Slot, List<Tile>> slots = new LinkedHashMap<>();
+    private final Map<Slot, List<Tile>> steadySlots;
     private Planned last;
 
     /**
@@ -42,6 +45,7 @@ public final class Scheduler {
             Placement placement = new Placement(frame, layout, homes, slots);
             advance(frame, outlets(frame, placement));
         }
+        this.steadySlots = Map.copyOf(slots);
         slots.clear();
     }
 
@@ -55,6 +59,23 @@ public final class Scheduler {
         });
         slots.putAll(tiles);
         return tiles;
+    }
+
+    /** Goes on from where the scheduler of another layout for the same nodes stopped, and says what must move first. */
+    public Schedule takeOver(Scheduler before) {
+        Moves moves = new Moves(nodes);
+        before.slots.forEach((slot, from) -> {
+            Rect whole = Tile.hull(from);
+            List<Tile> to = homes.find(slot, whole)
+                    .or(() -> Optional.ofNullable(steadySlots.get(slot))
+                            .filter(tiles -> Tile.hull(tiles).equals(whole)))
+                    .orElse(from);
+            if (!to.equals(from)) {
+                moves.add(slot, from, to);
+            }
+            slots.put(slot, to);
+        });
+        return moves.schedule();
     }
 
     /** A frame that repeats gets the very same schedule again. */

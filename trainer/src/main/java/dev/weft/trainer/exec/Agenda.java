@@ -79,11 +79,11 @@ final class Agenda {
         });
     }
 
-    /** Blocks until a frame that begins with this iteration is needed soon. */
-    void awaitNeed(long iteration) throws InterruptedException {
+    /** Blocks until a frame that begins with this iteration is needed soon and, if asked, also allowed. */
+    void awaitNeed(long iteration, boolean onceAllowed) throws InterruptedException {
         lock.lock();
         try {
-            while (iteration > oldest + ITERATIONS_AHEAD + 1) {
+            while (iteration > oldest + ITERATIONS_AHEAD + 1 || (onceAllowed && iteration > allowed)) {
                 progressed.await();
             }
         } finally {

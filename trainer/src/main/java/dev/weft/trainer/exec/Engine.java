@@ -10,7 +10,12 @@ public interface Engine extends Closeable {
     interface Running {
         void allow(long upToIteration, Collection<Long> versionsToKeep);
 
+        /** Must come before the call that allows its iteration. */
+        void retile(Retiling retiling);
+
         Profile profile();
+
+        Exertion exertion();
 
         default List<TraceEvent> trace() {
             return List.of();

@@ -16,7 +16,7 @@ import java.util.zip.CRC32C;
  * that it has yet to reach, and the encoded block. A header of length 0 only says that the sender is alive.
  */
 final class Link {
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
     private static final int RUN_ID_BYTES_MAX = 256;
     private static final int HEADER_BYTES = Long.BYTES + 5 * Integer.BYTES;
     private static final int MESSAGE_BYTES_MAX = 1 << 30;

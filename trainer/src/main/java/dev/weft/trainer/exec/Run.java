@@ -3,17 +3,18 @@ package dev.weft.trainer.exec;
 import dev.weft.algebra.Slot;
 import dev.weft.cluster.rpc.Handshake;
 import dev.weft.cluster.rpc.Session;
-import dev.weft.planner.Planner;
-import dev.weft.planner.frame.Frame;
 import dev.weft.planner.layout.Tile;
 import dev.weft.planner.schedule.Schedule;
 import dev.weft.planner.schedule.Scheduler;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.LinkedBlockingQueue;
 
 /**
@@ -29,6 +30,8 @@ public final class Run implements Engine.Running, AutoCloseable {
     private final Links links;
     private final Meter meter = new Meter();
     private final BlockingQueue<Agenda.Finished> reports = new LinkedBlockingQueue<>();
+
+    private final NavigableMap<Long, Retiling> retilings = new ConcurrentSkipListMap<>();
 
     private volatile Profile profile;
 
@@ -55,6 +58,19 @@ public final class Run implements Engine.Running, AutoCloseable {
     @Override
     public void allow(long upToIteration, Collection<Long> versionsToKeep) {
         agenda.allow(upToIteration, versionsToKeep);
+    }
+
+    @Override
+    public void retile(Retiling retiling) {
+        if (retiling.from() <= spec.lastFixedIteration()) {
+            throw new IllegalArgumentException("Too early for new shares: " + retiling.from());
+        }
+        retilings.put(retiling.from(), retiling);
+    }
+
+    @Override
+    public Exertion exertion() {
+        return Exertion.of(meter.profile(spec.threads(), 0, Profile.Spills.NONE));
     }
 
     /** As of the end of the latest iteration, so that the difference of two covers whole iterations. */
@@ -87,26 +103,30 @@ public final class Run implements Engine.Running, AutoCloseable {
         return new Worker(agenda, pool, links, host, meter, spec.layout().wire());
     }
 
-    /** Stays a frame ahead of the workers. */
+    /** Stays a frame ahead of the workers, as far as the layout is known. */
     private void plan() throws InterruptedException {
-        Scheduler scheduler =
-                new Scheduler(spec.layout(), Planner.steadyIteration(spec.program()), node -> node == spec.self());
+        Course course = new Course(spec);
         if (spec.fromVersion() >= 0) {
-            load(scheduler);
+            load(course.scheduler());
         }
-        long iteration = spec.fromVersion() + 1;
-        Iterator<Frame> frames = Planner.frames(spec.program(), iteration, spec.layout());
         Dataflow flow = null;
         for (long number = 0; ; number++) {
-            agenda.awaitNeed(iteration);
-            Schedule schedule = scheduler.next(frames.next());
+            long iteration = course.iteration();
+            agenda.awaitNeed(iteration, iteration > spec.lastFixedIteration());
+            Schedule schedule = dueAt(iteration).flatMap(course::adopt).orElseGet(course::next);
             if (flow == null || flow.schedule() != schedule) {
                 links.prepare(schedule);
-                flow = new Dataflow(schedule, spec.layout());
+                flow = new Dataflow(schedule, course.layout());
             }
             agenda.begin(new Pass(number, iteration, flow, pool));
-            iteration += schedule.frame().completes();
         }
+    }
+
+    private Optional<Retiling> dueAt(long iteration) {
+        Optional<Retiling> due =
+                Optional.ofNullable(retilings.floorEntry(iteration)).map(Map.Entry::getValue);
+        retilings.headMap(iteration, true).clear();
+        return due;
     }
 
     private void load(Scheduler scheduler) {

@@ -21,6 +21,15 @@ public record RunSpec(
         int threads,
         long memoryBytes) {
 
+    /** The run's first shares hold at least this far, so that a node can plan while it waits for its first batch. */
+    public static long lastFixedIteration(long fromVersion) {
+        return Math.max(1, fromVersion + 1);
+    }
+
+    long lastFixedIteration() {
+        return lastFixedIteration(fromVersion);
+    }
+
     /** Where a node's executor listens. */
     public record Peer(String nodeId, String host, int port) {}
 }

@@ -13,6 +13,7 @@ import dev.weft.algebra.language.StandardNetwork.Options;
 import dev.weft.algebra.language.StandardNetwork.Task;
 import dev.weft.planner.Plan;
 import dev.weft.planner.Planner;
+import dev.weft.planner.layout.Borders;
 import dev.weft.planner.layout.Costs;
 import dev.weft.planner.layout.Geometry;
 import dev.weft.planner.layout.Layout;
@@ -125,15 +126,40 @@ final class ExecutorTest {
                     .as("%s", layout)
                     .isEqualTo(rehearsal.expected(fromVersion));
         }
+        checkRetilings(program, random);
+    }
+
+    /** Frames hold up to four iterations, so these take effect at one or two borders between frames. */
+    private static void checkRetilings(Program program, Random random) throws IOException {
+        Rehearsal rehearsal = new Rehearsal(program, 11);
+        Layout first = anyLayout(program, random);
+        List<Borders.Cost> costs = Stream.generate(() -> new Borders.Cost(random.nextDouble(1, 4), random.nextDouble()))
+                .limit(first.nodeCount())
+                .toList();
+        Layout unrelated = Stream.generate(() -> anyLayout(program, random, first.nodeCount(), first.block()))
+                .limit(5)
+                .filter(other -> other.nodeCount() == first.nodeCount())
+                .findFirst()
+                .orElse(first);
+        Retiling[] retilings = {
+            new Retiling(3, Borders.evenOut(first, costs)), new Retiling(random.nextInt(4, 9), unrelated)
+        };
+        long fromVersion = random.nextInt(-1, 2);
+        assertThat(rehearsal.run(first, fromVersion, pick(random, 1, 3), retilings))
+                .as("%s, then %s", first, List.of(retilings))
+                .isEqualTo(rehearsal.expected(fromVersion));
     }
 
     private static Layout anyLayout(Program program, Random random) {
-        int nodes = pick(random, 1, 2, 3, 4, 6, 8, 13);
+        return anyLayout(program, random, pick(random, 1, 2, 3, 4, 6, 8, 13), pick(random, 4, 7, 16, 128));
+    }
+
+    private static Layout anyLayout(Program program, Random random, int nodes, int block) {
         List<Machine> machines = Stream.generate(() -> new Machine(random.nextDouble(1e11, 2e11), 1, 1L << 30))
                 .limit(nodes)
                 .toList();
-        Geometry geometry = new Geometry(
-                pick(random, 4, 7, 16, 128), nodes, pick(random, Geometry.Strategy.values()), pick(random, 0, 16, 50));
+        Geometry geometry =
+                new Geometry(block, nodes, pick(random, Geometry.Strategy.values()), pick(random, 0, 16, 50));
         Layout planned =
                 Planner.plan(program, geometry, machines, Costs.LOOPBACK).layout();
         return new Layout(

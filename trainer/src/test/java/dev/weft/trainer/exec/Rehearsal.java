@@ -79,12 +79,18 @@ final class Rehearsal {
         return profiles;
     }
 
-    Outcome run(Layout layout, long fromVersion, int threads) throws IOException {
-        return run(layout, fromVersion, threads, _ -> MEMORY_BYTES, NO_DISK);
+    Outcome run(Layout layout, long fromVersion, int threads, Retiling... retilings) throws IOException {
+        return run(layout, fromVersion, threads, _ -> MEMORY_BYTES, NO_DISK, retilings);
     }
 
     /** @param budgets by the node's place in the layout */
-    Outcome run(Layout layout, long fromVersion, int threads, IntToLongFunction budgets, Path scratch)
+    Outcome run(
+            Layout layout,
+            long fromVersion,
+            int threads,
+            IntToLongFunction budgets,
+            Path scratch,
+            Retiling... retilings)
             throws IOException {
         long last = versions.size() - 1;
         List<Executor> executors = new ArrayList<>();
@@ -104,6 +110,7 @@ final class Rehearsal {
                 RunSpec spec =
                         new RunSpec(id, program, layout, node, peers, fromVersion, threads, budgets.applyAsLong(node));
                 runs.add(executors.get(node).start(spec, recorder));
+                List.of(retilings).forEach(runs.getLast()::retile);
                 runs.getLast()
                         .allow(last, LongStream.rangeClosed(0, last).boxed().toList());
             }

@@ -67,7 +67,7 @@ final class Agent implements Host, AutoCloseable {
         run = started;
         reporting = Thread.ofVirtual().name("reporter-" + assignment.run()).start(() -> {
             try {
-                reporter.reportWhileWanted(started::profile);
+                reporter.reportWhileWanted(started::profile, started::exertion);
                 unwanted.run();
             } catch (InterruptedException _) {
                 // The run is closed.
@@ -85,6 +85,7 @@ final class Agent implements Host, AutoCloseable {
                 lastKept = version;
             }
         });
+        permit.changes().forEach(change -> run.retile(change.retiling()));
         permit.grant().spools().forEach(batches::add);
         permitted = permit.grant().upTo();
         run.allow(permit.grant().upTo(), permit.grant().keep());

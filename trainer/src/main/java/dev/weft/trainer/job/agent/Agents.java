@@ -132,7 +132,10 @@ public final class Agents implements AutoCloseable {
 
     private boolean permit(Permit permit) {
         Optional<Agent> agent = agentOf(permit.run());
-        agent.ifPresent(found -> found.permit(permit));
+        agent.ifPresent(found -> {
+            permit.changes().forEach(change -> bytesByJob.replace(permit.run().job(), change.memoryBytes()));
+            found.permit(permit);
+        });
         return agent.isPresent();
     }
 

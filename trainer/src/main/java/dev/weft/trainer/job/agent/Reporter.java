@@ -3,6 +3,7 @@ package dev.weft.trainer.job.agent;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.rpc.RpcException;
+import dev.weft.trainer.exec.Exertion;
 import dev.weft.trainer.exec.Profile;
 import dev.weft.trainer.job.protocol.Assignment;
 import dev.weft.trainer.job.protocol.Calls;
@@ -72,12 +73,12 @@ final class Reporter {
     }
 
     /** Returns when the driver says that the run is over, or has not been heard from for too long. */
-    void reportWhileWanted(Supplier<Profile> profiles) throws InterruptedException {
+    void reportWhileWanted(Supplier<Profile> profiles, Supplier<Exertion> exertions) throws InterruptedException {
         Deadline orphaned = after(ORPHANED_AFTER);
         Deadline profileDue = after(PROFILE_GAP);
         while (!orphaned.passed()) {
             awaitDue();
-            Report report = compose(profiles, profileDue.passed());
+            Report report = compose(profiles, profileDue.passed(), exertions.get());
             profileDue = report.profile().isPresent() ? after(PROFILE_GAP) : profileDue;
             try {
                 if (!cluster.rpc().call(assignment.driver(), Calls.REPORT, report, CALL_TIMEOUT)) {
@@ -99,11 +100,11 @@ final class Reporter {
     }
 
     /** A saved version may be the job's last, so its news never goes without the profile. */
-    private synchronized Report compose(Supplier<Profile> profiles, boolean profileDue) {
+    private synchronized Report compose(Supplier<Profile> profiles, boolean profileDue, Exertion exertion) {
         due = after(HEARTBEAT);
         earliest = after(GATHERING);
         Optional<Profile> profile = profileDue || !saved.isEmpty() ? Optional.of(profiles.get()) : Optional.empty();
-        return new Report(assignment.run(), cluster.self().id(), finished, losses, saved, failure, profile);
+        return new Report(assignment.run(), cluster.self().id(), finished, losses, saved, failure, profile, exertion);
     }
 
     private synchronized void acknowledge(Report report) {

@@ -29,11 +29,7 @@ final class Calibration {
             return Optional.empty();
         }
         double seconds = sum(nodes, NodeProfile::otherSeconds) / sum(nodes, NodeProfile::computeSeconds);
-        // A plan that was evened out has each node's own factor in its expectation already.
-        double expected = sum(
-                        nodes,
-                        node -> node.expected().networkSeconds()
-                                / node.machine().linkFactor())
+        double expected = sum(nodes, node -> node.expected().networkSeconds())
                 / sum(nodes, node -> node.expected().computeSeconds());
         Costs learned = assumed.times(Math.clamp(seconds / expected, 1 / CHANGE_MAX, CHANGE_MAX));
         return Optional.of(Transaction.on(snapshot).put(KEY, learned).build());

@@ -6,15 +6,25 @@ import dev.weft.cluster.rpc.Peer;
 import dev.weft.cluster.rpc.RemoteFailure;
 import dev.weft.cluster.rpc.RpcException;
 import dev.weft.cluster.rpc.Unreachable;
+import dev.weft.planner.Plan;
+import dev.weft.trainer.exec.Retiling;
+import dev.weft.trainer.exec.RunSpec;
 import dev.weft.trainer.job.protocol.Assignment;
 import dev.weft.trainer.job.protocol.Calls;
 import dev.weft.trainer.job.protocol.Grant;
 import dev.weft.trainer.job.protocol.Permit;
+import dev.weft.trainer.job.protocol.Permit.Change;
 import dev.weft.trainer.job.steering.Event;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
 
 /** Brings an epoch's assignment and grants to its nodes. Each has its own courier, so that none holds up another. */
 final class Crew implements AutoCloseable {
@@ -25,15 +35,26 @@ final class Crew implements AutoCloseable {
         void run() throws InterruptedException;
     }
 
+    /** What is on its way to one node. Only the latest permit matters, but every change must arrive. */
+    private record Route(Mailbox<Permit> permits, Queue<Change> changes) {}
+
     private final ClusterNode cluster;
     private final Assignment assignment;
     private final Assignment.Packed packed;
     private final Leases leases;
     private final Consumer<Event> events;
+    private final LongFunction<Optional<Plan>> newShares;
     private final Mailbox<Grant> grants = new Mailbox<>();
     private final List<Thread> threads = new ArrayList<>();
 
-    Crew(ClusterNode cluster, Assignment assignment, Leases leases, Consumer<Event> events) {
+    /** @param newShares asked about the first iteration of each grant, before any node hears of it */
+    Crew(
+            ClusterNode cluster,
+            Assignment assignment,
+            Leases leases,
+            Consumer<Event> events,
+            LongFunction<Optional<Plan>> newShares) {
+        this.newShares = newShares;
         this.cluster = cluster;
         this.assignment = assignment;
         this.packed = assignment.pack();
@@ -45,34 +66,55 @@ final class Crew implements AutoCloseable {
     void steer(Grant grant) {
         grants.put(grant);
         if (threads.isEmpty()) {
-            List<Mailbox<Permit>> mailboxes = new ArrayList<>();
+            List<Route> routes = new ArrayList<>();
             for (Peer node : assignment.nodes()) {
-                Mailbox<Permit> mailbox = new Mailbox<>();
-                mailboxes.add(mailbox);
-                send(() -> deliver(node, mailbox));
+                Route route = new Route(new Mailbox<>(), new ConcurrentLinkedQueue<>());
+                routes.add(route);
+                send(Thread.ofVirtual(), () -> deliver(node, route));
             }
-            send(() -> issuePermits(mailboxes));
+            // Planning would keep a small gateway's only carrier from the heartbeats.
+            send(Thread.ofPlatform().daemon(), () -> issuePermits(routes));
         }
     }
 
-    private void issuePermits(List<Mailbox<Permit>> mailboxes) throws InterruptedException {
+    private void issuePermits(List<Route> routes) throws InterruptedException {
         try {
+            long fixed = RunSpec.lastFixedIteration(assignment.fromVersion());
             while (true) {
                 Grant grant = grants.take();
-                Permit permit = new Permit(assignment.run(), grant, leases.cover(grant.keep()));
-                mailboxes.forEach(mailbox -> mailbox.put(permit));
+                if (grant.upTo() > fixed) {
+                    long from = fixed + 1;
+                    newShares.apply(from).ifPresent(plan -> announce(from, plan, routes));
+                    fixed = grant.upTo();
+                }
+                Permit permit = new Permit(assignment.run(), grant, leases.cover(grant.keep()), List.of());
+                routes.forEach(route -> route.permits.put(permit));
             }
         } catch (RuntimeException e) {
             events.accept(new Event.NotCommitted(assignment.run().epoch(), e.getMessage()));
         }
     }
 
-    private void deliver(Peer node, Mailbox<Permit> mailbox) throws InterruptedException {
+    private static void announce(long from, Plan plan, List<Route> routes) {
+        Retiling retiling = new Retiling(from, plan.layout());
+        for (int place = 0; place < routes.size(); place++) {
+            routes.get(place)
+                    .changes
+                    .add(new Change(retiling, plan.estimate().nodes().get(place).memoryBytes()));
+        }
+    }
+
+    private void deliver(Peer node, Route route) throws InterruptedException {
         String reason = "has lost its share of the job";
         try {
             boolean willing = insist(node, Calls.START, packed);
             while (willing) {
-                willing = insist(node, Calls.PERMIT, mailbox.take());
+                Permit permit = route.permits.take();
+                List<Change> changes = Stream.generate(route.changes::poll)
+                        .takeWhile(Objects::nonNull)
+                        .toList();
+                willing =
+                        insist(node, Calls.PERMIT, new Permit(permit.run(), permit.grant(), permit.leases(), changes));
             }
         } catch (RemoteFailure e) {
             reason = "refuses its share of the job: " + e.getMessage();
@@ -91,8 +133,8 @@ final class Crew implements AutoCloseable {
         }
     }
 
-    private void send(Errand errand) {
-        threads.add(Thread.ofVirtual().name("courier-" + assignment.run()).start(() -> {
+    private void send(Thread.Builder kind, Errand errand) {
+        threads.add(kind.name("courier-" + assignment.run()).start(() -> {
             try {
                 errand.run();
             } catch (InterruptedException _) {

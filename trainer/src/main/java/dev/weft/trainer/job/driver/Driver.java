@@ -5,6 +5,8 @@ import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.rpc.Peer;
+import dev.weft.planner.Plan;
+import dev.weft.planner.layout.Machine;
 import dev.weft.planner.layout.Workload;
 import dev.weft.store.Store;
 import dev.weft.trainer.feed.FeedException;
@@ -49,12 +51,12 @@ final class Driver implements AutoCloseable {
     private static final Logger LOG = Logger.get(Driver.class);
     private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
-    /** Each new layout must pay better than the one before, up to this many times its cost, so noise is not chased. */
-    private static final int PATIENCE_MAX = 5;
+    /** If nodes keep seeming to lag, it is not their fault. */
+    private static final int EVICTIONS_MAX = 5;
 
     /** An epoch's means of acting. */
     private record Attempt(
-            RunId run, Footing footing, Seating seating, Leases leases, Crew crew, Committer committer) {}
+            RunId run, Footing footing, Observations observations, Leases leases, Crew crew, Committer committer) {}
 
     private final ClusterNode cluster;
     private final Store store;
@@ -68,9 +70,9 @@ final class Driver implements AutoCloseable {
     private final ExecutorService errands = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("job-driver").factory());
 
-    private Optional<Observations> observations = Optional.empty();
+    private Optional<Attempt> latest = Optional.empty();
     private Optional<Seating> rebalanced = Optional.empty();
-    private volatile int rebalancings;
+    private volatile int evictions;
     private Attempt outdated;
     private Attempt attempt;
     private volatile long epoch;
@@ -111,10 +113,7 @@ final class Driver implements AutoCloseable {
     /** Returns whether the report's epoch goes on. */
     synchronized boolean hear(Report report) {
         if (attempt != null && attempt.run.equals(report.run())) {
-            Attempt current = attempt;
-            report.profile()
-                    .flatMap(profile -> observations.orElseThrow().add(report.node(), profile))
-                    .ifPresent(finding -> errands.execute(() -> rebalance(current, finding)));
+            attempt.observations.add(report.node(), report.profile(), report.exertion());
         }
         handle(new Event.Reported(report));
         return attempt != null && attempt.run.equals(report.run());
@@ -125,7 +124,7 @@ final class Driver implements AutoCloseable {
     }
 
     synchronized List<NodeProfile> profiles() {
-        return observations.map(Observations::steady).orElse(List.of());
+        return latest.map(Attempt::observations).map(Observations::steady).orElse(List.of());
     }
 
     private void carryOut(Command command) {
@@ -195,11 +194,14 @@ final class Driver implements AutoCloseable {
         Assignment assignment =
                 new Assignment(run, self, model, seating.plan().layout(), seating.seats(), footing.from());
         Leases leases = new Leases(store, cluster.clock(), "TRAIN MODEL " + model.name());
+        Observations observations = new Observations(seating);
+        Balancer balancer = new Balancer(
+                model.program(), Layouts.geometryOf(model, job.terms().nodes()));
+        Crew crew = new Crew(cluster, assignment, leases, this::handle, from -> newShares(run, balancer, from));
         synchronized (this) {
             epoch = run.epoch();
-            observations = Optional.of(new Observations(seating));
-            attempt = new Attempt(
-                    run, footing, seating, leases, new Crew(cluster, assignment, leases, this::handle), committer);
+            attempt = new Attempt(run, footing, observations, leases, crew, committer);
+            latest = Optional.of(attempt);
         }
         LOG.info(
                 "Job %d of model '%s' opens epoch %d from version %d, as a %s layout; nodes: %d",
@@ -240,34 +242,57 @@ final class Driver implements AutoCloseable {
         if (layouts.isWorthChanging(
                 job,
                 current.footing.recipe().model(),
-                current.seating,
+                current.observations.seating(),
                 reconsider.trusted(),
                 speedsFor(current.footing.recipe().model()))) {
             handle(new Event.LayoutOutdated("more nodes are up"));
         }
     }
 
-    private void rebalance(Attempt current, Observations.Finding finding) {
-        speeds.learn(current.seating, finding.machines());
-        double secondsLeft = status().millisLeft().orElse(Long.MAX_VALUE) / 1e3;
-        Model model = current.footing.recipe().model();
-        List<Worker> workers = current.seating.workers();
-        if (rebalancings < PATIENCE_MAX
-                && Layouts.withoutLaggards(job, model, workers, speedsFor(model))
-                                .size()
-                        < workers.size()) {
-            replace(current, Optional.empty(), "a node is far slower than the rest");
-            return;
+    /** Follows the nodes' speeds: within the epoch if it can, and otherwise by asking for another. */
+    private Optional<Plan> newShares(RunId run, Balancer balancer, long from) {
+        Optional<Attempt> running = running(run).filter(_ -> balancer.isDue(now()));
+        Optional<List<Machine>> forecast = running.flatMap(current -> current.observations.forecast());
+        if (forecast.isEmpty() || evictLaggards(running.get())) {
+            return Optional.empty();
         }
-        Optional<Seating> better = Layouts.rebalance(
-                job, model, current.seating, finding, secondsLeft, Math.min(2 + rebalancings, PATIENCE_MAX));
-        better.ifPresent(seating -> replace(
-                current,
-                better,
-                "the slowest node takes %.2f s an iteration, and new shares promise %.2f s"
-                        .formatted(
-                                finding.slowestSeconds(),
-                                seating.plan().estimate().busiestSeconds())));
+        Attempt current = running.get();
+        Seating present = current.observations.seating();
+        double secondsLeft = status().millisLeft().orElse(Long.MAX_VALUE) / 1e3;
+        long started = now();
+        return balancer.propose(present, forecast.get(), layouts.bytesFree(job, present.workers()), secondsLeft, now())
+                .flatMap(proposal -> {
+                    if (!proposal.live()) {
+                        replace(current, Optional.of(proposal.seating()), proposal.reason());
+                        return Optional.empty();
+                    }
+                    LOG.info(
+                            "Job %d shifts its shares from iteration %d: %s; planned in %d ms",
+                            job.id(), from, proposal.reason(), now() - started);
+                    current.observations.retiled(proposal.seating());
+                    return Optional.of(proposal.seating().plan());
+                });
+    }
+
+    private synchronized Optional<Attempt> running(RunId run) {
+        return Optional.ofNullable(attempt).filter(current -> current.run.equals(run) && current != outdated);
+    }
+
+    private boolean evictLaggards(Attempt current) {
+        Map<String, Double> lasting = current.observations.lastingSpeeds();
+        List<Worker> workers = current.observations.seating().workers();
+        if (2 * lasting.size() <= workers.size()) {
+            return false;
+        }
+        speeds.learn(lasting);
+        Model model = current.footing.recipe().model();
+        if (evictions == EVICTIONS_MAX
+                || Layouts.withoutLaggards(job, model, workers, lasting).size() == workers.size()) {
+            return false;
+        }
+        evictions++;
+        replace(current, Optional.empty(), "a node is far slower than the rest");
+        return true;
     }
 
     /** @param next empty to lay out afresh */
@@ -275,7 +300,7 @@ final class Driver implements AutoCloseable {
         if (attempt == current && outdated != current) {
             outdated = current;
             rebalanced = next;
-            rebalancings++;
+
             handle(new Event.LayoutOutdated(reason));
         }
     }
@@ -296,7 +321,10 @@ final class Driver implements AutoCloseable {
         Attempt last = attempt;
         try {
             if (last != null) {
-                Calibration.learn(cluster.catalog().latest(), last.seating.costs(), profiles())
+                Calibration.learn(
+                                cluster.catalog().latest(),
+                                last.observations.seating().costs(),
+                                profiles())
                         .ifPresent(cluster.catalog()::commit);
             }
         } catch (ClusterException e) {

@@ -11,8 +11,6 @@ import dev.weft.planner.Plan;
 import dev.weft.planner.Planner;
 import dev.weft.planner.layout.Costs;
 import dev.weft.planner.layout.Geometry;
-import dev.weft.planner.layout.Layout;
-import dev.weft.planner.layout.Lineup;
 import dev.weft.planner.layout.Machine;
 import dev.weft.trainer.job.ledger.Job;
 import dev.weft.trainer.job.ledger.Jobs;
@@ -28,10 +26,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Shows the planner the cluster as a gateway knows it from heartbeats. */
@@ -40,12 +36,6 @@ public final class Layouts {
     private static final double FLOPS_GUESS = 50e9;
 
     private static final double GAIN_WORTH_A_CHANGE = 1.05;
-
-    /** A new layout costs a drained pipeline, a third of an iteration or so, and about this long to commit and to load. */
-    private static final double CHANGE_SECONDS = 3;
-
-    /** Speeds drift, so a layout is not expected to suit for longer than this. */
-    private static final double HORIZON_SECONDS = 600;
 
     private static final double LAGGARD = 0.3;
     private static final double SPARE = 0.75;
@@ -139,53 +129,11 @@ public final class Layouts {
                 .isPresent();
     }
 
-    /**
-     * The same nodes in the same places, with shares that suit the speeds they have shown, if that would win back its cost.
-     *
-     * @param patience how many times over it must do so
-     */
-    static Optional<Seating> rebalance(
-            Job job, Model model, Seating present, Observations.Finding finding, double secondsLeft, int patience) {
-        Layout layout = present.plan().layout();
-        Map<String, Double> speeds = new HashMap<>();
-        for (int place = 0; place < layout.nodeCount(); place++) {
-            speeds.put(
-                    present.workers().get(place).id(),
-                    finding.machines().get(layout.machines().get(place)).flops());
-        }
-        Set<Worker> staying = Set.copyOf(
-                layout.replicas() > 1 ? present.workers() : withoutSpares(job, model, present.workers(), speeds));
-        List<Integer> places = IntStream.range(0, layout.nodeCount())
-                .filter(place -> staying.contains(present.workers().get(place)))
-                .boxed()
-                .toList();
-        Plan plan;
-        try {
-            plan = Planner.rebalance(
-                    model.program(),
-                    geometryOf(model, job.terms().nodes()),
-                    finding.machines(),
-                    present.costs(),
-                    new Lineup(
-                            layout.strategy(),
-                            layout.replicas(),
-                            places.stream().map(layout.machines()::get).toList()));
-        } catch (ModelTooLargeException _) {
-            return Optional.empty();
-        }
-        double gain = finding.slowestSeconds() / plan.estimate().busiestSeconds();
-        double cost = CHANGE_SECONDS + finding.slowestSeconds() / 3;
-        if (gain < GAIN_WORTH_A_CHANGE || (1 - 1 / gain) * Math.min(secondsLeft, HORIZON_SECONDS) < patience * cost) {
-            return Optional.empty();
-        }
-        List<Seat> seats = IntStream.range(0, places.size())
-                .mapToObj(index -> new Seat(
-                        present.seats().get(places.get(index)).node(),
-                        plan.estimate().nodes().get(index).memoryBytes()))
-                .toList();
-        List<Worker> workers = places.stream().map(present.workers()::get).toList();
-        return Optional.of(
-                new Seating(plan, finding.machines(), present.costs(), workers, seats, present.stateBytes()));
+    /** What each of a job's nodes can spare for it now, in the order of their places. */
+    List<Long> bytesFree(Job job, List<Worker> workers) {
+        Map<Worker, Long> free = new HashMap<>();
+        candidates().forEach(candidate -> free.put(candidate.worker, candidate.capacity.bytesFreeFor(job.id())));
+        return workers.stream().map(worker -> free.getOrDefault(worker, 0L)).toList();
     }
 
     /**

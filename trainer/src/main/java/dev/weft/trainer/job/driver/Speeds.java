@@ -4,11 +4,9 @@ import com.google.common.collect.Maps;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.rpc.RpcException;
-import dev.weft.planner.layout.Machine;
 import dev.weft.trainer.job.protocol.Calls;
-import dev.weft.trainer.job.steering.Worker;
 import java.time.Duration;
-import java.util.List;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -49,16 +47,11 @@ final class Speeds {
                 > 1;
     }
 
-    void learn(Seating seating, List<Machine> shown) {
-        // Those that were left out keep their reading, so that they stay out.
-        Map<String, Double> learned = new ConcurrentHashMap<>(byNode);
-        List<Worker> workers = seating.workers();
-        for (int place = 0; place < workers.size(); place++) {
-            learned.put(
-                    workers.get(place).id(),
-                    shown.get(seating.plan().layout().machines().get(place)).flops());
-        }
-        byNode = learned;
+    /** Those that were left out keep their reading, so that they stay out. */
+    void learn(Map<String, Double> shown) {
+        Map<String, Double> learned = new HashMap<>(byNode);
+        learned.putAll(shown);
+        byNode = Map.copyOf(learned);
     }
 
     /** One reading is partly luck. Good luck does not last, and believing in bad luck costs little. */

@@ -1,7 +1,16 @@
 package dev.weft.trainer.job.protocol;
 
 import dev.weft.store.Lease;
+import dev.weft.trainer.exec.Retiling;
+import java.util.List;
 import java.util.Map;
 
-/** A grant, and the lease under which to write each version that it keeps. */
-public record Permit(RunId run, Grant grant, Map<Long, Lease> leases) {}
+/**
+ * A grant, and the lease under which to write each version that it keeps.
+ *
+ * @param changes those that the node has not acknowledged yet
+ */
+public record Permit(RunId run, Grant grant, Map<Long, Lease> leases, List<Change> changes) {
+    /** @param memoryBytes what the planner expects this node to need from then on */
+    public record Change(Retiling retiling, long memoryBytes) {}
+}

@@ -1,5 +1,6 @@
 package dev.weft.trainer.job.protocol;
 
+import dev.weft.trainer.exec.Exertion;
 import dev.weft.trainer.exec.Profile;
 import dev.weft.trainer.version.Loss;
 import dev.weft.trainer.version.Part;
@@ -18,7 +19,8 @@ public record Report(
         List<Loss> losses,
         List<Saved> saved,
         Optional<Failure> failure,
-        Optional<Profile> profile) {
+        Optional<Profile> profile,
+        Exertion exertion) {
     public Report {
         losses = List.copyOf(losses);
         saved = List.copyOf(saved);

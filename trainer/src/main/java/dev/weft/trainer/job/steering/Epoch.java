@@ -78,7 +78,7 @@ final class Epoch {
         this.goal = opening.restoring().isPresent()
                 ? new Goal(opening.restoring().getAsLong(), Goal.NONE, Goal.NONE)
                 : goal;
-        this.pace = new Pace(opening.from(), this.goal, opening.bytesPerNode(), now);
+        this.pace = new Pace(opening.from(), this.goal, opening.bytesPerNode(), opening.iterationMillis(), now);
         this.supply = new Supply(opening.from());
         // If the nodes were merely slow, or faults come faster than commits, the same again would never get anywhere.
         this.patience = 1 << Math.min(failuresBefore, PATIENCE_DOUBLINGS_MAX);

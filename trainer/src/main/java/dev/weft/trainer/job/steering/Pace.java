@@ -10,6 +10,10 @@ final class Pace {
     private static final int ITERATIONS_AHEAD_MAX = 20_000;
     private static final long ITERATIONS_FORESEEN = 1_000_000_000;
     private static final long TIME_AHEAD = 1_000;
+
+    /** An iteration this long is granted only when the one before it is half over, since the grant fixes its shares. */
+    private static final long LONG_ITERATION = 5_000;
+
     private static final double SPEED_MEMORY = 3_000;
     private static final double SAMPLING_MARGIN = 1.25;
     private static final double PLAN_ERROR = 2;
@@ -30,6 +34,7 @@ final class Pace {
     private final long validateEvery;
     private final long deadline;
     private final int uncommittedMax;
+    private final long plannedMillis;
     private final NavigableSet<Long> uncommitted = new TreeSet<>();
 
     private long end;
@@ -39,12 +44,15 @@ final class Pace {
     private long committedAt;
     private long commitCost;
     private long finishedAt = -1;
+    private long begunAt;
+    private double earlierMillis;
     private double recentMillis;
     private double recentIterations;
     private double iterationMillis;
     private boolean commitAtOnce;
 
-    Pace(long from, Goal goal, long bytesPerNode, long now) {
+    Pace(long from, Goal goal, long bytesPerNode, long plannedMillis, long now) {
+        this.plannedMillis = plannedMillis;
         this.end = goal.version();
         this.deadline = goal.deadline();
         this.commitEvery = goal.commitEvery();
@@ -61,8 +69,9 @@ final class Pace {
     /** Grants what can be granted now, but nothing after {@code fed}. Returns whether that was anything. */
     boolean advance(long fed, long now) {
         long before = granted;
-        while (granted < Math.min(end, Math.min(fed, finished + iterationsAhead()))) {
+        while (granted < Math.min(end, Math.min(fed, finished + iterationsAhead(now)))) {
             long next = granted + 1;
+            begunAt = granted == finished ? now : begunAt;
             if (next > 0 && expectedEndOf(next, now) >= deadline) {
                 end = next;
             }
@@ -108,10 +117,12 @@ final class Pace {
             double remembered = Math.exp(-(now - finishedAt) / SPEED_MEMORY);
             recentMillis = recentMillis * remembered + (now - finishedAt);
             recentIterations = recentIterations * remembered + (iteration - finished);
+            earlierMillis = iterationMillis;
             iterationMillis = Math.max(1, recentMillis) / recentIterations;
         }
         finished = iteration;
         finishedAt = iteration > 0 ? now : -1;
+        begunAt = now;
     }
 
     void committed(long version, long cost, long now) {
@@ -140,10 +151,17 @@ final class Pace {
     }
 
     private long expectedEndOf(long iteration, long now) {
-        return now + (long) ((iteration - finished) * iterationMillis);
+        double each = iterationMillis == 0 && plannedMillis >= LONG_ITERATION ? plannedMillis : iterationMillis;
+        long begun = each < LONG_ITERATION ? now : Math.max(begunAt, now - (long) each);
+        return begun + (long) ((iteration - finished) * each);
     }
 
-    private long iterationsAhead() {
+    private long iterationsAhead(long now) {
+        // One long iteration may have been a stall.
+        double expected = earlierMillis > 0 ? Math.min(earlierMillis, iterationMillis) : plannedMillis;
+        if (finished >= 0 && expected >= LONG_ITERATION && (granted == finished || now < begunAt + expected / 2)) {
+            return 1;
+        }
         return iterationMillis == 0
                 ? ITERATIONS_AHEAD_MIN
                 : Math.clamp(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.rpc.Peer;
 import dev.weft.testkit.MemoryCluster;
+import dev.weft.trainer.exec.Exertion;
 import dev.weft.trainer.exec.Profile;
 import dev.weft.trainer.job.protocol.Assignment;
 import dev.weft.trainer.job.protocol.Calls;
@@ -31,7 +32,8 @@ class ReporterTest {
             Thread reporting = Thread.ofPlatform().start(() -> {
                 try {
                     reporter.reportWhileWanted(
-                            () -> new Profile(1, 1, 1, Map.of(), 1, Map.of(), 0, 0, Profile.Spills.NONE, 0));
+                            () -> new Profile(1, 1, 1, Map.of(), 1, Map.of(), 0, 0, Profile.Spills.NONE, 0),
+                            () -> Exertion.NONE);
                 } catch (InterruptedException _) {
                     // The test is over.
                 }

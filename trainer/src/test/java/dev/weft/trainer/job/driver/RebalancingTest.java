@@ -9,16 +9,17 @@ import dev.weft.planner.cost.NodeLoad;
 import dev.weft.store.FileId;
 import dev.weft.store.FileRef;
 import dev.weft.testkit.MemoryCluster;
-import dev.weft.trainer.exec.Activity;
-import dev.weft.trainer.exec.Profile;
+import dev.weft.trainer.exec.Exertion;
 import dev.weft.trainer.feed.SourceQuery;
-import dev.weft.trainer.job.driver.Observations.Finding;
+import dev.weft.trainer.job.driver.Balancer.Proposal;
 import dev.weft.trainer.job.ledger.Job;
 import dev.weft.trainer.job.protocol.Capacity;
 import dev.weft.trainer.job.steering.Worker;
 import dev.weft.trainer.model.Definition;
 import dev.weft.trainer.model.Model;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +28,7 @@ import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** From the nodes' profiles to new shares, with the real planner. Of six equal nodes, one is made to run slowly. */
+/** From the nodes' reports to new shares, with the real planner. Of six equal nodes, one is made to run slowly. */
 final class RebalancingTest {
     private static final int NODES = 6;
     private static final int SLOW = 2;
@@ -60,76 +61,94 @@ final class RebalancingTest {
     private final Speeds speeds = new Speeds(nodes.getFirst());
 
     @Test
-    void aNodeAtHalfSpeedGetsAboutHalfTheShareAfterTwoWindows() {
+    void aNodeAtHalfSpeedGetsAboutHalfTheShareWithinAnIteration() {
         Run run = new Run();
-        assertThat(run.window(2)).isEmpty();
-        Finding finding = run.window(2).orElseThrow();
+        run.iterate(3, 1);
+        run.iterate(1, 2);
+        Proposal better = run.propose(HOUR).orElseThrow();
 
-        Seating better = run.rebalance(finding, HOUR).orElseThrow();
-        assertThat(better.workers()).isEqualTo(run.seating.workers());
+        assertThat(better.live()).isTrue();
+        assertThat(better.seating().workers()).isEqualTo(run.seating.workers());
         assertThat(relativeShare(run.seating)).isCloseTo(1, within(0.1));
-        assertThat(relativeShare(better)).isCloseTo(0.5, within(0.12));
-        assertThat(run.learnedSpeed(finding)).isCloseTo(0.5, within(0.02));
+        assertThat(relativeShare(better.seating())).isCloseTo(0.5, within(0.12));
+    }
+
+    @Test
+    void sharesThatSuitStayAsTheyAre() {
+        Run run = new Run();
+        run.iterate(3, 2);
+        run.adopt(run.propose(HOUR).orElseThrow());
+        run.iterate(3, 2);
+        assertThat(run.propose(HOUR)).isEmpty();
+    }
+
+    @Test
+    void aNodeThatRecoversGetsItsShareBack() {
+        Run run = new Run();
+        run.iterate(3, 2);
+        run.adopt(run.propose(HOUR).orElseThrow());
+        run.iterate(5, 1);
+        assertThat(relativeShare(run.propose(HOUR).orElseThrow().seating())).isCloseTo(1, within(0.12));
     }
 
     @Test
     void aJobThatIsNearlyOverKeepsItsShares() {
         Run run = new Run();
-        assertThat(run.rebalance(run.windows(2, 2), 5)).isEmpty();
+        run.iterate(2, 2);
+        assertThat(run.propose(0.5)).isEmpty();
     }
 
     @Test
     void nodesThatKeepToThePlanKeepTheirShares() {
         Run run = new Run();
-        assertThat(run.rebalance(run.windows(3, 1), HOUR)).isEmpty();
+        run.iterate(3, 1);
+        assertThat(run.propose(HOUR)).isEmpty();
     }
 
     @Test
-    void oneBurstInASettledRunChangesNothing() {
+    void withoutRoomToMoveTilesItTakesANewEpoch() {
         Run run = new Run();
-        run.windows(4, 1);
-        for (double slowdown : new double[] {4, 1, 1}) {
-            Finding finding = run.window(slowdown).orElseThrow();
-            assertThat(run.rebalance(finding, HOUR)).isEmpty();
-            assertThat(run.learnedSpeed(finding)).isCloseTo(1, within(0.02));
-        }
+        run.iterate(2, 2);
+        long needed =
+                run.propose(HOUR).orElseThrow().seating().plan().estimate().maxMemoryBytes();
+
+        assertThat(run.propose(HOUR, needed).orElseThrow().live()).isFalse();
+        assertThat(run.propose(HOUR, needed / 2)).isEmpty();
     }
 
     @Test
-    void anEarlyBurstMakesNoLaggardAndIsSoonForgotten() {
+    void aBurstMakesNoLaggard() {
         Run run = new Run();
-        run.window(1);
-        run.learnedSpeed(run.windows(1, 4));
-        assertThat(Layouts.withoutLaggards(JOB, MODEL, run.seating.workers(), speeds.of(0)))
+        run.iterate(3, 1);
+        run.iterate(1, 4);
+        assertThat(Layouts.withoutLaggards(JOB, MODEL, run.seating.workers(), run.observations.lastingSpeeds()))
                 .hasSize(NODES);
-        assertThat(run.learnedSpeed(run.windows(3, 1))).isCloseTo(1, within(0.02));
     }
 
     @Test
-    void twoSlowWindowsOutweighALongGoodRecord() {
+    void goodNewsIsBelievedOnlyAsItLasts() {
         Run run = new Run();
-        run.windows(12, 1);
-        Finding finding = run.windows(2, 2);
-        assertThat(run.learnedSpeed(finding)).isCloseTo(0.5, within(0.02));
-        assertThat(run.rebalance(finding, HOUR)).isPresent();
-    }
-
-    @Test
-    void aNodeCountsAsFastOnlyAfterTwelveWindows() {
-        Run run = new Run();
-        assertThat(run.learnedSpeed(run.windows(11, 0.5))).isCloseTo(1, within(0.02));
-        assertThat(run.learnedSpeed(run.windows(1, 0.5))).isCloseTo(2, within(0.04));
+        run.iterate(5, 1);
+        run.iterate(1, 0.5);
+        int machine = run.seating.plan().layout().machines().get(SLOW);
+        assertThat(run.observations.forecast().orElseThrow().get(machine).flops() / FLOPS)
+                .isStrictlyBetween(1.0, 1.4);
+        run.iterate(5, 0.5);
+        assertThat(run.observations.forecast().orElseThrow().get(machine).flops() / FLOPS)
+                .isCloseTo(2, within(0.1));
     }
 
     @Test
     void aLaggardIsLeftOutAndStaysOut() {
         Run run = new Run();
         Worker laggard = run.seating.workers().get(SLOW);
-        run.learnedSpeed(run.windows(2, 5));
+        run.iterate(3, 5);
+        speeds.learn(run.observations.lastingSpeeds());
 
         Run next = new Run();
         assertThat(next.seating.workers()).hasSize(NODES - 1).doesNotContain(laggard);
-        next.learnedSpeed(next.windows(2, 1));
+        next.iterate(3, 1);
+        speeds.learn(next.observations.lastingSpeeds());
         assertThat(seat(AMPLE_BYTES, speeds.of(0)).workers()).doesNotContain(laggard);
     }
 
@@ -152,7 +171,8 @@ final class RebalancingTest {
     void aLaggardIsSeatedIfItIsNeededToMakeUpTheNodesAskedFor() {
         Run run = new Run();
         Worker laggard = run.seating.workers().get(SLOW);
-        run.learnedSpeed(run.windows(2, 5));
+        run.iterate(3, 5);
+        speeds.learn(run.observations.lastingSpeeds());
 
         assertThat(layouts.seat(jobOn(NODES), MODEL, layouts.workers(), List.of(), speeds.of(0))
                         .workers())
@@ -181,12 +201,8 @@ final class RebalancingTest {
 
     /** The slow node's arithmetic, as a multiple of the others' mean. */
     private static double relativeShare(Seating seating) {
-        double[] flops = IntStream.range(0, NODES)
-                .mapToDouble(
-                        place -> seating.plan().estimate().nodes().get(place).arithmeticSeconds()
-                                * seating.machines()
-                                        .get(seating.plan().layout().machines().get(place))
-                                        .flops())
+        double[] flops = seating.plan().estimate().nodes().stream()
+                .mapToDouble(NodeLoad::flops)
                 .toArray();
         double others = IntStream.range(0, NODES)
                 .filter(place -> place != SLOW)
@@ -198,56 +214,58 @@ final class RebalancingTest {
 
     /** An epoch in which every node takes just the time that was planned, but for the slow one. */
     private final class Run {
-        private static final int WINDOW_ITERATIONS = 10;
+        private static final int REPORTS_PER_ITERATION = 5;
 
-        private final Seating seating = seat(AMPLE_BYTES, speeds.of(0));
+        private Seating seating = seat(AMPLE_BYTES, speeds.of(0));
         private final Observations observations = new Observations(seating);
-        private final List<NodeLoad> loads = seating.plan().estimate().nodes();
-        private final double[] computing = new double[loads.size()];
-        private final double[] waiting = new double[loads.size()];
-        private double elapsed;
-        private long iterations;
+        private final Balancer balancer = new Balancer(MODEL.program(), Layouts.geometryOf(MODEL, 0));
+        private final List<Exertion> totals =
+                new ArrayList<>(Collections.nCopies(seating.workers().size(), Exertion.NONE));
 
-        Run() {
-            // The warm-up is slow, and must not count.
-            window(10);
-        }
-
-        Finding windows(int count, double slowdown) {
-            IntStream.range(1, count).forEach(_ -> window(slowdown));
-            return window(slowdown).orElseThrow();
-        }
-
-        Optional<Finding> window(double slowdown) {
-            double[] factors = IntStream.range(0, loads.size())
-                    .mapToDouble(place -> WINDOW_ITERATIONS * (place == SLOW ? slowdown : 1))
+        void iterate(int iterations, double slowdown) {
+            List<NodeLoad> loads = seating.plan().estimate().nodes();
+            double[] needed = IntStream.range(0, loads.size())
+                    .mapToDouble(place -> loads.get(place).busySeconds()
+                            * seating.machine(place).flops()
+                            / FLOPS
+                            * (place == SLOW ? slowdown : 1))
                     .toArray();
-            double seconds = IntStream.range(0, loads.size())
-                    .mapToDouble(place -> factors[place] * loads.get(place).busySeconds())
-                    .max()
-                    .orElseThrow();
-            elapsed += seconds;
-            iterations += WINDOW_ITERATIONS;
-            Optional<Finding> finding = Optional.empty();
-            for (int place = 0; place < loads.size(); place++) {
-                computing[place] += factors[place] * loads.get(place).computeSeconds();
-                waiting[place] += seconds - factors[place] * loads.get(place).busySeconds();
-                var spent = Map.of(Activity.PRODUCTS, computing[place], Activity.WAITING, waiting[place]);
-                finding = observations.add(
-                        seating.workers().get(place).id(),
-                        new Profile(elapsed, 1, iterations, spent, 0, Map.of(), 0, 0, Profile.Spills.NONE, 0));
+            double seconds = Arrays.stream(needed).max().orElseThrow();
+            for (int report = 0; report < iterations * REPORTS_PER_ITERATION; report++) {
+                for (int place = 0; place < loads.size(); place++) {
+                    NodeLoad load = loads.get(place);
+                    // Links that work while a node waits do not count towards its busy time.
+                    double links = needed[place] * load.networkSeconds() / load.busySeconds();
+                    double busy = (needed[place] - links) / (1 - links / seconds);
+                    Exertion before = totals.get(place);
+                    totals.set(
+                            place,
+                            new Exertion(
+                                    before.elapsedSeconds() + seconds / REPORTS_PER_ITERATION,
+                                    before.busySeconds() + busy / REPORTS_PER_ITERATION,
+                                    before.flops() + load.flops() / REPORTS_PER_ITERATION,
+                                    before.bytesMoved() + load.bytesMoved() / REPORTS_PER_ITERATION));
+                    observations.add(seating.workers().get(place).id(), Optional.empty(), totals.get(place));
+                }
             }
-            return finding;
         }
 
-        Optional<Seating> rebalance(Finding finding, double secondsLeft) {
-            return Layouts.rebalance(JOB, MODEL, seating, finding, secondsLeft, 2);
+        Optional<Proposal> propose(double secondsLeft) {
+            return propose(secondsLeft, AMPLE_BYTES);
         }
 
-        /** What later epochs will assume of the slow node, as a multiple of its first reading. */
-        double learnedSpeed(Finding finding) {
-            speeds.learn(seating, finding.machines());
-            return speeds.of(0).get(seating.workers().get(SLOW).id()) / FLOPS;
+        Optional<Proposal> propose(double secondsLeft, long bytesFree) {
+            return balancer.propose(
+                    seating,
+                    observations.forecast().orElseThrow(),
+                    Collections.nCopies(totals.size(), bytesFree),
+                    secondsLeft,
+                    0);
+        }
+
+        void adopt(Proposal proposal) {
+            seating = proposal.seating();
+            observations.retiled(seating);
         }
     }
 }

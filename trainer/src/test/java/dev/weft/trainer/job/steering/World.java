@@ -2,6 +2,7 @@ package dev.weft.trainer.job.steering;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.trainer.exec.Exertion;
 import dev.weft.trainer.feed.Spool;
 import dev.weft.trainer.job.protocol.Failure;
 import dev.weft.trainer.job.protocol.Grant;
@@ -193,8 +194,8 @@ final class World {
     private Event report(Worker node, List<Loss> losses, List<Report.Saved> saved, Optional<Failure> failure) {
         // A node's reports are in order, so one that only keeps in touch must not overtake one with news.
         long finished = saved.isEmpty() && losses.isEmpty() && node.equals(crew.getFirst()) ? -1 : iteration;
-        return new Event.Reported(
-                new Report(new RunId(1, epoch), node.id(), finished, losses, saved, failure, Optional.empty()));
+        return new Event.Reported(new Report(
+                new RunId(1, epoch), node.id(), finished, losses, saved, failure, Optional.empty(), Exertion.NONE));
     }
 
     private boolean isWell(Worker node) {

@@ -6,9 +6,11 @@ import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Rect;
 import dev.weft.trainer.exec.Activity;
 import dev.weft.trainer.exec.Engine;
+import dev.weft.trainer.exec.Exertion;
 import dev.weft.trainer.exec.FrozenVersion;
 import dev.weft.trainer.exec.Host;
 import dev.weft.trainer.exec.Profile;
+import dev.weft.trainer.exec.Retiling;
 import dev.weft.trainer.exec.RunSpec;
 import dev.weft.trainer.simulation.time.Scheduler;
 import java.io.IOException;
@@ -60,6 +62,16 @@ final class ToyEngine implements Engine {
             this.gang = world.gangs.computeIfAbsent(spec.id(), _ -> new Gang(spec));
             gang.members[spec.self()] = this;
             thread = world.scheduler.spawn(boot.life, this::run);
+        }
+
+        @Override
+        public void retile(Retiling retiling) {
+            throw new AssertionError("These nodes show no speeds to follow");
+        }
+
+        @Override
+        public Exertion exertion() {
+            return Exertion.NONE;
         }
 
         private void run() {
