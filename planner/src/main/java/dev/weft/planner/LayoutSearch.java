@@ -112,6 +112,12 @@ final class LayoutSearch {
         return trials.isEmpty() ? Optional.empty() : Optional.of(refine(trials));
     }
 
+    boolean fitsAtOnce() {
+        return arrangements().stream()
+                .filter(arrangement -> mayFit(arrangement, 2 * workload.stateBytes()))
+                .anyMatch(arrangement -> effort < EFFORT_MAX / 2 && fits(attempt(arrangement, speeds(arrangement), Means.NONE).plan()));
+    }
+
     /** Whether the fastest arrangement did not fit as it was. */
     boolean wasShort() {
         return wasShort;
@@ -306,9 +312,10 @@ final class LayoutSearch {
             if (shares.length == 1 || estimate.busiestSeconds() < 1.01 * estimate.meanSeconds()) {
                 break;
             }
+            double meanSeconds = estimate.meanSeconds();
             int lastReplica = estimate.nodes().size() - shares.length;
             for (int part = 0; part < shares.length; part++) {
-                double ratio = estimate.meanSeconds()
+                double ratio = meanSeconds
                         / Math.max(
                                 1e-9, estimate.nodes().get(lastReplica + part).busySeconds());
                 if (wasShort && !hasEqualBudgets) {

@@ -31,7 +31,27 @@ public final class Planner {
      * @throws ModelTooLargeException if no layout fits in their memory
      */
     public static Plan plan(Program program, Geometry geometry, List<Machine> machines, Costs costs) {
-        return search(program, geometry, machines, costs, Optional.empty());
+        return plan(program, steadyIteration(program), geometry, machines, costs);
+    }
+
+    /** For a caller that has the program's {@link #steadyIteration} already. */
+    public static Plan plan(Program program, List<Frame> iteration, Geometry geometry, List<Machine> machines, Costs costs) {
+        return search(program, iteration, geometry, machines, costs, Optional.empty());
+    }
+
+    /**
+     * Much quicker than planning, since the first layout that fits will do.
+     *
+     * @throws ModelTooLargeException if {@link #plan} would
+     */
+    public static void requireFit(Program program, Geometry geometry, List<Machine> machines, Costs costs) {
+        refuseAbsurdSizes(program, machines);
+        Workload workload = Workload.of(program.step(program.steadyFrom()));
+        List<Frame> iteration = steadyIteration(program);
+        List<Integer> all = IntStream.range(0, machines.size()).boxed().toList();
+        if (!new LayoutSearch(workload, iteration, geometry, machines, all, costs, Optional.empty()).fitsAtOnce()) {
+            plan(program, iteration, geometry, machines, costs);
+        }
     }
 
     /**
@@ -42,7 +62,7 @@ public final class Planner {
      */
     public static Plan rebalance(
             Program program, Geometry geometry, List<Machine> machines, Costs costs, Lineup lineup) {
-        return search(program, geometry, machines, costs, Optional.of(lineup));
+        return search(program, steadyIteration(program), geometry, machines, costs, Optional.of(lineup));
     }
 
     /** What a layout would cost that gives up nothing for the sake of memory. */
@@ -53,10 +73,9 @@ public final class Planner {
     }
 
     private static Plan search(
-            Program program, Geometry geometry, List<Machine> machines, Costs costs, Optional<Lineup> previous) {
+            Program program, List<Frame> iteration, Geometry geometry, List<Machine> machines, Costs costs, Optional<Lineup> previous) {
         refuseAbsurdSizes(program, machines);
         Workload workload = Workload.of(program.step(program.steadyFrom()));
-        List<Frame> iteration = steadyIteration(program);
         List<Integer> all = IntStream.range(0, machines.size()).boxed().toList();
         LayoutSearch search = new LayoutSearch(workload, iteration, geometry, machines, all, costs, previous);
         Optional<Plan> best = search.best();

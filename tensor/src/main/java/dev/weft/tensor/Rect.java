@@ -40,6 +40,16 @@ public record Rect(Span rows, Span cols) {
     }
 
     @Override
+    public boolean equals(Object other) {
+        return other instanceof Rect rect && rows.equals(rect.rows) && cols.equals(rect.cols);
+    }
+
+    @Override
+    public int hashCode() {
+        return 31 * rows.hashCode() + cols.hashCode();
+    }
+
+    @Override
     public String toString() {
         return "[" + rows + ", " + cols + "]";
     }

@@ -38,6 +38,18 @@ public record Span(int from, int to) {
         return new Span(from + by, to + by);
     }
 
+    // Written out, as in Rect: a record's own go through method handles, which are slow until compiled, and planning
+    // is over by then. Borders are multiples of a power of two, so the hash must also mix them.
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof Span span && from == span.from && to == span.to;
+    }
+
+    @Override
+    public int hashCode() {
+        return (int) (((long) from << Integer.SIZE | to) * 0x9E3779B97F4A7C15L >>> Integer.SIZE);
+    }
+
     @Override
     public String toString() {
         return from + ".." + to;

@@ -52,12 +52,12 @@ public record Explanation(
             Geometry geometry,
             List<Machine> machines,
             Costs costs) {
-        return of(Planner.plan(program, geometry, machines, costs), program, firstIteration, iterations, machines);
+        List<Frame> steady = Planner.steadyIteration(program);
+        return of(Planner.plan(program, steady, geometry, machines, costs), program, steady, firstIteration, iterations, machines);
     }
 
-    public static Explanation of(
-            Plan plan, Program program, long firstIteration, long iterations, List<Machine> machines) {
-        List<Frame> steady = Planner.steadyIteration(program);
+    private static Explanation of(
+            Plan plan, Program program, List<Frame> steady, long firstIteration, long iterations, List<Machine> machines) {
         Scheduler scheduler = new Scheduler(plan.layout(), steady, _ -> true);
         if (firstIteration > 0) {
             scheduler.resume(program, firstIteration - 1);

@@ -8,4 +8,15 @@ public record Tile(Rect rect, int node) {
     public static Rect hull(List<Tile> tiles) {
         return tiles.stream().map(Tile::rect).reduce(Rect::hull).orElseThrow();
     }
+
+    // Written out for speed, as Rect's are.
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof Tile tile && node == tile.node && rect.equals(tile.rect);
+    }
+
+    @Override
+    public int hashCode() {
+        return 31 * rect.hashCode() + node;
+    }
 }

@@ -23,8 +23,12 @@ final class Demands {
     }
 
     boolean covers(int operator, Rect rect, int node) {
-        return of(operator).stream()
-                .anyMatch(tile -> tile.node() == node && tile.rect().contains(rect));
+        for (Tile tile : of(operator)) {
+            if (tile.node() == node && tile.rect().contains(rect)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** For an operator that each node computes for itself: what to compute so that nothing is computed twice. */

@@ -76,10 +76,11 @@ final class Lowering {
         for (int id = operators.size() - 1; id >= 0; id--) {
             Operator operator = operators.get(id);
             boxes.put(id, placement.isFree(id) ? demands.asBoxes(id) : placement.boxes(id));
+            List<Integer> inputs = operator.inputs();
             for (Box box : boxes.get(id)) {
                 List<Rect> operands = Operands.of(operator, box, operators);
                 for (int input = 0; input < operands.size(); input++) {
-                    demands.add(operator.inputs().get(input), operands.get(input), box.node());
+                    demands.add(inputs.get(input), operands.get(input), box.node());
                 }
             }
         }
@@ -95,6 +96,9 @@ final class Lowering {
     private void lower(int id) {
         tasks.enter(origins.of(id));
         overwritable(id).ifPresent(input -> values[id] = values[input]);
+        if (!concerns(id)) {
+            return;
+        }
         List<Box> chained = boxes.get(id).stream()
                 .sorted(Comparator.comparingInt(box -> box.inner().from()))
                 .toList();
@@ -113,12 +117,20 @@ final class Lowering {
         }
         if (!placement.isFree(id)) {
             for (Link link : linksByEnd.get(end)) {
-                for (Rect piece : link.pieces()) {
-                    View view = new View(link.value(), piece, shape(id).batched());
-                    tasks.deliver(view, link.box().node(), demands.of(id), isSparse(id));
-                }
+                View view = new View(link.value(), link.box().result(), shape(id).batched());
+                tasks.deliver(view, link.pieces(), link.box().node(), demands.of(id), isSparse(id));
             }
         }
+    }
+
+    /** Most operators are other nodes' business. */
+    private boolean concerns(int id) {
+        for (Box box : boxes.get(id)) {
+            if (tasks.wants(box.node())) {
+                return true;
+            }
+        }
+        return demands.of(id).stream().anyMatch(tile -> tasks.wants(tile.node()));
     }
 
     /** Short pieces let the next node of a chain start early, and keep urgent tasks from waiting behind long ones. */

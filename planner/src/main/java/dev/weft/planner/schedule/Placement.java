@@ -31,6 +31,7 @@ final class Placement {
     private final List<List<Integer>> consumers = new ArrayList<>();
     private final Map<Integer, List<Tile>> kinTiles = new HashMap<>();
     private final Map<Integer, List<Box>> boxes = new HashMap<>();
+    private final Map<Integer, List<Tile>> finished = new HashMap<>();
 
     /** @param imports where earlier frames left each slot */
     Placement(Frame frame, Layout layout, Homes homes, Map<Slot, List<Tile>> imports) {
@@ -76,12 +77,21 @@ final class Placement {
         if (free[id]) {
             return kinTiles(id);
         }
-        List<Box> parts = boxes(id);
-        int end = parts.stream().mapToInt(box -> box.inner().to()).max().orElseThrow();
-        return parts.stream()
-                .filter(box -> box.inner().to() == end)
-                .map(box -> new Tile(box.result(), box.node()))
-                .toList();
+        return finished.computeIfAbsent(id, _ -> chainEnds(boxes(id)));
+    }
+
+    private static List<Tile> chainEnds(List<Box> parts) {
+        int end = 0;
+        for (Box box : parts) {
+            end = Math.max(end, box.inner().to());
+        }
+        List<Tile> ends = new ArrayList<>();
+        for (Box box : parts) {
+            if (box.inner().to() == end) {
+                ends.add(new Tile(box.result(), box.node()));
+            }
+        }
+        return List.copyOf(ends);
     }
 
     private void survey(int id) {

@@ -1,5 +1,7 @@
 package dev.weft.planner.schedule;
 
+import dev.weft.planner.layout.Tile;
+import java.util.function.Function;
 import dev.weft.tensor.Rect;
 import dev.weft.tensor.Span;
 import java.util.ArrayList;
@@ -24,16 +26,22 @@ final class Rects {
         return pieces;
     }
 
-    /** Cuts a span wherever one of the others begins or ends. */
-    static List<Span> cut(Span span, List<Span> others) {
-        TreeSet<Integer> borders = new TreeSet<>(List.of(span.to()));
-        for (Span other : others) {
-            borders.add(other.from());
-            borders.add(other.to());
+    /** Cuts a span wherever a side of one of the tiles, which all overlap it, begins or ends. */
+    static List<Span> cut(Span span, List<Tile> tiles, Function<Rect, Span> side) {
+        TreeSet<Integer> borders = new TreeSet<>();
+        borders.add(span.to());
+        for (Tile tile : tiles) {
+            Span other = side.apply(tile.rect());
+            if (other.from() > span.from()) {
+                borders.add(other.from());
+            }
+            if (other.to() < span.to()) {
+                borders.add(other.to());
+            }
         }
         List<Span> parts = new ArrayList<>();
         int from = span.from();
-        for (int to : borders.subSet(span.from(), false, span.to(), true)) {
+        for (int to : borders) {
             parts.add(new Span(from, to));
             from = to;
         }

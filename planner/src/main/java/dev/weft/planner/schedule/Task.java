@@ -36,16 +36,22 @@ public record Task(Work work, int node, Origin origin, Pace pace, List<View> rea
     /** The rows of the batch that this task covers. */
     public Span rows() {
         if (pace != Pace.ONCE) {
-            for (View view : views()) {
-                if (view.sliced()) {
-                    return view.rect().rows();
+            for (int index = 0; index < reads.size(); index++) {
+                if (reads.get(index).sliced()) {
+                    return reads.get(index).rect().rows();
                 }
+            }
+            if (write.isPresent() && write.get().sliced()) {
+                return write.get().rect().rows();
             }
         }
         return Span.of(1);
     }
 
     public int sliceCount(Layout layout) {
+        if (pace == Pace.ONCE) {
+            return 1;
+        }
         Span rows = rows();
         int size = pace.rows(layout);
         return (rows.to() - 1) / size - rows.from() / size + 1;

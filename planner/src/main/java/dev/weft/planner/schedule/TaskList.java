@@ -1,5 +1,8 @@
 package dev.weft.planner.schedule;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.Objects;
 import dev.weft.planner.layout.Tile;
 import dev.weft.tensor.Rect;
 import dev.weft.tensor.Span;
@@ -11,23 +14,44 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 
-/** Collects the tasks of some nodes. Transfers are numbered alike whichever nodes those are, so that both ends agree. */
+/**
+ * Collects the tasks of some nodes. Transfers are numbered alike whichever nodes those are, so that both ends agree. Each
+ * operator has a range of numbers to itself, so a node can pass over those that it has no part in.
+ */
 final class TaskList {
     /** Bounds a message that is not cut by micro-batch. */
     private static final int MESSAGE_ELEMENTS_MAX = 1 << 20;
 
-    private record Packing(int node, View source, Work.Pack pack, Pace pace) {}
+    private record Packing(int node, int value, Rect rect, Work.Pack pack, Pace pace) {
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Packing that
+                    && node == that.node
+                    && value == that.value
+                    && rect.equals(that.rect)
+                    && pack.left() == that.pack.left()
+                    && pack.transpose() == that.pack.transpose()
+                    && pace == that.pace;
+        }
+
+        @Override
+        public int hashCode() {
+            return (rect.hashCode() * 31 + value) * 8191 + node;
+        }
+    }
 
     private final IntPredicate wanted;
     private final List<Task> tasks = new ArrayList<>();
     private final Map<Packing, View> packings = new HashMap<>();
+    private final int transfersPerOperator;
     private int values;
     private int transfers;
     private Origin origin;
 
-    TaskList(IntPredicate wanted, int firstFreeValue) {
+    TaskList(IntPredicate wanted, int operators) {
         this.wanted = wanted;
-        this.values = firstFreeValue;
+        this.values = operators;
+        this.transfersPerOperator = Integer.MAX_VALUE / Math.max(1, operators);
     }
 
     List<Task> tasks() {
@@ -39,6 +63,7 @@ final class TaskList {
     }
 
     void enter(Origin next) {
+        transfers = origin != null && origin.operator() == next.operator() ? transfers : 0;
         origin = next;
     }
 
@@ -61,47 +86,49 @@ final class TaskList {
     /** Packs an operand once, however many products on the node use it. */
     View packed(int node, View source, Work.Pack pack, Pace pace) {
         Pace ownPace = source.sliced() ? pace : Pace.ONCE;
-        return packings.computeIfAbsent(new Packing(node, source, pack, ownPace), _ -> {
+        return packings.computeIfAbsent(new Packing(node, source.value(), source.rect(), pack, ownPace), _ -> {
             View packed = new View(newValue(), source.rect(), source.sliced());
             add(pack, node, ownPace, List.of(source), packed);
             return packed;
         });
     }
 
-    /** Brings a finished piece to all other nodes that need a part of it. */
-    void deliver(View piece, int from, Collection<Tile> demands, boolean sparse) {
-        Rect rect = piece.rect();
+    /** Brings the finished pieces of a box to all other nodes that need a part of them. */
+    void deliver(View box, List<Rect> pieces, int from, Collection<Tile> demands, boolean sparse) {
+        List<Tile> takersOfBox = takers(box.rect(), from, demands);
+        for (Rect piece : takersOfBox.isEmpty() ? List.<Rect>of() : pieces) {
+            List<Tile> takers = takers(piece, from, takersOfBox);
+            List<Span> colCuts = Rects.cut(piece.cols(), takers, Rect::cols);
+            for (Span rows : Rects.cut(piece.rows(), takers, Rect::rows)) {
+                for (Span cols : colCuts) {
+                    Rect cell = new Rect(rows, cols);
+                    List<Integer> route = route(cell, takers);
+                    if (!route.isEmpty()) {
+                        send(new View(box.value(), cell, box.sliced()), from, box.value(), route, Optional.empty(), sparse);
+                    }
+                }
+            }
+        }
+    }
+
+    private static List<Tile> takers(Rect rect, int from, Collection<Tile> demands) {
         List<Tile> takers = new ArrayList<>();
         for (Tile demand : demands) {
             if (demand.node() != from && demand.rect().overlaps(rect)) {
                 takers.add(demand);
             }
         }
-        if (takers.isEmpty()) {
-            return;
-        }
-        List<Span> colCuts = Rects.cut(
-                rect.cols(), takers.stream().map(tile -> tile.rect().cols()).toList());
-        for (Span rows : Rects.cut(
-                rect.rows(), takers.stream().map(tile -> tile.rect().rows()).toList())) {
-            for (Span cols : colCuts) {
-                Rect cell = new Rect(rows, cols);
-                List<Integer> route = takers.stream()
-                        .filter(taker -> taker.rect().contains(cell))
-                        .map(Tile::node)
-                        .distinct()
-                        .toList();
-                if (!route.isEmpty()) {
-                    send(
-                            new View(piece.value(), cell, piece.sliced()),
-                            from,
-                            piece.value(),
-                            route,
-                            Optional.empty(),
-                            sparse);
-                }
+        return takers;
+    }
+
+    private static List<Integer> route(Rect cell, List<Tile> takers) {
+        Set<Integer> route = new LinkedHashSet<>();
+        for (Tile taker : takers) {
+            if (taker.rect().contains(cell)) {
+                route.add(taker.node());
             }
         }
+        return List.copyOf(route);
     }
 
     /** Hands partial sums to the next box of a chain. */
@@ -121,7 +148,7 @@ final class TaskList {
                 : Math.max(1, MESSAGE_ELEMENTS_MAX / whole.cols().length());
         for (Span rows : Rects.pieces(whole.rows(), rowsMax)) {
             Rect rect = new Rect(rows, whole.cols());
-            int transfer = transfers++;
+            int transfer = origin.operator() * transfersPerOperator + Objects.checkIndex(transfers++, transfersPerOperator);
             if (wants(from)) {
                 List<View> reads = new ArrayList<>(List.of(new View(source.value(), rect, sliced)));
                 gate.ifPresent(value -> reads.add(new View(value, rect, sliced)));
@@ -130,7 +157,9 @@ final class TaskList {
             }
             Work receive = new Work.Receive(transfer, route);
             View target = new View(toValue, rect, sliced);
-            route.forEach(node -> add(receive, node, paceOf(source), List.of(), target));
+            for (int node : route) {
+                add(receive, node, paceOf(source), List.of(), target);
+            }
         }
     }
 

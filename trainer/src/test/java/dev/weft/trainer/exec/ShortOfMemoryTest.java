@@ -141,7 +141,7 @@ final class ShortOfMemoryTest {
         long budget = plan(program, geometry, 1, 1L << 30).estimate().maxMemoryBytes() / 3;
         Plan plan = plan(program, geometry, 1, budget);
         Shortage planned =
-                Explanation.of(plan, program, 1, 2, machines(1, budget)).shortage();
+                Explanation.of(program, 1, 2, geometry, machines(1, budget), Costs.LOOPBACK).shortage();
         assertThat(planned.recomputedFlops()).isPositive();
         assertThat(planned.spilledBytes()).isZero();
 
@@ -158,7 +158,7 @@ final class ShortOfMemoryTest {
         Geometry geometry = Geometry.parse("nodes = 1");
         long budget = 10_000_000;
         Plan plan = plan(program, geometry, 1, budget);
-        assertThat(Explanation.of(plan, program, 1, 2, machines(1, budget))
+        assertThat(Explanation.of(program, 1, 2, geometry, machines(1, budget), Costs.LOOPBACK)
                         .shortage()
                         .spilledBytes())
                 .isPositive();

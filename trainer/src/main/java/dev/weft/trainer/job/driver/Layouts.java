@@ -97,7 +97,7 @@ public final class Layouts {
                     "Training needs two machines, since every version is stored on two; this cluster has only one");
         }
         try {
-            Planner.plan(model.program(), geometryOf(model, nodes), machines(0), costs());
+            Planner.requireFit(model.program(), geometryOf(model, nodes), machines(0), costs());
         } catch (ModelTooLargeException e) {
             throw new ModelException(ModelException.Reason.TOO_LARGE, e.getMessage());
         }
