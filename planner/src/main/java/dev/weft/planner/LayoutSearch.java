@@ -1,100 +1,60 @@
 package dev.weft.planner;
 
+import dev.weft.planner.Arrangements.Arrangement;
 import dev.weft.planner.Pricing.Means;
 import dev.weft.planner.cost.Estimate;
 import dev.weft.planner.cost.NodeLoad;
 import dev.weft.planner.frame.Frame;
 import dev.weft.planner.layout.Costs;
-import dev.weft.planner.layout.Geometry;
-import dev.weft.planner.layout.Geometry.Strategy;
 import dev.weft.planner.layout.Layout;
-import dev.weft.planner.layout.Lineup;
 import dev.weft.planner.layout.Machine;
-import dev.weft.planner.layout.Stages;
-import dev.weft.planner.layout.Thrift;
-import dev.weft.planner.layout.Tiler;
-import dev.weft.planner.layout.Tiler.Share;
 import dev.weft.planner.layout.Workload;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Tries a few arrangements of the nodes, prices each by its real schedule, and evens out the best. */
 final class LayoutSearch {
-    private static final int PIECE_WIDTH = 1024;
     private static final List<Integer> MICRO_BATCHES = List.of(64, 96, 128, 256, 512);
-    private static final int MICRO_BATCH_DEFAULT = 128;
-    private static final int GROUP_ROWS = 512;
     private static final int SHRINKING_ROUNDS_MAX = 6;
     private static final int BALANCING_ROUNDS_MAX = 8;
 
     /** Planning stops improving once it has priced about this many tasks and operators. */
     private static final long EFFORT_MAX = 450_000;
 
-    /** Below this much arithmetic for each node, fewer nodes may be faster. */
-    private static final double NODE_SECONDS_MIN = 0.2;
-
     /** More nodes must be this much faster to be worth taking from the analysts. */
     private static final double GAIN_MIN = 1.03;
 
-    private record Arrangement(Strategy strategy, int nodes, int replicas, double snap) {}
-
     private record Trial(Arrangement arrangement, double[] shares, Means means, Pricing pricing, Plan plan) {}
 
+    private final Arrangements arrangements;
     private final Workload workload;
     private final List<Frame> iteration;
-    private final Geometry geometry;
     private final List<Machine> machines;
     private final Costs costs;
-    private final Optional<Lineup> previous;
-    private final List<Integer> fastestFirst;
-    private final boolean hasEqualBudgets;
     private long effort;
     private boolean wasShort;
     private long neededBytes = Long.MAX_VALUE;
 
-    /**
-     * @param usable the machines that it may choose from
-     * @param previous nodes that are to keep their places in line, and change only their shares
-     */
-    LayoutSearch(
-            Workload workload,
-            List<Frame> iteration,
-            Geometry geometry,
-            List<Machine> machines,
-            List<Integer> usable,
-            Costs costs,
-            Optional<Lineup> previous) {
-        this.workload = workload;
+    LayoutSearch(Arrangements arrangements, List<Frame> iteration, Costs costs) {
+        this.arrangements = arrangements;
+        this.workload = arrangements.workload();
         this.iteration = iteration;
-        this.geometry = geometry;
-        this.machines = machines;
+        this.machines = arrangements.machines();
         this.costs = costs;
-        this.previous = previous;
-        this.fastestFirst = usable.stream()
-                .sorted(Comparator.<Integer>comparingDouble(
-                        index -> -machines.get(index).totalFlops()))
-                .toList();
-        this.hasEqualBudgets = usable.stream()
-                        .map(index -> machines.get(index).memoryBytes())
-                        .distinct()
-                        .count()
-                == 1;
     }
 
     /** Empty if nothing fits. */
     Optional<Plan> best() {
         List<Trial> roomy = new ArrayList<>();
-        for (Arrangement arrangement : arrangements()) {
-            if (mayFit(arrangement, 2 * workload.stateBytes())
+        for (Arrangement arrangement : arrangements.all()) {
+            if (arrangements.mayFit(arrangement, 2 * workload.stateBytes())
                     && (fitting(roomy).isEmpty() || effort < EFFORT_MAX / 2)) {
-                roomy.add(attempt(arrangement, speeds(arrangement), Means.NONE));
+                roomy.add(attempt(arrangement, arrangements.speeds(arrangement), Means.NONE));
             }
         }
         List<Trial> trials = fitting(roomy);
@@ -113,9 +73,11 @@ final class LayoutSearch {
     }
 
     boolean fitsAtOnce() {
-        return arrangements().stream()
-                .filter(arrangement -> mayFit(arrangement, 2 * workload.stateBytes()))
-                .anyMatch(arrangement -> effort < EFFORT_MAX / 2 && fits(attempt(arrangement, speeds(arrangement), Means.NONE).plan()));
+        return arrangements.all().stream()
+                .filter(arrangement -> arrangements.mayFit(arrangement, 2 * workload.stateBytes()))
+                .anyMatch(arrangement -> effort < EFFORT_MAX / 2
+                        && fits(attempt(arrangement, arrangements.speeds(arrangement), Means.NONE)
+                                .plan()));
     }
 
     /** Whether the fastest arrangement did not fit as it was. */
@@ -131,10 +93,12 @@ final class LayoutSearch {
     /** The disk is not considered if a plan fits without giving anything up. */
     private void addThrifty(List<Trial> trials) {
         boolean spills = trials.isEmpty();
-        for (Arrangement arrangement : arrangements()) {
-            if (mayFit(arrangement, workload.heavyBytes()) && (trials.isEmpty() || effort < EFFORT_MAX / 2)) {
+        for (Arrangement arrangement : arrangements.all()) {
+            if (arrangements.mayFit(arrangement, workload.heavyBytes())
+                    && (trials.isEmpty() || effort < EFFORT_MAX / 2)) {
                 for (boolean repacks : List.of(false, true)) {
-                    Trial trial = attempt(arrangement, speeds(arrangement), new Means(true, repacks, spills));
+                    Trial trial =
+                            attempt(arrangement, arrangements.speeds(arrangement), new Means(true, repacks, spills));
                     withinBudgets(trial).ifPresent(trials::add);
                     if (arrangement.replicas() == 1) {
                         long needed = trial.plan().estimate().maxMemoryBytes() * arrangement.nodes();
@@ -165,7 +129,8 @@ final class LayoutSearch {
                 && plan.estimate().nodes().stream()
                                 .mapToLong(NodeLoad::memoryBytes)
                                 .sum()
-                        < (hasEqualBudgets ? 1 : 2) * budgetOf(plan.layout().machines());
+                        < (arrangements.haveEqualBudgets() ? 1 : 2)
+                                * arrangements.budgetOf(plan.layout().machines());
     }
 
     /** Of the fullest node that plays a part. */
@@ -183,7 +148,7 @@ final class LayoutSearch {
 
     private Plan refine(List<Trial> trials) {
         List<Trial> allBusy = trials.stream().filter(LayoutSearch::keepsAllBusy).toList();
-        boolean mustUseAll = geometry.nodes() > 0 && !allBusy.isEmpty();
+        boolean mustUseAll = arrangements.geometry().nodes() > 0 && !allBusy.isEmpty();
         List<Trial> promising = new ArrayList<>(mustUseAll ? allBusy : trials);
         promising.sort(Comparator.comparingDouble(trial -> Pricing.cost(trial.plan())));
         Plan best = null;
@@ -202,72 +167,6 @@ final class LayoutSearch {
         return Pricing.cost(plan) * Math.pow(GAIN_MIN, more) < Pricing.cost(best);
     }
 
-    private Set<Arrangement> arrangements() {
-        Set<Arrangement> arrangements = new LinkedHashSet<>();
-        Strategy asked = previous.map(Lineup::strategy).orElse(geometry.layout());
-        for (int nodes : nodeCounts()) {
-            if (asked == Strategy.AUTO || asked == Strategy.PIPELINE) {
-                boolean wholeNodes = nodes >= 20 * workload.heavy().size();
-                for (double snap : wholeNodes ? List.of(0.5) : List.of(0.12, 0.3, 0.5)) {
-                    arrangements.add(new Arrangement(
-                            Strategy.PIPELINE,
-                            nodes,
-                            previous.map(Lineup::replicas).orElse(1),
-                            snap));
-                }
-            }
-            boolean few = nodes <= 32 || workload.heavy().size() < 3;
-            if (asked == Strategy.GRID || (asked == Strategy.AUTO && few)) {
-                arrangements.add(new Arrangement(Strategy.GRID, nodes, 1, 0));
-            }
-            if (asked == Strategy.DATA || (asked == Strategy.AUTO && few)) {
-                int replicas = Math.clamp(workload.batchRows(), 1, nodes);
-                arrangements.add(new Arrangement(Strategy.DATA, replicas, replicas, 0));
-            }
-            for (int replicas : List.of(2, 4)) {
-                if (asked == Strategy.AUTO
-                        && few
-                        && nodes % replicas == 0
-                        && nodes > replicas
-                        && workload.batchRows() >= replicas) {
-                    arrangements.add(new Arrangement(Strategy.PIPELINE, nodes, replicas, 0.12));
-                }
-            }
-        }
-        return arrangements;
-    }
-
-    private List<Integer> nodeCounts() {
-        int all = fastestFirst.size();
-        if (previous.isPresent()) {
-            return List.of(previous.get().machines().size());
-        }
-        if (geometry.nodes() > 0) {
-            return List.of(Math.min(geometry.nodes(), all));
-        }
-        double seconds =
-                workload.flops() / machines.get(fastestFirst.getFirst()).totalFlops();
-        if (seconds / all > NODE_SECONDS_MIN) {
-            return List.of(all);
-        }
-        List<Integer> counts = new ArrayList<>();
-        for (int nodes = 1; nodes < all; nodes *= 2) {
-            counts.add(nodes);
-        }
-        counts.add(all);
-        return counts;
-    }
-
-    private boolean mayFit(Arrangement arrangement, long bytesPerReplica) {
-        return bytesPerReplica * arrangement.replicas() <= budgetOf(line(arrangement));
-    }
-
-    private long budgetOf(List<Integer> chosen) {
-        return chosen.stream()
-                .mapToLong(index -> machines.get(index).memoryBytes())
-                .sum();
-    }
-
     private boolean fits(Plan plan) {
         return plan.fits(machines);
     }
@@ -277,33 +176,23 @@ final class LayoutSearch {
                 && trial.plan().estimate().nodes().stream().allMatch(node -> node.arithmeticSeconds() > 0);
     }
 
-    /** The machines in the order of the layout's nodes. Twins are neighbours in speed. */
-    private List<Integer> line(Arrangement arrangement) {
-        if (previous.isPresent()) {
-            return previous.get().machines();
-        }
-        int replicas = arrangement.replicas();
-        double[] slowestTwins = IntStream.range(0, arrangement.nodes() / replicas)
-                .mapToDouble(part -> machines.get(fastestFirst.get(part * replicas + replicas - 1))
-                        .totalFlops())
-                .toArray();
-        List<Integer> parts = Stages.lineUp(workload.heavy(), slowestTwins);
-        return IntStream.range(0, replicas)
-                .boxed()
-                .flatMap(replica -> parts.stream().map(part -> fastestFirst.get(part * replicas + replica)))
-                .toList();
-    }
-
-    /** Those of the last replica, which has the slowest twins. */
-    private double[] speeds(Arrangement arrangement) {
-        return line(arrangement).stream()
-                .skip(arrangement.nodes() - arrangement.nodes() / arrangement.replicas())
-                .mapToDouble(index -> machines.get(index).totalFlops())
-                .toArray();
-    }
-
     /** Nodes at the edges of a grid send less, and some have a light matrix too, so shares are corrected by cost. */
     private Trial balanced(Trial first, boolean mustUseAll) {
+        if (!wasShort) {
+            // Surveying memory is a third of the work, and as a rule only the winner needs it.
+            long effortBefore = effort;
+            Trial fastest = balanced(first, mustUseAll, Pricing::withoutMemory);
+            Plan plan = fastest.pricing().at(fastest.plan().layout().microBatch());
+            if (fits(plan)) {
+                return new Trial(fastest.arrangement(), fastest.shares(), fastest.means(), fastest.pricing(), plan);
+            }
+            effort = effortBefore;
+        }
+        return balanced(first, mustUseAll, Pricing::at);
+    }
+
+    private Trial balanced(Trial first, boolean mustUseAll, BiFunction<Pricing, Integer, Plan> price) {
+        boolean mindsBudgets = wasShort && !arrangements.haveEqualBudgets();
         Trial best = first;
         Trial latest = first;
         for (int round = 0; round < BALANCING_ROUNDS_MAX && effort < EFFORT_MAX; round++) {
@@ -318,12 +207,12 @@ final class LayoutSearch {
                 double ratio = meanSeconds
                         / Math.max(
                                 1e-9, estimate.nodes().get(lastReplica + part).busySeconds());
-                if (wasShort && !hasEqualBudgets) {
+                if (mindsBudgets) {
                     ratio = Math.min(ratio, 0.97 / fullness(latest, part));
                 }
                 shares[part] *= Math.pow(Math.clamp(ratio, 0.5, 1.5), round < 2 ? 1 : 0.5);
             }
-            latest = attempt(first.arrangement(), shares, first.means());
+            latest = attempt(first.arrangement(), shares, first.means(), price);
             if (Pricing.cost(latest.plan()) < Pricing.cost(best.plan())
                     && fits(latest.plan())
                     && (!mustUseAll || keepsAllBusy(latest))) {
@@ -336,8 +225,8 @@ final class LayoutSearch {
     /** Small micro-batches shorten the round trip, and large ones make better use of the cache. */
     private Plan withBestMicroBatch(Trial trial) {
         Plan best = trial.plan();
-        for (int rows : geometry.microBatch() > 0 ? List.<Integer>of() : MICRO_BATCHES) {
-            if (rows != MICRO_BATCH_DEFAULT) {
+        for (int rows : arrangements.geometry().microBatch() > 0 ? List.<Integer>of() : MICRO_BATCHES) {
+            if (rows != trial.plan().layout().microBatch()) {
                 Plan plan = trial.pricing().at(rows);
                 best = Pricing.cost(plan) < Pricing.cost(best) && fits(plan) ? plan : best;
             }
@@ -347,48 +236,23 @@ final class LayoutSearch {
 
     /** The gradient of a batch's last group cannot fill the wait for that group, so a small batch may need smaller ones. */
     private Plan withBestGroups(Trial trial, Plan plan) {
-        if (workload.batchRows() > 4 * GROUP_ROWS) {
+        if (workload.batchRows() > 4 * plan.layout().groupRowsMax()) {
             return plan;
         }
-        int rows = Math.min(GROUP_ROWS, workload.batchRows()) / 2;
+        int rows = Math.min(plan.layout().groupRowsMax(), workload.batchRows()) / 2;
         Plan halved = trial.pricing().at(plan.layout().microBatch(), rows);
         return Pricing.cost(halved) < Pricing.cost(plan) && fits(halved) ? halved : plan;
     }
 
     private Trial attempt(Arrangement arrangement, double[] shares, Means means) {
-        Layout layout = layout(arrangement, shares);
-        Pricing pricing = new Pricing(layout, means, iteration, workload.batchRows(), machines, costs);
-        effort += pricing.taskCount() * (means.thrifty() ? 2L : 1L);
-        return new Trial(arrangement, shares, means, pricing, pricing.at(layout.microBatch()));
+        return attempt(arrangement, shares, means, Pricing::at);
     }
 
-    private Layout layout(Arrangement arrangement, double[] shares) {
-        int replicas = arrangement.replicas();
-        List<Integer> order = line(arrangement);
-        int lastReplica = order.size() - shares.length;
-        List<Workload.Load> loads = workload.heavy();
-        List<Share> line = IntStream.range(0, shares.length)
-                .mapToObj(part -> new Share(lastReplica + part, shares[part]))
-                .toList();
-        List<List<Share>> stages = arrangement.strategy() == Strategy.PIPELINE
-                ? Stages.pipeline(loads, line, arrangement.snap())
-                : Collections.nCopies(loads.size(), line);
-        List<Layout.Home> homes = IntStream.range(0, loads.size())
-                .mapToObj(index -> new Layout.Home(
-                        loads.get(index).slot(),
-                        Tiler.tile(loads.get(index).shape(), stages.get(index), geometry.block())))
-                .toList();
-        int microBatch = geometry.microBatch() > 0 ? geometry.microBatch() : MICRO_BATCH_DEFAULT;
-        return new Layout(
-                arrangement.strategy(),
-                order,
-                replicas,
-                homes,
-                geometry.block(),
-                microBatch,
-                GROUP_ROWS,
-                PIECE_WIDTH,
-                Thrift.NONE,
-                costs.wireEffort());
+    private Trial attempt(
+            Arrangement arrangement, double[] shares, Means means, BiFunction<Pricing, Integer, Plan> price) {
+        Layout layout = arrangements.layout(arrangement, shares, costs.wireEffort());
+        Pricing pricing = new Pricing(layout, means, iteration, workload.batchRows(), machines, costs);
+        effort += pricing.taskCount() * (means.thrifty() ? 2L : 1L);
+        return new Trial(arrangement, shares, means, pricing, price.apply(pricing, layout.microBatch()));
     }
 }

@@ -14,13 +14,9 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 
 /** Lays a program out over machines. It is a pure function, and nothing it decides changes a bit of the result. */
 public final class Planner {
-    /** As a share of the mean. */
-    private static final double SMALL_BUDGET = 0.75;
-
     /** A matrix of this size can still be scheduled in little memory, to find out how much it lacks. */
     private static final long ALWAYS_PLANNED_BYTES = 256L << 30;
 
@@ -35,8 +31,9 @@ public final class Planner {
     }
 
     /** For a caller that has the program's {@link #steadyIteration} already. */
-    public static Plan plan(Program program, List<Frame> iteration, Geometry geometry, List<Machine> machines, Costs costs) {
-        return search(program, iteration, geometry, machines, costs, Optional.empty());
+    public static Plan plan(
+            Program program, List<Frame> iteration, Geometry geometry, List<Machine> machines, Costs costs) {
+        return search(arrangements(program, geometry, machines, Optional.empty()), iteration, costs);
     }
 
     /**
@@ -45,12 +42,10 @@ public final class Planner {
      * @throws ModelTooLargeException if {@link #plan} would
      */
     public static void requireFit(Program program, Geometry geometry, List<Machine> machines, Costs costs) {
-        refuseAbsurdSizes(program, machines);
-        Workload workload = Workload.of(program.step(program.steadyFrom()));
+        Arrangements arrangements = arrangements(program, geometry, machines, Optional.empty());
         List<Frame> iteration = steadyIteration(program);
-        List<Integer> all = IntStream.range(0, machines.size()).boxed().toList();
-        if (!new LayoutSearch(workload, iteration, geometry, machines, all, costs, Optional.empty()).fitsAtOnce()) {
-            plan(program, iteration, geometry, machines, costs);
+        if (!new LayoutSearch(arrangements, iteration, costs).fitsAtOnce()) {
+            search(arrangements, iteration, costs);
         }
     }
 
@@ -62,7 +57,7 @@ public final class Planner {
      */
     public static Plan rebalance(
             Program program, Geometry geometry, List<Machine> machines, Costs costs, Lineup lineup) {
-        return search(program, steadyIteration(program), geometry, machines, costs, Optional.of(lineup));
+        return search(arrangements(program, geometry, machines, Optional.of(lineup)), steadyIteration(program), costs);
     }
 
     /** What a layout would cost that gives up nothing for the sake of memory. */
@@ -72,32 +67,31 @@ public final class Planner {
                 .at(layout.microBatch());
     }
 
-    private static Plan search(
-            Program program, List<Frame> iteration, Geometry geometry, List<Machine> machines, Costs costs, Optional<Lineup> previous) {
-        refuseAbsurdSizes(program, machines);
-        Workload workload = Workload.of(program.step(program.steadyFrom()));
-        List<Integer> all = IntStream.range(0, machines.size()).boxed().toList();
-        LayoutSearch search = new LayoutSearch(workload, iteration, geometry, machines, all, costs, previous);
-        Optional<Plan> best = search.best();
-
+    private static Plan search(Arrangements arrangements, List<Frame> iteration, Costs costs) {
+        LayoutSearch search = new LayoutSearch(arrangements, iteration, costs);
+        Optional<Plan> withAll = search.best();
         // Nodes with little memory may be more of a burden than a help.
-        long offered = machines.stream().mapToLong(Machine::memoryBytes).sum();
-        List<Integer> larger = all.stream()
-                .filter(index -> machines.get(index).memoryBytes() >= SMALL_BUDGET * offered / machines.size())
-                .toList();
-        boolean mayLeaveOut = previous.isEmpty() && (best.isEmpty() || geometry.nodes() <= larger.size());
-        if (search.wasShort() && mayLeaveOut && larger.size() < all.size()) {
-            Optional<Plan> without =
-                    new LayoutSearch(workload, iteration, geometry, machines, larger, costs, previous).best();
-            if (best.isEmpty() || without.isPresent() && LayoutSearch.isBetter(without.get(), best.get())) {
-                best = without;
-            }
-        }
-        return best.orElseThrow(() -> new ModelTooLargeException(
-                workload.stateBytes(),
-                Math.max(search.neededBytes(), offered + offered / 10),
-                machines.size(),
-                offered));
+        Optional<Plan> withFewer = arrangements
+                .withoutSmallBudgets()
+                .filter(_ -> search.wasShort())
+                .filter(fewer -> withAll.isEmpty()
+                        || fewer.geometry().nodes() <= fewer.fastestFirst().size())
+                .flatMap(fewer -> new LayoutSearch(fewer, iteration, costs).best())
+                .filter(plan -> withAll.isEmpty() || LayoutSearch.isBetter(plan, withAll.get()));
+        long offered = arrangements.budgetOf(arrangements.fastestFirst());
+        return withFewer
+                .or(() -> withAll)
+                .orElseThrow(() -> new ModelTooLargeException(
+                        arrangements.workload().stateBytes(),
+                        Math.max(search.neededBytes(), offered + offered / 10),
+                        arrangements.machines().size(),
+                        offered));
+    }
+
+    private static Arrangements arrangements(
+            Program program, Geometry geometry, List<Machine> machines, Optional<Lineup> previous) {
+        refuseAbsurdSizes(program, machines);
+        return Arrangements.of(Workload.of(program.step(program.steadyFrom())), geometry, machines, previous);
     }
 
     /** The frames of a run. A window lets rows through a whole iteration, so then no iteration is cut. */

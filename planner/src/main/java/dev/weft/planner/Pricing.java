@@ -15,7 +15,9 @@ import dev.weft.planner.schedule.Scheduler;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** Prices one tiling by its real schedule and, if memory is short, finds the cheapest way to make it fit. */
@@ -39,7 +41,8 @@ final class Pricing {
     private final Costs costs;
     private final int batchRows;
     private final Schedule schedule;
-    private final Footprints footprints;
+    private final Map<List<Integer>, Estimate> times = new HashMap<>();
+    private Footprints footprints;
 
     Pricing(Layout tiling, Means means, List<Frame> iteration, int batchRows, List<Machine> machines, Costs costs) {
         this.tiling = tiling.with(new Thrift(0, false, means.repacks(), List.of()));
@@ -48,11 +51,22 @@ final class Pricing {
         this.costs = costs;
         this.batchRows = batchRows;
         this.schedule = new Scheduler(this.tiling, iteration, _ -> true).next(iteration.getFirst());
-        this.footprints = new Footprints(schedule, tiling.nodeCount(), batchRows);
     }
 
     int taskCount() {
         return schedule.tasks().size();
+    }
+
+    /** As if no node needed any. */
+    Plan withoutMemory(int microBatch) {
+        Layout layout = tiling.withMicroBatch(microBatch);
+        return new Plan(layout, time(layout));
+    }
+
+    private Estimate time(Layout layout) {
+        return times.computeIfAbsent(
+                List.of(layout.microBatch(), layout.groupRows()),
+                _ -> Estimator.estimate(List.of(schedule), layout, machines, costs));
     }
 
     /** If nothing fits, the plan that comes nearest. */
@@ -62,7 +76,10 @@ final class Pricing {
 
     Plan at(int microBatch, int groupRowsMax) {
         Layout layout = tiling.withMicroBatch(microBatch).withGroupRowsMax(groupRowsMax);
-        Estimate time = Estimator.estimate(List.of(schedule), layout, machines, costs);
+        Estimate time = time(layout);
+        if (footprints == null) {
+            footprints = new Footprints(schedule, tiling.nodeCount(), batchRows);
+        }
         if (!means.thrifty()) {
             return new Plan(layout, footprints.addTo(time, layout, machines, Set.of()));
         }

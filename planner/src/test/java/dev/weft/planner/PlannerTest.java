@@ -54,6 +54,26 @@ final class PlannerTest {
                 network(Stream.of(hidden.split(" ")).map(Integer::valueOf).toList(), batch);
         String text = Explanation.of(program, 1, 30, Geometry.parse(geometry), workers(nodes), Costs.NETWORK)
                 .text();
+        assertGolden(name, text);
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource({
+        "short-window,    RELU, SGD,  25, 600",
+        "short-recompute, GELU, SGD,  25, 500",
+        "short-spill,     RELU, ADAM, 25, 400"
+    })
+    void saysWhatItGivesUpWhenMemoryIsShort(
+            String name, Activation activation, Optimizer optimizer, int nodes, long megabytes) throws IOException {
+        Program program = network(Collections.nCopies(11, 6110), 8192, activation, optimizer);
+        List<Machine> machines = Collections.nCopies(nodes, withBudget(megabytes));
+        assertGolden(
+                name,
+                Explanation.of(program, 1, 30, Geometry.DEFAULT, machines, Costs.NETWORK)
+                        .text());
+    }
+
+    private static void assertGolden(String name, String text) throws IOException {
         Path golden = Path.of("src/test/plans", name + ".txt");
         if (Boolean.getBoolean("golden.rewrite")) {
             Files.writeString(golden, text);
@@ -64,6 +84,7 @@ final class PlannerTest {
     @Test
     void theFullJobMovesLittleAndEvenly() {
         Estimate estimate = plan(FULL, workers(400)).estimate();
+        assertThat(estimate.reliefs()).as("spilled or recomputed").isEmpty();
         assertThat(estimate.networkBytes()).isLessThan(220_000_000_000L);
         assertThat(estimate.maxFanIn()).isLessThanOrEqualTo(40);
         assertThat(estimate.nodes())
@@ -127,6 +148,33 @@ final class PlannerTest {
                 .hasMessageContaining("a matrix of");
     }
 
+    @Test
+    void adamOnTheRackGivesNothingUp() {
+        Program program = network(Collections.nCopies(11, 6110), 8192, Activation.RELU, Optimizer.ADAM);
+        assertThat(plan(program, workers(25)).layout().thrift()).isEqualTo(Thrift.NONE);
+        assertThat(plan(program, workers(20)).seconds())
+                .isLessThan(1.03
+                        * plan(program, Collections.nCopies(20, withBudget(100_000)))
+                                .seconds());
+    }
+
+    @ParameterizedTest(name = "{0} MB each, {1}")
+    @CsvSource({"1, ''", "40, ''", "40, nodes = 6", "400, ''", "400, layout = grid"})
+    void fiveTinyNodesAndALargeOneAreNoWorseThanTheLargeOneAlone(long megabytes, String geometry) {
+        Program program = network(Collections.nCopies(11, 6110), 512);
+        List<Machine> machines = new ArrayList<>(Collections.nCopies(5, withBudget(megabytes)));
+        machines.add(withBudget(16_000));
+        Plan plan = Planner.plan(program, Geometry.parse(geometry), machines, Costs.NETWORK);
+        Plan alone = plan(program, machines.subList(5, 6));
+
+        assertThat(plan.fits(machines)).isTrue();
+        assertThat(plan.seconds()).isLessThanOrEqualTo(alone.seconds() * (megabytes < 400 ? 1.1 : 0.85));
+    }
+
+    private static Machine withBudget(long megabytes) {
+        return new Machine(WORKER.flops(), 1, megabytes * 1_000_000);
+    }
+
     private static Plan plan(Program program, List<Machine> machines) {
         return Planner.plan(program, Geometry.DEFAULT, machines, Costs.NETWORK);
     }
@@ -136,7 +184,11 @@ final class PlannerTest {
     }
 
     private static Program network(List<Integer> hidden, int batch) {
-        Options options = new Options(Task.CLASSIFICATION, hidden, Activation.RELU, Optimizer.SGD, 0, 0, false);
+        return network(hidden, batch, Activation.RELU, Optimizer.SGD);
+    }
+
+    private static Program network(List<Integer> hidden, int batch, Activation activation, Optimizer optimizer) {
+        Options options = new Options(Task.CLASSIFICATION, hidden, activation, optimizer, 0, 0, false);
         return Programs.bind(
                 StandardNetwork.text(options), new Signature(batch, 256, 16, 7, Map.of("learning_rate", 0.01)));
     }

@@ -1,5 +1,6 @@
 package dev.weft.planner.cost;
 
+import java.util.stream.IntStream;
 import dev.weft.algebra.Slot;
 import dev.weft.planner.cost.Footprint.Holding;
 import dev.weft.planner.cost.Footprint.Stay;
@@ -28,7 +29,7 @@ final class Shedding {
     private static final double DISK_BYTES_PER_SECOND = 500e6;
 
     /** @param sources the values that recomputing it reads */
-    private record Option(Holding holding, Relief relief, Set<Integer> sources, double secondsPerByte) {}
+    private record Option(Holding holding, Relief relief, Set<Integer> sources, double secondsPerByte, boolean hot) {}
 
     private final Footprint footprint;
     private final Layout layout;
@@ -62,7 +63,8 @@ final class Shedding {
     }
 
     private void shed(List<Option> cheapestFirst) {
-        for (int moment = 0; moment < bytes.length; moment++) {
+        List<Integer> fullestFirst = IntStream.range(0, bytes.length).boxed().sorted(Comparator.comparingLong(moment -> -bytes[moment])).toList();
+        for (int moment : fullestFirst) {
             for (Option option : cheapestFirst) {
                 if (Footprint.withWaste(bytes[moment]) <= machine.memoryBytes()) {
                     break;
@@ -136,7 +138,9 @@ final class Shedding {
             }
         }
         options.removeIf(option -> !Double.isFinite(option.secondsPerByte()));
-        options.sort(Comparator.comparingDouble(Option::secondsPerByte));
+        // A byte of any matrix costs the same to spill. One that the batch does not use is away for the longest.
+        options.sort(Comparator.<Option>comparingDouble(option -> (float) option.secondsPerByte())
+                .thenComparing(Option::hot));
         return options;
     }
 
@@ -163,6 +167,6 @@ final class Shedding {
         boolean packed = writer.work() instanceof Work.Pack;
         Relief relief = new Relief(kind, node, writer.origin(), packed, value.bytes(), flops, seconds);
         long saved = holding.bytes(layout) - (value.sliced() ? bytesInUse(holding, kind) : 0);
-        return new Option(holding, relief, reads, seconds / saved);
+        return new Option(holding, relief, reads, seconds / saved, value.isUsedByTheBatch());
     }
 }

@@ -53,11 +53,22 @@ public record Explanation(
             List<Machine> machines,
             Costs costs) {
         List<Frame> steady = Planner.steadyIteration(program);
-        return of(Planner.plan(program, steady, geometry, machines, costs), program, steady, firstIteration, iterations, machines);
+        return of(
+                Planner.plan(program, steady, geometry, machines, costs),
+                program,
+                steady,
+                firstIteration,
+                iterations,
+                machines);
     }
 
     private static Explanation of(
-            Plan plan, Program program, List<Frame> steady, long firstIteration, long iterations, List<Machine> machines) {
+            Plan plan,
+            Program program,
+            List<Frame> steady,
+            long firstIteration,
+            long iterations,
+            List<Machine> machines) {
         Scheduler scheduler = new Scheduler(plan.layout(), steady, _ -> true);
         if (firstIteration > 0) {
             scheduler.resume(program, firstIteration - 1);

@@ -117,7 +117,8 @@ final class Lowering {
         }
         if (!placement.isFree(id)) {
             for (Link link : linksByEnd.get(end)) {
-                View view = new View(link.value(), link.box().result(), shape(id).batched());
+                View view =
+                        new View(link.value(), link.box().result(), shape(id).batched());
                 tasks.deliver(view, link.pieces(), link.box().node(), demands.of(id), isSparse(id));
             }
         }

@@ -1,12 +1,12 @@
 package dev.weft.planner.schedule;
 
 import dev.weft.planner.layout.Tile;
-import java.util.function.Function;
 import dev.weft.tensor.Rect;
 import dev.weft.tensor.Span;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.function.Function;
 
 /** Cutting and merging of rectangles. */
 final class Rects {

@@ -1,17 +1,17 @@
 package dev.weft.planner.schedule;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
-import java.util.Objects;
 import dev.weft.planner.layout.Tile;
 import dev.weft.tensor.Rect;
 import dev.weft.tensor.Span;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntPredicate;
 
 /**
@@ -104,7 +104,13 @@ final class TaskList {
                     Rect cell = new Rect(rows, cols);
                     List<Integer> route = route(cell, takers);
                     if (!route.isEmpty()) {
-                        send(new View(box.value(), cell, box.sliced()), from, box.value(), route, Optional.empty(), sparse);
+                        send(
+                                new View(box.value(), cell, box.sliced()),
+                                from,
+                                box.value(),
+                                route,
+                                Optional.empty(),
+                                sparse);
                     }
                 }
             }
@@ -148,7 +154,8 @@ final class TaskList {
                 : Math.max(1, MESSAGE_ELEMENTS_MAX / whole.cols().length());
         for (Span rows : Rects.pieces(whole.rows(), rowsMax)) {
             Rect rect = new Rect(rows, whole.cols());
-            int transfer = origin.operator() * transfersPerOperator + Objects.checkIndex(transfers++, transfersPerOperator);
+            int transfer =
+                    origin.operator() * transfersPerOperator + Objects.checkIndex(transfers++, transfersPerOperator);
             if (wants(from)) {
                 List<View> reads = new ArrayList<>(List.of(new View(source.value(), rect, sliced)));
                 gate.ifPresent(value -> reads.add(new View(value, rect, sliced)));

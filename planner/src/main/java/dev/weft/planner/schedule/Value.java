@@ -1,5 +1,6 @@
 package dev.weft.planner.schedule;
 
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -96,6 +97,13 @@ public final class Value {
         return reader.pace() == Pace.GROUP
                 || reader.origin().phase() > made.phase()
                 || reader.origin().depth() > made.depth() + 1;
+    }
+
+    /** Whether it is read or added to for each slice of the batch, itself or in a packed copy. */
+    public boolean isUsedByTheBatch() {
+        return Stream.concat(writers.stream(), readers.stream())
+                .map(tasks::get)
+                .anyMatch(task -> task.pace() != Pace.ONCE || task.work() instanceof Work.Pack);
     }
 
     /** The last phase in which it is read after a wait, or -1. */

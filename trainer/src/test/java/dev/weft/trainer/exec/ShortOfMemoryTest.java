@@ -140,8 +140,8 @@ final class ShortOfMemoryTest {
         Geometry geometry = Geometry.parse("nodes = 1");
         long budget = plan(program, geometry, 1, 1L << 30).estimate().maxMemoryBytes() / 3;
         Plan plan = plan(program, geometry, 1, budget);
-        Shortage planned =
-                Explanation.of(program, 1, 2, geometry, machines(1, budget), Costs.LOOPBACK).shortage();
+        Shortage planned = Explanation.of(program, 1, 2, geometry, machines(1, budget), Costs.LOOPBACK)
+                .shortage();
         assertThat(planned.recomputedFlops()).isPositive();
         assertThat(planned.spilledBytes()).isZero();
 
