@@ -67,10 +67,13 @@ public final class Planning implements Runnable {
         long start = System.nanoTime();
         Program program =
                 arguments[0].equals("braid") ? Programs.bind(BRAID, new Signature(4, 3, 0, 1, Map.of())) : network();
+        long bindingMillis = (System.nanoTime() - start) / 1_000_000;
         List<Machine> machines = Collections.nCopies(Integer.parseInt(arguments[1]), WORKER);
         Explanation explanation =
                 Explanation.of(program, 1, Long.parseLong(arguments[2]), Geometry.DEFAULT, machines, Costs.NETWORK);
-        System.out.println(explanation.figures((System.nanoTime() - start) / 1_000_000));
+        Map<String, Object> figures = explanation.figures((System.nanoTime() - start) / 1_000_000);
+        figures.put("of_which_parsing_and_binding_ms", bindingMillis);
+        System.out.println(figures);
     }
 
     private static Program network() {

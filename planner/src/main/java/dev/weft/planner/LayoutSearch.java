@@ -26,6 +26,8 @@ final class LayoutSearch {
     /** Planning stops improving once it has priced about this many tasks and operators. */
     private static final long EFFORT_MAX = 450_000;
 
+    /** With this many tasks, tiles are a few blocks wide, and rounding them undoes what further rounds would correct. */
+    private static final int COSTLY_ROUND = 40_000;
     /** More nodes must be this much faster to be worth taking from the analysts. */
     private static final double GAIN_MIN = 1.03;
 
@@ -217,6 +219,8 @@ final class LayoutSearch {
                     && fits(latest.plan())
                     && (!mustUseAll || keepsAllBusy(latest))) {
                 best = latest;
+            } else if (latest.pricing().taskCount() > COSTLY_ROUND) {
+                break;
             }
         }
         return best;

@@ -127,7 +127,7 @@ public final class Estimator {
     }
 
     private static double flops(Task task, int slices) {
-        double written = task.write().map(view -> view.rect().elements()).orElse(0L);
+        double written = task.write().isPresent() ? task.write().get().rect().elements() : 0;
         return switch (task.work()) {
             case Work.Multiply _ -> task.flops() + FLOPS_PER_WEIGHT_STREAMED * streamed(task, slices);
             case Work.MultiplyUnpacked _ ->

@@ -1,18 +1,17 @@
 package dev.weft.planner.cost;
 
+import dev.weft.planner.schedule.Pace;
 import dev.weft.planner.schedule.Task;
 import dev.weft.planner.schedule.View;
 import dev.weft.tensor.Rect;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 
 /** Follows a single micro-batch through a schedule on otherwise idle nodes. */
 final class RoundTrip {
-    private record Written(Rect rect, double at) {}
+    private record Written(Rect rect, double at, Written before) {}
 
-    private final Map<Long, List<Written>> written = new HashMap<>();
+    private final Map<Long, Written> written = new HashMap<>();
     private final Map<Integer, Double> arrivals = new HashMap<>();
     private final double[] freeAt;
     private double end;
@@ -27,7 +26,7 @@ final class RoundTrip {
 
     void compute(Task task, double seconds, int cores) {
         double ready = readyAt(task);
-        if (ready == 0 && task.views().stream().noneMatch(View::sliced)) {
+        if (ready == 0 && task.pace() == Pace.ONCE) {
             // Weights are packed while the first micro-batch is still on its way.
             return;
         }
@@ -45,22 +44,30 @@ final class RoundTrip {
     }
 
     private double readyAt(Task task) {
-        double ready = 0;
-        for (View view : task.views()) {
-            for (Written earlier : written.getOrDefault(key(task, view), List.of())) {
-                if (earlier.at() > ready && earlier.rect().overlaps(view.rect())) {
-                    ready = earlier.at();
-                }
-            }
+        double ready = task.write().isPresent() ? writtenAt(task, task.write().get()) : 0;
+        for (int index = 0; index < task.reads().size(); index++) {
+            ready = Math.max(ready, writtenAt(task, task.reads().get(index)));
         }
         return ready;
     }
 
+    private double writtenAt(Task task, View view) {
+        double at = 0;
+        for (Written earlier = written.get(key(task, view)); earlier != null; earlier = earlier.before()) {
+            if (earlier.at() > at && earlier.rect().overlaps(view.rect())) {
+                at = earlier.at();
+            }
+        }
+        return at;
+    }
+
     private void finish(Task task, double at) {
         end = Math.max(end, at);
-        task.write()
-                .ifPresent(view -> written.computeIfAbsent(key(task, view), _ -> new ArrayList<>())
-                        .add(new Written(view.rect(), at)));
+        if (task.write().isPresent()) {
+            View view = task.write().get();
+            long key = key(task, view);
+            written.put(key, new Written(view.rect(), at, written.get(key)));
+        }
     }
 
     private long key(Task task, View view) {

@@ -1,6 +1,5 @@
 package dev.weft.planner.cost;
 
-import java.util.stream.IntStream;
 import dev.weft.algebra.Slot;
 import dev.weft.planner.cost.Footprint.Holding;
 import dev.weft.planner.cost.Footprint.Stay;
@@ -19,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Brings one node under its budget. Every value that waits is priced both ways, computed again and spilled, and at each
@@ -63,7 +63,10 @@ final class Shedding {
     }
 
     private void shed(List<Option> cheapestFirst) {
-        List<Integer> fullestFirst = IntStream.range(0, bytes.length).boxed().sorted(Comparator.comparingLong(moment -> -bytes[moment])).toList();
+        List<Integer> fullestFirst = IntStream.range(0, bytes.length)
+                .boxed()
+                .sorted(Comparator.comparingLong(moment -> -bytes[moment]))
+                .toList();
         for (int moment : fullestFirst) {
             for (Option option : cheapestFirst) {
                 if (Footprint.withWaste(bytes[moment]) <= machine.memoryBytes()) {

@@ -15,12 +15,14 @@ import dev.weft.planner.layout.Tile;
 import dev.weft.planner.layout.Workload;
 import dev.weft.planner.schedule.Scheduler;
 import dev.weft.tensor.Rect;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * A run planned down to every node's schedule, for people and for programs to read.
@@ -44,6 +46,7 @@ public record Explanation(
         Shortage shortage) {
 
     private static final int HOMES_SHOWN_MAX = 24;
+    private static final int NODES_AT_A_TIME = 200;
 
     public static Explanation of(
             Program program,
@@ -69,16 +72,12 @@ public record Explanation(
             long firstIteration,
             long iterations,
             List<Machine> machines) {
-        Scheduler scheduler = new Scheduler(plan.layout(), steady, _ -> true);
-        if (firstIteration > 0) {
-            scheduler.resume(program, firstIteration - 1);
-        }
+        List<Frame> shapes = new ArrayList<>();
         Iterator<Frame> cut = Planner.frames(program, firstIteration, plan.layout());
         long end = firstIteration + iterations;
         long operators = 0;
         long frames = 0;
         long cutBytes = 0;
-        int shapes = 0;
         int largest = 0;
         int span = 0;
         Frame previous = null;
@@ -87,8 +86,7 @@ public record Explanation(
             boolean repeats = frame == previous && frame.completes() > 0 && iteration > program.steadyFrom();
             long count = repeats ? Math.ceilDiv(end - iteration, frame.completes()) : 1;
             if (frame != previous) {
-                scheduler.next(frame);
-                shapes++;
+                shapes.add(frame);
             }
             long completed = Math.min(count * frame.completes(), end - iteration);
             for (long offset = 0; offset < (repeats ? 1 : completed); offset++) {
@@ -101,6 +99,7 @@ public record Explanation(
             iteration += completed;
             previous = frame;
         }
+        scheduleAllNodes(plan.layout(), program, steady, firstIteration, shapes);
         double peak = machines.stream().mapToDouble(Machine::totalFlops).sum();
         Workload workload = Workload.of(program.step(program.steadyFrom()));
         return new Explanation(
@@ -111,11 +110,25 @@ public record Explanation(
                 iterations,
                 operators,
                 frames,
-                shapes,
+                shapes.size(),
                 largest,
                 span,
                 cutBytes,
                 new Shortage(plan, steady.getFirst(), workload.batchRows()));
+    }
+
+    /** As the nodes will, each for itself. What is explained is thus known to be what they can run. */
+    private static void scheduleAllNodes(
+            Layout layout, Program program, List<Frame> steady, long firstIteration, List<Frame> frames) {
+        IntStream.range(0, Math.ceilDiv(layout.nodeCount(), NODES_AT_A_TIME))
+                .parallel()
+                .forEach(group -> {
+                    Scheduler scheduler = new Scheduler(layout, steady, node -> node / NODES_AT_A_TIME == group);
+                    if (firstIteration > 0) {
+                        scheduler.resume(program, firstIteration - 1);
+                    }
+                    frames.forEach(scheduler::next);
+                });
     }
 
     /** The figures by name, for JSON. */

@@ -189,9 +189,10 @@ final class Lowering {
                 value, piece.result(), pace != Pace.ONCE && operator.shape().batched());
         List<Rect> operands = Operands.of(operator, piece, operators);
         List<View> reads = new ArrayList<>();
+        List<Integer> inputs = operator.inputs();
         for (int index = 0; index < operands.size(); index++) {
-            int input = operator.inputs().get(index);
-            reads.add(new View(values[input], operands.get(index), origins.slices(id, index)));
+            int input = inputs.get(index);
+            reads.add(new View(values[input], operands.get(index), origins.slices(id, index, input)));
         }
         Work work = switch (operator) {
             case Operator.Read(var _, Slot slot) -> new Work.Import(slot);

@@ -50,11 +50,12 @@ final class Origins {
         return paces[operator];
     }
 
-    /** Whether an operator takes an input a slice at a time. */
-    boolean slices(int operator, int index) {
-        Operator reader = operators.get(operator);
-        boolean stays = reader instanceof Operator.Product && index == 1 && paces[operator] == Pace.MICRO_BATCH;
-        return paces[operator] != Pace.ONCE && isBatched(reader.inputs().get(index)) && !stays;
+    /** Whether an operator takes its input at an index a slice at a time. */
+    boolean slices(int operator, int index, int input) {
+        boolean stays = operators.get(operator) instanceof Operator.Product
+                && index == 1
+                && paces[operator] == Pace.MICRO_BATCH;
+        return paces[operator] != Pace.ONCE && isBatched(input) && !stays;
     }
 
     /** Rows that are made a phase early would be held for the whole batch. */
@@ -72,7 +73,7 @@ final class Origins {
     }
 
     private int passesBetween(int input, int reader) {
-        boolean rowByRow = slices(reader, operators.get(reader).inputs().lastIndexOf(input));
+        boolean rowByRow = slices(reader, operators.get(reader).inputs().lastIndexOf(input), input);
         return paces[input] == Pace.ONCE || rowByRow ? 0 : 1;
     }
 

@@ -1,10 +1,10 @@
 package dev.weft.planner.schedule;
 
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** One node's part of a matrix, with the tasks that write and read it. Tasks are named by their positions. */
 public final class Value {
