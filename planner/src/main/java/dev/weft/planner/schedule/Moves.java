@@ -16,7 +16,7 @@ final class Moves {
 
     Moves(IntPredicate nodes) {
         this.tasks = new TaskList(nodes, 0);
-        tasks.enter(new Origin(0, -1, -1, 0, 0, false));
+        tasks.enter(new Origin(0, 0, -1, 0, 0, false));
     }
 
     void add(Slot slot, List<Tile> from, List<Tile> to) {
