@@ -60,7 +60,8 @@ public record Layout(
     }
 
     public Layout withHomes(List<Home> others) {
-        return new Layout(strategy, machines, replicas, others, block, microBatch, pieceWidth, thrift, wire);
+        return new Layout(
+                strategy, machines, replicas, others, block, microBatch, groupRowsMax, pieceWidth, thrift, wire);
     }
 
     public Layout withMicroBatch(int rows) {
