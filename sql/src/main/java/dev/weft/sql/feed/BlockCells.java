@@ -1,5 +1,7 @@
 package dev.weft.sql.feed;
 
+import io.trino.spi.block.LongArrayBlock;
+
 import dev.weft.sql.parquet.VectorHash;
 import dev.weft.tensor.SplitMix;
 import dev.weft.trainer.feed.encoding.Cells;
@@ -116,6 +118,31 @@ final class BlockCells implements Cells {
             return form.hash(type, block, row);
         }
         return type instanceof MapType || form == ScalarForm.TEXT ? bagHash(row) : vectorHash(row);
+    }
+
+    @Override
+    public void hashes(long[] into) {
+        switch (block) {
+            case LongArrayBlock longs when form == ScalarForm.INTEGRAL ->
+                System.arraycopy(longs.getRawValues(), longs.getRawValuesOffset(), into, 0, into.length);
+            case IntArrayBlock ints when form == ScalarForm.INTEGRAL || form == ScalarForm.SINGLE -> {
+                int[] values = ints.getRawValues();
+                int offset = ints.getRawValuesOffset();
+                for (int row = 0; row < into.length; row++) {
+                    int value = values[offset + row];
+                    into[row] = form == ScalarForm.INTEGRAL ? value : ScalarForm.hash(Float.intBitsToFloat(value));
+                }
+            }
+            default -> {
+                Cells.super.hashes(into);
+                return;
+            }
+        }
+        if (block.mayHaveNull()) {
+            for (int row = 0; row < into.length; row++) {
+                into[row] = block.isNull(row) ? VectorHash.OF_NULL : into[row];
+            }
+        }
     }
 
     /** A sum, because the order of a bag's terms means nothing. */

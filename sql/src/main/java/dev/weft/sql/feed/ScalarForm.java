@@ -133,12 +133,16 @@ public enum ScalarForm {
     long hash(Type type, Block block, int position) {
         return switch (this) {
             case INTEGRAL, DAY, TIME -> type.getLong(block, position);
-            case SINGLE, FLOATING, DECIMAL -> Double.doubleToLongBits(number(type, block, position) + 0.0);
+            case SINGLE, FLOATING, DECIMAL -> hash(number(type, block, position));
             case TRUTH -> BOOLEAN.getBoolean(block, position) ? 1 : 0;
             case TEXT, UNIQUE -> XxHash64.hash(type.getSlice(block, position));
             case TIMESTAMP, INSTANT -> ticks(type, block, position);
             case OTHER -> throw new EncodingException("A model cannot read values of type " + type.getDisplayName());
         };
+    }
+
+    static long hash(double number) {
+        return Double.doubleToLongBits(number + 0.0);
     }
 
     /** Microseconds of a timestamp, or milliseconds of one with a time zone. */

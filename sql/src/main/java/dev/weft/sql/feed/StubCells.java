@@ -1,5 +1,7 @@
 package dev.weft.sql.feed;
 
+import static io.trino.spi.type.BigintType.BIGINT;
+
 import static io.trino.spi.type.RealType.REAL;
 
 import dev.weft.sql.parquet.VectorStubs;
@@ -27,6 +29,11 @@ final class StubCells implements Cells {
     @Override
     public long hash(int row) {
         return stubs.hash(row);
+    }
+
+    @Override
+    public void hashes(long[] into) {
+        new BlockCells(BIGINT, stubs.hashes()).hashes(into);
     }
 
     @Override

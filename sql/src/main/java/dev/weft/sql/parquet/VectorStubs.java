@@ -60,6 +60,11 @@ public final class VectorStubs {
         return hashes.isNull(row) ? VectorHash.OF_NULL : BIGINT.getLong(hashes, row);
     }
 
+    /** As {@code BIGINT}, and NULL where the stub is. */
+    public Block hashes() {
+        return fields.get(HASH);
+    }
+
     /** What to ask a {@link DataFileReader} for. */
     public static FileColumn standingFor(FileColumn vector) {
         return new FileColumn(vector.field() + SUFFIX, TYPE);

@@ -23,4 +23,11 @@ public interface Cells {
 
     /** A hash of any value, NULL included, that is the same on every node and in every release. */
     long hash(int row);
+
+    /** The {@link #hash} of each row. A scan does little else, so it is worth a loop of each column's own. */
+    default void hashes(long[] into) {
+        for (int row = 0; row < into.length; row++) {
+            into[row] = hash(row);
+        }
+    }
 }

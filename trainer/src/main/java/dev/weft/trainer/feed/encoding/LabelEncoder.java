@@ -1,5 +1,8 @@
 package dev.weft.trainer.feed.encoding;
 
+import java.util.Arrays;
+import java.util.Set;
+
 import java.util.List;
 import java.util.Map;
 
@@ -8,15 +11,22 @@ public final class LabelEncoder {
     /** Stands for a class that the model was not created with. */
     public static final float UNKNOWN_CLASS = Float.NEGATIVE_INFINITY;
 
+    private static final Set<String> WHOLE_NUMBERS = Set.of("tinyint", "smallint", "integer", "bigint");
+    private static final int NUMBERED_CLASSES = 256;
+
     private final int column;
     private final boolean regression;
     private final Map<String, Integer> classes;
+    /** Every row of a scan is looked up, and most labels are small numbers, which need not become text for that. */
+    private final double[] byNumber;
 
     public LabelEncoder(Target target, List<Column> columns) {
         check(target, columns);
         column = Column.positionOf(target.column(), columns);
         regression = target instanceof Target.Quantity;
         classes = target instanceof Target.Classes all ? FeatureEncoder.positionsOf(all.values()) : Map.of();
+        byNumber = new double[!regression && WHOLE_NUMBERS.contains(columns.get(column).type()) ? NUMBERED_CLASSES : 0];
+        Arrays.setAll(byNumber, number -> positionOf(Integer.toString(number)));
     }
 
     /** Throws unless the label has a column that can hold it. */
@@ -43,7 +53,12 @@ public final class LabelEncoder {
             double quantity = labels.number(row);
             return Float.isFinite((float) quantity) ? quantity : Double.NaN;
         }
-        Integer position = classes.get(labels.text(row));
+        double number = byNumber.length > 0 ? labels.number(row) : -1;
+        return number >= 0 && number < byNumber.length ? byNumber[(int) number] : positionOf(labels.text(row));
+    }
+
+    private double positionOf(String label) {
+        Integer position = classes.get(label);
         return position == null ? UNKNOWN_CLASS : position;
     }
 }

@@ -21,9 +21,10 @@ final class CountCollector implements Collector {
     public Lane open(List<Column> columns) {
         Examples examples = new Examples(count.encoding(), columns);
         return rows -> {
+            long[] contents = examples.contents(rows);
             for (int row = 0; row < rows.size(); row++) {
                 if (examples.isUsable(rows, row)) {
-                    int suspect = Arrays.binarySearch(count.suspects(), examples.content(rows, row));
+                    int suspect = Arrays.binarySearch(count.suspects(), contents[row]);
                     if (suspect >= 0) {
                         copies.incrementAndGet(suspect);
                     }

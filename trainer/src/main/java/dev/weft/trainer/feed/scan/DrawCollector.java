@@ -50,12 +50,12 @@ final class DrawCollector implements Collector {
     /** Hashing and encoding are the work, so they stay outside the lock. */
     private void add(Examples examples, Rows page) {
         int[] usable = new int[page.size()];
-        long[] contents = new long[page.size()];
+        long[] contents = examples.contents(page);
         int count = 0;
         for (int row = 0; row < page.size(); row++) {
             if (examples.isUsable(page, row)) {
                 usable[count] = row;
-                contents[count++] = examples.content(page, row);
+                contents[count++] = contents[row];
             }
         }
         for (Pick pick : pick(usable, contents, count)) {
