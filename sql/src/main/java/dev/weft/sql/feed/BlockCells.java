@@ -1,7 +1,5 @@
 package dev.weft.sql.feed;
 
-import io.trino.spi.block.LongArrayBlock;
-
 import dev.weft.sql.parquet.VectorHash;
 import dev.weft.tensor.SplitMix;
 import dev.weft.trainer.feed.encoding.Cells;
@@ -11,6 +9,7 @@ import io.airlift.slice.XxHash64;
 import io.trino.spi.block.ArrayBlock;
 import io.trino.spi.block.Block;
 import io.trino.spi.block.IntArrayBlock;
+import io.trino.spi.block.LongArrayBlock;
 import io.trino.spi.block.SqlMap;
 import io.trino.spi.type.ArrayType;
 import io.trino.spi.type.MapType;
@@ -123,9 +122,11 @@ final class BlockCells implements Cells {
     @Override
     public void hashes(long[] into) {
         switch (block) {
-            case LongArrayBlock longs when form == ScalarForm.INTEGRAL ->
+            case LongArrayBlock longs
+            when form == ScalarForm.INTEGRAL ->
                 System.arraycopy(longs.getRawValues(), longs.getRawValuesOffset(), into, 0, into.length);
-            case IntArrayBlock ints when form == ScalarForm.INTEGRAL || form == ScalarForm.SINGLE -> {
+            case IntArrayBlock ints
+            when form == ScalarForm.INTEGRAL || form == ScalarForm.SINGLE -> {
                 int[] values = ints.getRawValues();
                 int offset = ints.getRawValuesOffset();
                 for (int row = 0; row < into.length; row++) {

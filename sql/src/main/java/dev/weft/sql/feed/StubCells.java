@@ -1,7 +1,6 @@
 package dev.weft.sql.feed;
 
 import static io.trino.spi.type.BigintType.BIGINT;
-
 import static io.trino.spi.type.RealType.REAL;
 
 import dev.weft.sql.parquet.VectorStubs;

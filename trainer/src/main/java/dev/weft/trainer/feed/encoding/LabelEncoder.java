@@ -1,10 +1,9 @@
 package dev.weft.trainer.feed.encoding;
 
 import java.util.Arrays;
-import java.util.Set;
-
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Reads a row's label as the position of its class, or as a regression's quantity. */
 public final class LabelEncoder {
@@ -25,7 +24,8 @@ public final class LabelEncoder {
         column = Column.positionOf(target.column(), columns);
         regression = target instanceof Target.Quantity;
         classes = target instanceof Target.Classes all ? FeatureEncoder.positionsOf(all.values()) : Map.of();
-        byNumber = new double[!regression && WHOLE_NUMBERS.contains(columns.get(column).type()) ? NUMBERED_CLASSES : 0];
+        byNumber = new double
+                [!regression && WHOLE_NUMBERS.contains(columns.get(column).type()) ? NUMBERED_CLASSES : 0];
         Arrays.setAll(byNumber, number -> positionOf(Integer.toString(number)));
     }
 
