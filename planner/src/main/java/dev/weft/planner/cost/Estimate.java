@@ -20,20 +20,24 @@ public record Estimate(
 
     /**
      * The node that sets the pace is idle from when it passes the last micro-batch back until the first of the next
-     * iteration reaches it: one round trip. It fills that with the gradients that it has put off, as far as they go:
-     * at the head of the pipeline, all but the last group's.
+     * iteration reaches it: one round trip. It fills that with the gradients that it has put off, as far as they go.
      * Through a window, no more rows pass in a round trip than it holds.
      */
     public double seconds() {
-        double idle = QUEUEING * roundTripSeconds * (1 - 1.0 / nodes.size());
-        double putOff = inFlight.window() < 1 ? inFlight.window() : 1 - inFlight.group();
+        double trip = roundTripSeconds * (1 - 1.0 / nodes.size());
         double seconds = nodes.stream()
-                .mapToDouble(node -> node.busySeconds() + Math.max(0, idle - node.deferredSeconds() * putOff))
+                .mapToDouble(node -> node.busySeconds() + unfilled(trip, node.deferredSeconds()))
                 .max()
                 .orElseThrow();
         return inFlight.window() < 1
-                ? Math.max(seconds, (idle + inFlight.group() * busiestSeconds()) / inFlight.window())
+                ? Math.max(seconds, (QUEUEING * trip + inFlight.group() * busiestSeconds()) / inFlight.window())
                 : seconds;
+    }
+
+    /** The first node waits for its own last rows to come back, which their gradient cannot fill. */
+    private double unfilled(double trip, double deferred) {
+        double atTheHead = trip - deferred * (1 - inFlight.group());
+        return Math.max(0, Math.max(QUEUEING * trip - deferred * inFlight.window(), atTheHead));
     }
 
     public boolean spills() {
