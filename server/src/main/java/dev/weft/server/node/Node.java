@@ -1,5 +1,6 @@
 package dev.weft.server.node;
 
+import dev.weft.trainer.job.Safekeeper;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.Settings;
 import dev.weft.cluster.rpc.Address;
@@ -77,6 +78,7 @@ final class Node implements AutoCloseable {
                 access,
                 EngineSettings.of(settings.directory(), exposure, training::isComputing),
                 extensions));
+        own(new Safekeeper(cluster, store));
         scorers.rationBy(engine.ration());
         if (cluster.self().gateway()) {
             own(new Scheduler(cluster.catalog(), training));

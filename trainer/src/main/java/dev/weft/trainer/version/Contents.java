@@ -33,8 +33,7 @@ public record Contents(int format, List<Tile> tiles, History history) {
     }
 
     public Manifest toManifest() {
-        Stream<FileRef> segments = history.segments().stream().map(History.Segment::file);
-        return new Manifest(Stream.concat(tileFiles().stream(), segments).toList(), Json.pack(this));
+        return new Manifest(Stream.concat(tileFiles().stream(), history.files().stream()).toList(), Json.pack(this));
     }
 
     public List<FileRef> tileFiles() {

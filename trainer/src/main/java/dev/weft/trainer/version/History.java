@@ -1,5 +1,6 @@
 package dev.weft.trainer.version;
 
+import dev.weft.trainer.model.ModelException;
 import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
 import dev.weft.store.Placement;
@@ -28,10 +29,24 @@ public record History(List<Segment> segments, List<Loss> recent) {
         recent = List.copyOf(recent);
     }
 
-    /** Its layout is covered by the format of the {@link Contents} that name it. */
-    public record Segment(FileRef file, long firstIteration, long lastIteration) {
+    /**
+     * Its layout is covered by the format of the {@link Contents} that name it.
+     *
+     * @param lost whether every copy is known to be gone. Later versions then no longer depend on the file, so that it
+     *     fails no backup, and is not for ever reported as missing
+     */
+    public record Segment(FileRef file, long firstIteration, long lastIteration, boolean lost) {
+        public Segment(FileRef file, long firstIteration, long lastIteration) {
+            this(file, firstIteration, lastIteration, false);
+        }
+
+        /** @throws ModelException if it is lost */
         public List<Loss> read(Store store) {
-            ByteBuffer bytes = ByteBuffer.wrap(store.readAll(file));
+            ByteBuffer bytes = ByteBuffer.wrap(bytes(store)
+                    .orElseThrow(() -> new ModelException(
+                            ModelException.Reason.LOST,
+                            "The losses of iterations %d to %d are lost; WHERE iteration NOT BETWEEN %1$d AND %2$d reads the rest"
+                                    .formatted(firstIteration, lastIteration))));
             List<Loss> losses = new ArrayList<>();
             while (bytes.hasRemaining()) {
                 losses.add(new Loss(
@@ -43,9 +58,47 @@ public record History(List<Segment> segments, List<Loss> recent) {
             return losses;
         }
 
+        /** Empty if it is lost. */
+        private Optional<byte[]> bytes(Store store) {
+            try {
+                return lost ? Optional.empty() : Optional.of(store.readAll(file));
+            } catch (UnreadableFileException e) {
+                if (e.lost()) {
+                    return Optional.empty();
+                }
+                throw e;
+            }
+        }
+
+        private Segment checked(Store store) {
+            try {
+                return new Segment(file, firstIteration, lastIteration, bytes(store).isEmpty());
+            } catch (UnreadableFileException _) {
+                // Its holders may yet come back.
+                return this;
+            }
+        }
+
         long count() {
             return file.size() / LOSS_BYTES;
         }
+    }
+
+    /** Those that it keeps alive. */
+    public List<FileRef> files() {
+        return segments.stream().filter(segment -> !segment.lost()).map(Segment::file).toList();
+    }
+
+    public History markingLost(Store store) {
+        if (files().isEmpty()) {
+            return this;
+        }
+        var holders = store.locate(files());
+        return new History(
+                segments.stream()
+                        .map(segment -> segment.lost() || !holders.get(segment.file()).isEmpty() ? segment : segment.checked(store))
+                        .toList(),
+                recent);
     }
 
     public History append(List<Loss> losses, Store store, Lease lease, Placement placement) {
@@ -62,7 +115,7 @@ public record History(List<Segment> segments, List<Loss> recent) {
                 loose.addAll(0, sealed.getLast().read(store));
                 sealed.removeLast();
             }
-        } catch (UnreadableFileException _) {
+        } catch (UnreadableFileException | ModelException _) {
             // Merging is only tidiness, and must not hold up a commit.
         }
         ByteBuffer bytes = ByteBuffer.allocate(loose.size() * LOSS_BYTES);

@@ -1,5 +1,6 @@
 package dev.weft.trainer.version;
 
+import java.util.Objects;
 import dev.weft.algebra.Slot;
 import dev.weft.store.FileRef;
 import dev.weft.store.Store;
@@ -19,6 +20,11 @@ import java.util.List;
 public record Tile(Slot slot, Rect rect, BlockShape block, FileRef file, long offset) {
     private static final long READ_BYTES = 1 << 20;
 
+    /** The same tile, in a copy of its file. */
+    public Tile in(FileRef copy) {
+        return new Tile(slot, rect, block, copy, offset);
+    }
+
     /**
      * Copies what this tile has of {@code wanted} to its place in {@code into}, which is as large as {@code wanted}. It
      * reads only the blocks concerned.
@@ -34,6 +40,7 @@ public record Tile(Slot slot, Rect rect, BlockShape block, FileRef file, long of
             for (int first = 0; first < columns.size(); first += perRead) {
                 List<Span> neighbours = columns.subList(first, Math.min(columns.size(), first + perRead));
                 Rect run = new Rect(band, neighbours.getFirst().hull(neighbours.getLast()));
+                Objects.checkFromIndexSize(positionOf(run), run.bytes(), file.size());
                 int bytes = Math.toIntExact(run.bytes());
                 buffer = buffer.length < bytes ? new byte[bytes] : buffer;
                 store.read(file, positionOf(run), ByteBuffer.wrap(buffer, 0, bytes));

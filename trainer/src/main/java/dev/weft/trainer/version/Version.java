@@ -1,5 +1,6 @@
 package dev.weft.trainer.version;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.weft.store.FileRef;
 import dev.weft.store.StoredFile;
 import java.time.Instant;
@@ -13,7 +14,7 @@ import java.util.stream.Stream;
  * The commit record of the state after one iteration.
  *
  * @param fingerprint of all of the state, however it is tiled
- * @param minCopies the fewest machines on which any of its files was synced when it was committed
+ * @param minCopies the fewest machines on which any of its files was synced when they were recorded
  * @param loss of the iteration that made it
  * @param trend empty without a holdout, and until the first check
  */
@@ -29,6 +30,8 @@ public record Version(
         Optional<Trend> trend) {
     /** In place of a job, for a version that was imported. */
     public static final long NO_JOB = 0;
+
+    public static final int SAFE_COPIES = 3;
 
     public Version(
             long number,
@@ -71,7 +74,14 @@ public record Version(
         return new Version(number, committedAt, fingerprint, minCopies, bytes, loss, job, manifest, other);
     }
 
-    public Version withManifest(FileRef other) {
-        return new Version(number, committedAt, fingerprint, minCopies, bytes, loss, job, other, trend);
+    /** Whether it outlives any two disks. */
+    @JsonIgnore
+    public boolean isSafe() {
+        return minCopies >= SAFE_COPIES;
+    }
+
+    /** The same bits, in other files. */
+    public Version withFiles(FileRef otherManifest, int copies) {
+        return new Version(number, committedAt, fingerprint, copies, bytes, loss, job, otherManifest, trend);
     }
 }

@@ -81,15 +81,20 @@ public final class Versions {
         keepOnly(transaction, model, model.options().keepVersions(), trend, Long.MAX_VALUE);
     }
 
-    /** Deletes all but the snapshot's latest versions and the best one, and the recipes before {@code inUse} that made none of those. */
+    /** Deletes all but the snapshot's latest versions, the best one and the last safe one, and the recipes before {@code inUse} that made none of those. */
     private static void keepOnly(
             Transaction.Builder transaction, Model model, int count, Optional<Trend> trend, long inUse) {
         Snapshot snapshot = transaction.snapshot();
         List<Version> versions = all(snapshot, model);
         int surplus = Math.max(0, versions.size() - count);
         long best = trend.map(Trend::bestVersion).orElse(-1L);
+        long safe = versions.stream()
+                .filter(version -> version.isSafe() && model.options().keepVersions() > 1)
+                .mapToLong(Version::number)
+                .max()
+                .orElse(-1);
         List<Version> dropped = versions.subList(0, surplus).stream()
-                .filter(old -> old.number() != best)
+                .filter(old -> old.number() != best && old.number() != safe)
                 .toList();
         dropped.forEach(old -> transaction.delete(key(model, old.number())));
         long oldestNeeded = versions.stream()

@@ -1,5 +1,6 @@
 package dev.weft.sql.model.tables;
 
+import dev.weft.trainer.model.ModelException;
 import static io.trino.spi.type.BigintType.BIGINT;
 import static io.trino.spi.type.DoubleType.DOUBLE;
 
@@ -51,10 +52,18 @@ final class HistoryTable {
     }
 
     static ConnectorPageSource read(Store store, Scan.Losses scan, List<ColumnMetadata> columns) {
-        Stream<Loss> sealed = scan.history().segments().stream().flatMap(segment -> segment.read(store).stream());
+        Stream<Loss> sealed = scan.history().segments().stream().flatMap(segment -> read(store, segment).stream());
         Stream<Row> rows =
                 Stream.concat(sealed, scan.history().recent().stream()).map(loss -> row(loss, scan.batchSize()));
         return new RowSource(columns, rows.iterator(), PAGE_ROWS);
+    }
+
+    private static List<Loss> read(Store store, History.Segment segment) {
+        try {
+            return segment.read(store);
+        } catch (ModelException e) {
+            throw Refusals.forClient(e);
+        }
     }
 
     private static Row row(Loss loss, int batchSize) {

@@ -53,7 +53,7 @@ final class Committer {
         this.run = run;
         this.footing = footing;
         this.history = footing.from()
-                .map(version -> Contents.read(store, version.manifest()).history())
+                .map(version -> Contents.read(store, version.manifest()).history().markingLost(store))
                 .orElse(History.EMPTY);
     }
 

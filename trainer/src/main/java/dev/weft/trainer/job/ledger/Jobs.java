@@ -137,7 +137,7 @@ public final class Jobs {
                             .formatted(original.number(), model.name()));
         }
         Transaction.Builder transaction = guarded(snapshot, run, recomputed, lease);
-        Versions.put(transaction, model, original.withManifest(recomputed.manifest()));
+        Versions.put(transaction, model, original.withFiles(recomputed.manifest(), recomputed.minCopies()));
         return transaction.build();
     }
 

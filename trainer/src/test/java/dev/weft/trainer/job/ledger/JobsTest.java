@@ -119,7 +119,7 @@ final class JobsTest {
         Version other = new Version(0, Instant.EPOCH, "other bits", 2, 4, Optional.empty(), 1, file(9));
         assertThatThrownBy(() -> Jobs.restore(now(), run, other, LEASE)).hasMessageContaining("other weights");
 
-        apply(Jobs.restore(now(), run, version(0).withManifest(file(9)), LEASE));
+        apply(Jobs.restore(now(), run, version(0).withFiles(file(9), 2), LEASE));
         assertThat(Versions.all(now(), MODEL)).extracting(Version::manifest).containsExactly(file(9));
     }
 

@@ -1,0 +1,130 @@
+package dev.weft.acceptance.models;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.harness.Await;
+import dev.weft.harness.LocalCluster;
+import dev.weft.harness.Sql;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** More disks are lost than a commit has copies. Here a version is due for its third after a second, not five minutes. */
+final class LostDisksTest {
+    private static LocalCluster cluster;
+    private static Sql sql;
+
+    @BeforeAll
+    static void start() {
+        cluster = LocalCluster.of(3)
+                .gateways(1)
+                .threads(1)
+                .javaOptions("-Dweft.safekeeping-seconds=1")
+                .start();
+        sql = cluster.connect();
+        sql.execute("CREATE TABLE numbers AS SELECT n, n % 2 AS odd FROM UNNEST(sequence(1, 1000)) t(n)");
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void aModelAtRestOutlivesAnyTwoCopies() throws IOException {
+        create("rested");
+        sql.execute("TRAIN MODEL rested TO VERSION 5");
+        String weights = "SELECT checksum(to_array(block)) FROM rested.weights";
+        Object before = sql.value(weights);
+        awaitSafe("rested");
+
+        for (String file : files("rested", "version = 5")) {
+            List<Path> copies = Copies.of(cluster, file);
+            assertThat(copies).hasSize(3);
+            Files.delete(copies.get(0));
+            Files.delete(copies.get(1));
+        }
+
+        assertThat(sql.value(weights)).isEqualTo(before);
+        sql.execute("TRAIN MODEL rested TO VERSION 6");
+    }
+
+    /** The first job's versions are long gone by then, so there is no replaying it all. */
+    @Test
+    void aLongJobThatLosesAllItsPairsGoesOnFromItsSafeVersion() throws IOException {
+        create("nightly");
+        sql.execute("TRAIN MODEL nightly TO VERSION 2");
+        sql.execute("TRAIN MODEL nightly FOR INTERVAL '1' HOUR WITH (wait = false)");
+        Await.until(
+                "a safe version of the second job is kept behind the two latest",
+                () -> sql.column("SELECT min_copies FROM nightly.versions WHERE version > 2 ORDER BY version")
+                        .equals(List.of(3L, 2L, 2L)));
+        sql.execute("STOP TRAINING nightly");
+        String last = "SELECT max(version), max_by(fingerprint, version) FROM nightly.versions";
+        List<Object> before = sql.rows(last).getFirst();
+
+        for (String file : files("nightly", "version IN (SELECT version FROM nightly.versions WHERE min_copies = 2)")) {
+            for (Path copy : Copies.of(cluster, file)) {
+                Files.deleteIfExists(copy);
+            }
+        }
+        sql.execute("TRAIN MODEL nightly FOR 1 ITERATION");
+
+        assertThat(sql.value("SELECT fingerprint FROM nightly.versions WHERE version = " + before.getFirst()))
+                .isEqualTo(before.getLast());
+    }
+
+    @Test
+    void aLostPartOfTheHistoryHarmsNothingElse(@TempDir Path backup) throws IOException {
+        create("forgetful");
+        sql.execute("TRAIN MODEL forgetful TO VERSION 203 WITH (commit_every = 1000)");
+        awaitSafe("forgetful");
+        // A segment has 20 bytes for each loss, and the fifth part of a file's name is its size.
+        try (Stream<Path> paths = Files.list(cluster.node(0).dir().resolve("store"))) {
+            String segment = paths.map(path -> path.getFileName().toString())
+                    .filter(name -> name.matches("f(-\\w+){3}-" + Long.toString(203 * 20, 36) + "-\\w+"))
+                    .findFirst()
+                    .orElseThrow();
+            for (Path copy : Copies.of(cluster, segment)) {
+                Files.delete(copy);
+            }
+        }
+
+        sql.execute("TRAIN MODEL forgetful TO VERSION 600 WITH (commit_every = 150)");
+
+        assertThatThrownBy(() -> sql.rows("SELECT * FROM forgetful.history"))
+                .hasMessageContaining("The losses of iterations 1 to 203 are lost");
+        assertThat(sql.longValue("SELECT count(loss) FROM forgetful.history WHERE iteration > 203"))
+                .isEqualTo(397);
+        Await.until(
+                "no version that is kept needs the lost file",
+                () -> sql.longValue("SELECT min(version) FROM forgetful.versions") > 203);
+        cluster.weft("backup", backup.toString()).orThrow();
+    }
+
+    private static void create(String model) {
+        sql.execute("CREATE MODEL %s WITH (label = 'odd', hidden = ARRAY[8], keep_versions = 2) AS TABLE numbers"
+                .formatted(model));
+    }
+
+    private static void awaitSafe(String model) {
+        Await.until(
+                "the latest version has three copies",
+                () -> sql.longValue("SELECT max_by(min_copies, version) FROM %s.versions".formatted(model)) == 3);
+    }
+
+    private static List<String> files(String model, String condition) {
+        return sql
+                .column("SELECT DISTINCT file FROM system.placement WHERE model = '%s' AND %s".formatted(model, condition))
+                .stream()
+                .map(String.class::cast)
+                .toList();
+    }
+}

@@ -1,0 +1,144 @@
+package dev.weft.trainer.job;
+
+import com.google.common.collect.Lists;
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.base.Loop;
+import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.rpc.Endpoint;
+import dev.weft.store.FileRef;
+import dev.weft.store.FileWriter;
+import dev.weft.store.Lease;
+import dev.weft.store.OpenLease;
+import dev.weft.store.PinnedSnapshot;
+import dev.weft.store.Placement;
+import dev.weft.store.Store;
+import dev.weft.trainer.concurrent.Together;
+import dev.weft.trainer.job.ledger.Safekeeping;
+import dev.weft.trainer.model.Model;
+import dev.weft.trainer.model.Models;
+import dev.weft.trainer.version.Contents;
+import dev.weft.trainer.version.Version;
+import io.airlift.log.Logger;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * Now and then writes a model's latest version again, with three copies. A job writes two, always to the same pair of
+ * machines, so two lost disks would otherwise take every version at once. The leading gateway decides, by the rules of
+ * {@link Safekeeping}, and the files' holders do the work.
+ */
+public final class Safekeeper implements AutoCloseable {
+    private static final Logger LOG = Logger.get(Safekeeper.class);
+    private static final Endpoint<Copy, FileRef> COPY = new Endpoint<>("version.copy", Copy.class, FileRef.class);
+    private static final Placement SAFE = Placement.exactly(Version.SAFE_COPIES);
+    private static final Duration DELAY = Duration.ofSeconds(Long.getLong("weft.safekeeping-seconds", 300));
+    private static final Duration COPY_TIMEOUT = Duration.ofMinutes(30);
+    private static final int FILES_AT_ONCE = 64;
+    private static final int BUFFER_BYTES = 1 << 20;
+
+    record Copy(FileRef file, Lease lease) {}
+
+    private final ClusterNode cluster;
+    private final Store store;
+
+    /** Not a virtual thread, which would keep a small node's only carrier from the heartbeats. */
+    private final ExecutorService copier = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().daemon().name("safekeeping-copy").factory());
+
+    private final Loop loop;
+
+    public Safekeeper(ClusterNode cluster, Store store) {
+        this.cluster = cluster;
+        this.store = store;
+        cluster.rpc().handle(COPY, copy -> copier.submit(() -> rewrite(copy)).get());
+        loop = Loop.start("safekeeping", () -> DELAY.dividedBy(2), this::round);
+    }
+
+    private void round() {
+        if (!cluster.self().gateway() || !cluster.catalog().isLeader() || machinesUp() < Version.SAFE_COPIES) {
+            return;
+        }
+        for (Model model : Models.all(cluster.catalog().latest())) {
+            try {
+                if (Safekeeping.due(cluster.catalog().latest(), model, Instant.now(), DELAY)
+                        .isPresent()) {
+                    secure(model);
+                }
+            } catch (ClusterException e) {
+                LOG.warn("Model '%s' does not get its third copy yet: %s", model.name(), e.getMessage());
+            }
+        }
+    }
+
+    private long machinesUp() {
+        return cluster.membership().alive().stream()
+                .filter(Member::computes)
+                .map(Member::machine)
+                .distinct()
+                .count();
+    }
+
+    private void secure(Model model) {
+        try (OpenLease lease = store.openLease("a third copy of model " + model.name());
+                PinnedSnapshot pin = store.pin()) {
+            Safekeeping.due(pin.snapshot(), model, Instant.now(), DELAY).ifPresent(version -> {
+                FileRef manifest = copy(version, lease.lease());
+                cluster.catalog()
+                        .update(snapshot -> Safekeeping.record(snapshot, model, version, manifest, lease.lease()));
+                cluster.catalog().update(snapshot -> Safekeeping.dropOlder(snapshot, model));
+                LOG.info("Version %d of model '%s' has three copies", version.number(), model.name());
+            });
+        }
+    }
+
+    private FileRef copy(Version version, Lease lease) {
+        Contents contents = Contents.read(store, version.manifest());
+        Safekeeping.requireRoom(store.status(), version);
+        Map<FileRef, FileRef> copies = new ConcurrentHashMap<>();
+        for (List<FileRef> files : Lists.partition(contents.tileFiles(), FILES_AT_ONCE)) {
+            Together.run(files, file -> copies.put(file, copy(file, lease)));
+        }
+        Contents safe = Contents.of(
+                contents.tiles().stream()
+                        .map(tile -> tile.in(copies.get(tile.file())))
+                        .toList(),
+                contents.history().markingLost(store));
+        return store.writeManifest(lease, SAFE, safe.toManifest()).ref();
+    }
+
+    private FileRef copy(FileRef file, Lease lease) {
+        List<Member> holders = store.holders(file);
+        if (holders.isEmpty()) {
+            throw new ClusterException("No node that holds file %s is up".formatted(file));
+        }
+        Member holder = holders.get(ThreadLocalRandom.current().nextInt(holders.size()));
+        return cluster.rpc().call(holder, COPY, new Copy(file, lease), COPY_TIMEOUT);
+    }
+
+    private FileRef rewrite(Copy copy) {
+        long size = copy.file().size();
+        ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
+        try (FileWriter writer = store.create(copy.lease(), SAFE)) {
+            for (long position = 0; position < size; position += BUFFER_BYTES) {
+                int length = (int) Math.min(BUFFER_BYTES, size - position);
+                store.read(copy.file(), position, buffer.clear().limit(length));
+                writer.write(buffer.position(0).limit(length));
+            }
+            return writer.finish().ref();
+        }
+    }
+
+    @Override
+    public void close() {
+        loop.close();
+        copier.shutdownNow();
+    }
+}

@@ -1,0 +1,76 @@
+package dev.weft.trainer.job.ledger;
+
+import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.catalog.Transaction;
+import dev.weft.store.FileRef;
+import dev.weft.store.Lease;
+import dev.weft.store.StoreStatus;
+import dev.weft.trainer.model.Model;
+import dev.weft.trainer.model.Models;
+import dev.weft.trainer.version.Version;
+import dev.weft.trainer.version.Versions;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** When a version is due for a third copy, and how that is recorded. */
+public final class Safekeeping {
+    /** While a job runs, the copying competes with it, and what it has done since can be computed again. */
+    private static final int DELAYS_WHILE_TRAINING = 6;
+
+    /** The three new copies, and as much again for a running job's next versions. */
+    private static final int ROOM_IN_VERSIONS = 2 * Version.SAFE_COPIES;
+
+    private Safekeeping() {}
+
+    /** @param delay for how long a model must have been left alone */
+    public static Optional<Version> due(Snapshot snapshot, Model model, Instant now, Duration delay) {
+        Optional<Job> job = Jobs.activeOn(snapshot, model);
+        return Versions.latest(snapshot, model).filter(latest -> {
+            if (latest.isSafe()) {
+                return false;
+            }
+            if (job.isEmpty()) {
+                return latest.committedAt().plus(delay).isBefore(now);
+            }
+            Instant since = Stream.concat(
+                            Stream.of(job.get().terms().startedAt()),
+                            Versions.all(snapshot, model).stream()
+                                    .filter(Version::isSafe)
+                                    .map(Version::committedAt))
+                    .max(Comparator.naturalOrder())
+                    .orElseThrow();
+            // With one version kept, the job's next commit would drop it.
+            return model.options().keepVersions() > 1
+                    && since.plus(delay.multipliedBy(DELAYS_WHILE_TRAINING)).isBefore(now);
+        });
+    }
+
+    /** A spare copy must never be what fills a disk. */
+    public static void requireRoom(StoreStatus status, Version version) {
+        var disks = status.nodes().stream().filter(node -> node.files() > 0).toList();
+        if (disks.stream().anyMatch(disk -> disk.freeBytes() < ROOM_IN_VERSIONS * version.bytes() / disks.size())) {
+            throw new ClusterException("A disk is too full for it");
+        }
+    }
+
+    /** @param manifest names the same bits as the version's own, in files that have three copies */
+    public static Transaction record(Snapshot snapshot, Model model, Version version, FileRef manifest, Lease lease) {
+        if (!Versions.find(snapshot, model, version.number()).equals(Optional.of(version))) {
+            throw new ClusterException("Version %d was dropped or changed meanwhile".formatted(version.number()));
+        }
+        Transaction.Builder transaction = lease.guardAndEnd(Transaction.on(snapshot));
+        Versions.put(transaction, model, version.withFiles(manifest, Version.SAFE_COPIES));
+        return transaction.build();
+    }
+
+    /** Lets go of the version that was kept only because it was the last safe one. */
+    public static Transaction dropOlder(Snapshot snapshot, Model model) {
+        Transaction.Builder transaction = Transaction.on(snapshot).requireUnchanged(Models.key(model.name()));
+        Models.find(snapshot, model.name()).ifPresent(current -> Versions.trim(transaction, current));
+        return transaction.build();
+    }
+}
