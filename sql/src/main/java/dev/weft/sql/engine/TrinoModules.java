@@ -1,5 +1,6 @@
 package dev.weft.sql.engine;
 
+import dev.weft.sql.engine.heap.SampleText;
 import static io.airlift.jaxrs.JaxrsBinder.jaxrsBinder;
 
 import com.google.inject.Binder;
@@ -93,6 +94,7 @@ final class TrinoModules {
             binder.install(new TaskModule(node.self().gateway()));
             binder.bind(CpuRation.class).toInstance(ration);
             binder.bind(HeapGuard.class).in(Singleton.class);
+            binder.bind(SampleText.class).in(Singleton.class);
             binder.bind(FunctionManager.class).to(GuardedFunctions.class).in(Singleton.class);
             binder.bind(TaskExecutor.class).to(RationedExecutor.class).in(Singleton.class);
             Multibinder.newSetBinder(binder, Filter.class)
