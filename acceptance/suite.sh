@@ -11,7 +11,7 @@ logs=$build/test-logs
 
 # These start clusters of their own, and each is a part by itself, longest first. The others share a few clusters.
 long_tests=(PromisesTest TrainingPromisesTest DurabilityTest GuardedClusterTest UnattendedTest SharingTest
-    NodeOptionsTest WorkerLossTest MillionFilesTest FeedFaultsTest SmallNodesTest)
+    NodeOptionsTest WorkerLossTest MillionFilesTest FeedFaultsTest HungryQueriesTest LostDisksTest IdleMemoryTest SmallNodesTest)
 
 # The tests train on Fashion-MNIST, open the console in Chromium, and run Trino's npm client.
 install_test_tools() {

@@ -70,9 +70,9 @@ With a gateway killed, the benchmark's first retries succeeded after 123 s. The 
 
 At fb14624, on an overloaded machine, `SharingTest`'s six hungry queries killed a worker with a heap of 512 MB, after earlier runs had
 passed. The queries were retried and answered rightly. We think the cause is pages that a query holds before it counts them, but took no
-heap dump. Nodes now keep a further tenth of the heap, at most 64 MB, out of the pool. That is slack, not a bound.
+heap dump. Nodes now keep a further tenth of the heap, at most 64 MB, out of the pool. That is slack, not a bound. [A later dump](full-heaps.md) confirmed the cause, and there is now a bound.
 
 ## Not done
 
-- The ration does not count serving files, or computing for another node's scoring with a model too large to copy.
+- The ration does not count serving files.
 - Statements with table functions, and writes, still keep their whole snapshot.

@@ -80,6 +80,22 @@ old disk or a flipped bit, and we concluded that it had reported less than it ha
 with the last good copy was silent. Now a silent holder stays in the group until it answers, or until every lease from
 before the move has ended and the steward's own list is complete. With that one change all 10,000 schedules pass.
 
+## A third copy of a model
+
+Fixed pairs make a loss rare, but total: every kept version of a model has a part on the same two disks.
+
+| Option | Verdict |
+|---|---|
+| Other pairs for every other version | Doubles the pairs, and so the chance of losing the latest. A finished model would fall back to a version that nobody chose |
+| Three copies of every commit | Doubles what a node sends for each |
+| Three copies of a job's last commit | Misses jobs that fail, imports, and the night before the last commit |
+| **Write the latest version again, in triples, in the background** | Built: `Safekeeper`. By the figures above, losing it to four failed disks of 400 goes from 1.5% to 0.005% |
+
+A reference names its group, so the files get new names, and the version's record a new manifest, as when a lost version is computed again. That costs three
+writes where one would do, but needed nothing new in the store. During a job it happens every half hour; we did not measure what that costs training.
+
+A lost segment of the loss history used to be named by every later version, which would have failed every later backup. It is now marked as lost when an epoch opens.
+
 ## Not done
 
 Old files do not move to new nodes unless a node drains or fails. Placement ignores how full a disk is until it refuses a file.

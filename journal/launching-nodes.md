@@ -30,5 +30,28 @@ hour old and no process names it. `build/weft/` is a copy of the newest, for oth
 **A pid file proves nothing.** The id may belong to another program by now. `weft local` and the test harness signal a process only
 if its command line names the node's folder.
 
-A later run of `weft bench sql`, on a finished system, found 615 to 695 MB a minute after a query
-([benchmarks](../docs/benchmarks.md#as-a-database)). We do not know yet where the difference went.
+## The idle node
+
+A later run of `weft bench sql` found 615 to 695 MB a minute after a query, and we first suspected that the finished system had simply grown.
+Native memory tracking said otherwise. Of five nodes, one had 793 MiB, and its fellow gateways 449 and 458. It alone had run a task of
+`SELECT count(*) FROM tpch.tiny.nation`.
+
+| Committed, MiB | That gateway | A worker |
+|---|---|---|
+| Heap (in use) | 472 (371) | 128 (49) |
+| Classes and symbols | 139 | 108 |
+| G1's tables | 59 | 55 |
+| Compiled code | 49 | 41 |
+| Threads | 21 | 9 |
+
+The TPC-H generator builds 300 MB of text for its comments, even to count rows, and holds it by a soft reference. The JVM clears those after a second
+for each free megabyte. `-XX:SoftRefLRUPolicyMSPerMB` would also clear the JDK's caches of method handles, on which planning depends, so `SampleText` clears this one
+reference, 25 s after the last such task, and shrinks the heap once. The next query pays for the text again. Five nodes, `tpch.tiny.orders`, one run each, MiB:
+
+| | Just after the query | A minute later: gateways | Workers |
+|---|---|---|---|
+| Serial collector, text released | 693 to 770 | 490 to 508 | 393, 394 |
+| The same, and the heap shrunk to twice its live data | 704 to 765 | 416 to 426 | 335, 336 |
+| G1 | 821 to 903 | 426 to 485 | 341, 353 |
+
+The target's 500 MB are 477 MiB, so one gateway with G1 was still 2% over.

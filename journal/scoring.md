@@ -26,6 +26,16 @@ evicting the least recently used, so a panel in recent use is never evicted and 
 Every activation returns to the scoring node between tiles. Passing sums from holder to holder would halve the traffic,
 but would need a protocol where this needs one call with a fallback. It has not been measured at the target's size.
 
+## Keeping to the ration
+
+The ration of CPU was charged after each page, and forgives debt beyond two seconds. But a page can have 131,072 rows, which is minutes of
+arithmetic for a wide model, and a gigabyte of probabilities for one with a thousand classes. Holders were not charged at all.
+
+Pages are now cut into slices. That alone is not enough, since a slice cannot usefully be smaller than a chunk, and a chunk of a large model takes
+seconds. So long scoring also waits between panels, on threads of its own, where sleeping holds up neither a job's held-out loss nor a few rows'
+prediction. Each request says whether it is such work, and the holder then does the same. Hundreds of nodes may all come to the first layer's holders,
+each with megabytes of activations, so a holder refuses more than eight waiting requests, and their senders back off. That has not been tried on many machines.
+
 ## evaluate
 
 A table function that sees all rows runs on one node. We split it in the plan: a partial step where the rows are, and a

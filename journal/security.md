@@ -74,6 +74,11 @@ minute without progress, or too much allocation. It is not guided by coverage.
 | A spool's lengths, counts and offsets were believed, and its fuzzers had not finished after nine minutes | They are checked against the segment, the index and the file |
 | The statement parser made 18 MB of garbage from a 20 kB statement | One matcher for each statement, not two for each look at a token: 5.5 MB at worst |
 
-`Inspection` decompresses pages of text and deltas a second time; we did not measure that. Reading in a child process with
+Damage to sound files cannot find those that are sound but expand: a list across a thousand pages, a megabyte's dictionary entry in every row, a footer of
+four million empty entries. `ExpandingFilesTest` builds such files, and 300 random mixtures of them. The inspection now finds each column's longest row and widest value,
+sets the size of batches from them, and reserves the worst case before it reads. The mixtures at once found what the first version had missed: a nested column's levels
+are unpacked for a whole page, however short its rows.
+
+`Inspection` decompresses pages of text, lists and deltas a second time; we did not measure that. Reading in a child process with
 a small heap would also stop files that expand honestly, but would pay for a JVM and a cold JIT for each row group.
 Nothing was found in handshakes, frames, encrypted records, block links, the matrix code, copies, manifests, versions or CSV.

@@ -84,7 +84,7 @@ destroyed, where the error that it got is the right answer.
 
 They did show two limits. Such a segment stays lost, and every later version names it. And a node's part goes to the
 same pair of machines in every version, so two lost disks usually take all kept versions at once; recomputing then works
-only while the model's first job can be replayed from nothing.
+only while the model's first job can be replayed from nothing. Both have since been [eased](copy-placement.md#a-third-copy-of-a-model), though the third copy is not simulated.
 
 ### A later run found a bug
 

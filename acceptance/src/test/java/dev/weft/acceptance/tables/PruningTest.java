@@ -41,6 +41,19 @@ final class PruningTest {
     }
 
     @Test
+    void aModelsFiltersReadOnlyTheirBlocks() {
+        sql.execute("""
+                CREATE MODEL pruned WITH (label = 'odd', hidden = ARRAY[512, 512], optimizer = 'sgd')
+                AS SELECT n, n % 2 AS odd FROM UNNEST(sequence(1, 100)) t(n)""");
+        sql.execute("TRAIN MODEL pruned FOR 1 ITERATION");
+        String blocks = "SELECT count(norm(block)) FROM pruned.weights WHERE layer = 2";
+
+        assertThat(Footprint.of(sql, blocks).rowsRead()).isEqualTo(16);
+        assertThat(Footprint.of(sql, blocks + " AND row_block = 1 AND col_block = 2"))
+                .isEqualTo(new Footprint(1L, 1, 1, 1));
+    }
+
+    @Test
     void aPartitionIsReadAlone() {
         sql.execute(
                 "CREATE TABLE partitioned WITH (partitioned_by = ARRAY['orderstatus']) AS SELECT * FROM tpch.tiny.orders");

@@ -1,5 +1,6 @@
 package dev.weft.sql.engine.heap;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.util.Optional;
@@ -9,6 +10,7 @@ final class Heap {
     static final long BYTES = Runtime.getRuntime().maxMemory();
 
     private static final long CROWDED_BYTES = BYTES * 88 / 100;
+    private static final String FREE_PERCENT_MAX = "MaxHeapFreeRatio";
 
     /** G1 lets new objects take whatever is free, so their garbage says nothing. The serial collector's room for them is fixed. */
     private static final Optional<MemoryPoolMXBean> ELASTIC_EDEN = ManagementFactory.getMemoryPoolMXBeans().stream()
@@ -28,6 +30,15 @@ final class Heap {
     static long liveBytes() {
         System.gc();
         return usedBytes();
+    }
+
+    /** Stops the world, and gives back all but twice the live data. To do that after every full collection would cost speed. */
+    static void shrink() {
+        var options = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+        String usual = options.getVMOption(FREE_PERCENT_MAX).getValue();
+        options.setVMOption(FREE_PERCENT_MAX, "50");
+        System.gc();
+        options.setVMOption(FREE_PERCENT_MAX, usual);
     }
 
     private static long usedBytes() {

@@ -49,7 +49,7 @@ public final class SampleText {
         if (used && !inUse) {
             release();
             if (Heap.BYTES <= COLLECTED_HEAP_BYTES_MAX) {
-                System.gc();
+                Heap.shrink();
             }
         }
         used = inUse;

@@ -1,0 +1,46 @@
+# Queries that fill the heap
+
+**The problem.** Six hungry queries once ended a worker with a heap of 512 MB. With the headroom of that time, eight did so at the first try, and we took a dump.
+
+| Of 470 MB | |
+|---|---|
+| The joins' rows, in a pool of 273 MB | 265 MB |
+| Each projection's last page, which nothing counts | 58 MB |
+| Pages being built | 29 MB |
+| Buffers between tasks | 41 MB |
+
+So the guess was right. Trino counts a page after it exists, and then only holds back the next one: each running query adds its uncounted pages, and no headroom
+suffices for any number. Nor is that the worst. Nothing is counted within a row, and `transform(sequence(1, 10000), x -> rpad(...))` is a row of 10 GB.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| More headroom | 16 and 32 of those queries passed with it. It does nothing about one large row |
+| A thread that watches collections, and fails a query | Not built: it cannot stop a thread in the midst of a row |
+| A size limit for each function | Hundreds of functions, and lambdas multiply any limits |
+| **The queries' own threads look at the heap** | Built: before each turn, and after functions that return large values |
+
+A check is two calls to the runtime, about once for each 256 kB of results. Over 88% in use, the thread collects, while the others wait. Over 78% live, the hungriest query is
+stopped. Nobody knows what a query holds uncounted, so we add what its splits allocated in their latest turns. That counts garbage too, so a query that is stopped is
+restarted, unless it took half of the heap. With the old headroom, the eight queries all finished, after one such stop.
+
+**One huge array** never reaches a check, and `-XX:+ExitOnOutOfMemoryError` ended the node for it, though the heap was as empty as before. The flag is gone. `FullHeap` ends
+the process only if a full collection leaves over 96% in use, or the error kills a thread that is not a statement's. We gave up certainty there: if the heap is full
+for a moment between two of its looks, another thread may fail, and the node go on.
+
+**What failed.**
+- `json_query` of a 21 MB text builds its tree in one call, and both workers spent over half a minute collecting. Texts for such parsers are now limited.
+  `FullHeap` did not fire, as it then waited for 97%: the serial collector keeps 3.4% empty even then.
+- The planner swallows the failure of a constant, and evaluates it again at every pass. The error is now one that it does not catch.
+
+## Long statements
+
+Six statements of a million characters at once left a gateway with a heap of 1 GB unable to answer for over three minutes. One of 500,000 tokens still held 80 MB after it had ended, as Trino
+keeps the analyses of its last hundred; so a client that sent long `INSERT`s one by one would have done the same. Long statements now share a third of the heap, by an
+estimate of 300 bytes a token, and what is left of them is cleared when the next needs the room. A second dump found 137 MB more, held for a minute by the gateway's own finished tasks.
+
+## Not done
+
+- Some other function may build a large tree of small objects in one call. Then the node ends, as before.
+- A huge array outside a function, as in a projection's output, fails its query with the JVM's bare "Java heap space", and only after the usual retries.
