@@ -16,7 +16,7 @@ suffices for any number. Nor is that the worst. Nothing is counted within a row,
 
 | Option | Verdict |
 |---|---|
-| More headroom | 16 and 32 of those queries passed with it. It does nothing about one large row |
+| More headroom | With it, 16 and 32 of those queries at once ended no node. It does nothing about one large row |
 | A thread that watches collections, and fails a query | Not built: it cannot stop a thread in the midst of a row |
 | A size limit for each function | Hundreds of functions, and lambdas multiply any limits |
 | **The queries' own threads look at the heap** | Built: before each turn, and after functions that return large values |

@@ -122,7 +122,8 @@ final class LostDisksTest {
 
     private static List<String> files(String model, String condition) {
         return sql
-                .column("SELECT DISTINCT file FROM system.placement WHERE model = '%s' AND %s".formatted(model, condition))
+                .column("SELECT DISTINCT file FROM system.placement WHERE model = '%s' AND %s"
+                        .formatted(model, condition))
                 .stream()
                 .map(String.class::cast)
                 .toList();

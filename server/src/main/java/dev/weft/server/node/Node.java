@@ -1,6 +1,5 @@
 package dev.weft.server.node;
 
-import dev.weft.trainer.job.Safekeeper;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.Settings;
 import dev.weft.cluster.rpc.Address;
@@ -25,6 +24,7 @@ import dev.weft.sql.operate.Operations;
 import dev.weft.sql.score.ScoreExtension;
 import dev.weft.store.Store;
 import dev.weft.store.node.StoreNode;
+import dev.weft.trainer.job.Safekeeper;
 import dev.weft.trainer.job.Scheduler;
 import dev.weft.trainer.job.Training;
 import dev.weft.trainer.score.Scorers;

@@ -1,6 +1,5 @@
 package dev.weft.sql.engine;
 
-import dev.weft.sql.engine.heap.SampleText;
 import static io.airlift.jaxrs.JaxrsBinder.jaxrsBinder;
 
 import com.google.inject.Binder;
@@ -23,6 +22,7 @@ import dev.weft.sql.engine.guard.Exposure;
 import dev.weft.sql.engine.heap.BodyLimit;
 import dev.weft.sql.engine.heap.GuardedFunctions;
 import dev.weft.sql.engine.heap.HeapGuard;
+import dev.weft.sql.engine.heap.SampleText;
 import dev.weft.sql.engine.nodes.LiveNodes;
 import dev.weft.sql.engine.nodes.SmallStatements;
 import dev.weft.sql.engine.nodes.WarmNodeSelector;

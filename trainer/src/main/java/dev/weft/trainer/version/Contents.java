@@ -33,7 +33,8 @@ public record Contents(int format, List<Tile> tiles, History history) {
     }
 
     public Manifest toManifest() {
-        return new Manifest(Stream.concat(tileFiles().stream(), history.files().stream()).toList(), Json.pack(this));
+        return new Manifest(
+                Stream.concat(tileFiles().stream(), history.files().stream()).toList(), Json.pack(this));
     }
 
     public List<FileRef> tileFiles() {

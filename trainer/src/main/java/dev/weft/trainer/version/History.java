@@ -1,11 +1,11 @@
 package dev.weft.trainer.version;
 
-import dev.weft.trainer.model.ModelException;
 import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
 import dev.weft.store.Placement;
 import dev.weft.store.Store;
 import dev.weft.store.UnreadableFileException;
+import dev.weft.trainer.model.ModelException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,7 +72,8 @@ public record History(List<Segment> segments, List<Loss> recent) {
 
         private Segment checked(Store store) {
             try {
-                return new Segment(file, firstIteration, lastIteration, bytes(store).isEmpty());
+                return new Segment(
+                        file, firstIteration, lastIteration, bytes(store).isEmpty());
             } catch (UnreadableFileException _) {
                 // Its holders may yet come back.
                 return this;
@@ -86,7 +87,10 @@ public record History(List<Segment> segments, List<Loss> recent) {
 
     /** Those that it keeps alive. */
     public List<FileRef> files() {
-        return segments.stream().filter(segment -> !segment.lost()).map(Segment::file).toList();
+        return segments.stream()
+                .filter(segment -> !segment.lost())
+                .map(Segment::file)
+                .toList();
     }
 
     public History markingLost(Store store) {
@@ -96,7 +100,10 @@ public record History(List<Segment> segments, List<Loss> recent) {
         var holders = store.locate(files());
         return new History(
                 segments.stream()
-                        .map(segment -> segment.lost() || !holders.get(segment.file()).isEmpty() ? segment : segment.checked(store))
+                        .map(segment ->
+                                segment.lost() || !holders.get(segment.file()).isEmpty()
+                                        ? segment
+                                        : segment.checked(store))
                         .toList(),
                 recent);
     }

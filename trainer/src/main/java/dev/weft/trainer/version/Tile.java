@@ -1,6 +1,5 @@
 package dev.weft.trainer.version;
 
-import java.util.Objects;
 import dev.weft.algebra.Slot;
 import dev.weft.store.FileRef;
 import dev.weft.store.Store;
@@ -10,6 +9,7 @@ import dev.weft.tensor.Span;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * A stored rectangle of whole blocks. The file holds its blocks one after another, band by band, each as rows of

@@ -1,6 +1,5 @@
 package dev.weft.sql.model.tables;
 
-import dev.weft.trainer.model.ModelException;
 import static io.trino.spi.type.BigintType.BIGINT;
 import static io.trino.spi.type.DoubleType.DOUBLE;
 
@@ -10,6 +9,7 @@ import dev.weft.sql.extension.Part;
 import dev.weft.sql.extension.ProvidedTable;
 import dev.weft.sql.model.tables.RowSource.Row;
 import dev.weft.store.Store;
+import dev.weft.trainer.model.ModelException;
 import dev.weft.trainer.version.History;
 import dev.weft.trainer.version.Loss;
 import io.trino.spi.connector.ColumnMetadata;

@@ -53,7 +53,8 @@ final class Committer {
         this.run = run;
         this.footing = footing;
         this.history = footing.from()
-                .map(version -> Contents.read(store, version.manifest()).history().markingLost(store))
+                .map(version ->
+                        Contents.read(store, version.manifest()).history().markingLost(store))
                 .orElse(History.EMPTY);
     }
 
