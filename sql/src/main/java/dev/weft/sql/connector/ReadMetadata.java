@@ -49,7 +49,7 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
-/** What Trino asks of the catalog to plan a query. {@link WeftMetadata} adds the statements that change it. */
+/** What Trino asks of the catalog to plan a query. {@link DefiningMetadata} and {@link WeftMetadata} add what changes it. */
 abstract class ReadMetadata implements ConnectorMetadata {
     static final JsonCodec<ConnectorViewDefinition> VIEW_JSON = JsonCodec.jsonCodec(ConnectorViewDefinition.class);
     private static final int RANGES_PER_COLUMN_MAX = 1000;
