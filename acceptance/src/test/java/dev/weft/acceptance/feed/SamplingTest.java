@@ -88,6 +88,12 @@ final class SamplingTest {
         sql.execute("TRAIN MODEL by_stubs FOR 5 ITERATIONS");
         sql.execute("TRAIN MODEL by_values FOR 5 ITERATIONS");
         assertThat(fingerprint("by_stubs")).isEqualTo(fingerprint("by_values"));
+
+        create("twice_by_stubs", source.formatted("signal AS again, signal"));
+        create("twice_by_values", source.formatted("slice(signal, 1, 3) AS again, slice(signal, 1, 3)"));
+        sql.execute("TRAIN MODEL twice_by_stubs FOR 1 ITERATIONS");
+        sql.execute("TRAIN MODEL twice_by_values FOR 1 ITERATIONS");
+        assertThat(fingerprint("twice_by_stubs")).isEqualTo(fingerprint("twice_by_values"));
     }
 
     @Test

@@ -114,22 +114,26 @@ record PassStubs() implements PlanOptimizer {
                 || table.provider().isPresent()) {
             return Optional.empty();
         }
-        return ((WeftColumn) scan.getAssignments().get(vector)).stubs().map(column -> {
-            Symbol stub = symbols.newSymbol("stub", column.type());
-            Map<Symbol, ColumnHandle> assignments = new LinkedHashMap<>(scan.getAssignments());
-            assignments.put(stub, column);
-            return new Widened(
-                    new TableScanNode(
-                            scan.getId(),
-                            scan.getTable(),
-                            plus(scan.getOutputSymbols(), stub),
-                            assignments,
-                            scan.getEnforcedConstraint(),
-                            scan.getStatistics(),
-                            scan.isUpdateTarget(),
-                            scan.getUseConnectorNodePartitioning()),
-                    stub);
-        });
+        // A scan may read a column only once, so a vector that is used twice comes whole the second time.
+        return ((WeftColumn) scan.getAssignments().get(vector))
+                .stubs()
+                .filter(column -> !scan.getAssignments().containsValue(column))
+                .map(column -> {
+                    Symbol stub = symbols.newSymbol("stub", column.type());
+                    Map<Symbol, ColumnHandle> assignments = new LinkedHashMap<>(scan.getAssignments());
+                    assignments.put(stub, column);
+                    return new Widened(
+                            new TableScanNode(
+                                    scan.getId(),
+                                    scan.getTable(),
+                                    plus(scan.getOutputSymbols(), stub),
+                                    assignments,
+                                    scan.getEnforcedConstraint(),
+                                    scan.getStatistics(),
+                                    scan.isUpdateTarget(),
+                                    scan.getUseConnectorNodePartitioning()),
+                            stub);
+                });
     }
 
     /** For nodes that put out whatever their first source does. */
