@@ -99,7 +99,7 @@ public final class Engine implements AutoCloseable {
                 access,
                 settings.exposure()::internalAddress)));
 
-        engine.part(TaskService.class).serve(node.rpc());
+        engine.part(TaskService.class).serve(node);
         if (node.self().gateway()) {
             engine.startGateway();
             commands.gatewayStarted(engine.part(DispatchManager.class));

@@ -94,7 +94,7 @@ final class TrinoConfig {
         set("retry-initial-delay", "200ms");
         set("retry-max-delay", "3s");
         set("query-retry-attempts", 5);
-        // How long a task goes on when its gateway still calls, but no longer about this task.
+        // How long a task goes on when its gateway is there, but no longer asks after it.
         set("task.client.timeout", "1m");
     }
 

@@ -10,17 +10,17 @@ import io.trino.operator.PageTooLargeException;
 import io.trino.server.TaskUpdateRequest;
 
 /** Another node's {@link TaskService}. */
-record DistantHost(Link link, Wire wire) implements TaskHost {
+record DistantHost(Link link, Wire wire, Wire.Boot self) implements TaskHost {
     @Override
     public TaskStatus update(TaskId task, TaskUpdateRequest update) {
         Parcel<Wire.Update> request =
-                new Parcel<>(new Wire.Update(task.toString(), link.caller()), wire.encode(update));
+                new Parcel<>(new Wire.Update(task.toString(), self), wire.encode(update));
         return wire.decode(call(task, Wire.UPDATE, request).data(), TaskStatus.class);
     }
 
     @Override
     public Report watch(TaskId task, Seen seen) {
-        Parcel<Wire.Watch> request = Parcel.of(new Wire.Watch(task.toString(), link.caller(), seen));
+        Parcel<Wire.Watch> request = Parcel.of(new Wire.Watch(task.toString(), seen));
         return wire.decode(call(task, Wire.WATCH, request).data(), Report.class);
     }
 

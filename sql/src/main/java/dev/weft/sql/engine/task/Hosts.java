@@ -9,22 +9,20 @@ import dev.weft.cluster.rpc.Rpc;
 /** The way to each node's tasks. */
 @Singleton
 final class Hosts {
-    private final Address self;
-    private final String bootId;
+    private final Wire.Boot self;
     private final Rpc rpc;
     private final LocalHost local;
     private final Wire wire;
 
     @Inject
     Hosts(ClusterNode node, LocalHost local, Wire wire) {
-        this.self = node.self().address();
-        this.bootId = node.bootId();
+        this.self = Wire.Boot.of(node);
         this.rpc = node.rpc();
         this.local = local;
         this.wire = wire;
     }
 
     TaskHost at(Address address) {
-        return address.equals(self) ? local : new DistantHost(new Link(rpc, address, bootId), wire);
+        return address.equals(self.address()) ? local : new DistantHost(new Link(rpc, address), wire, self);
     }
 }

@@ -20,10 +20,8 @@ import java.util.concurrent.TimeoutException;
 /**
  * Calls to one node that are patient with a busy node, but not with a silent one. No single time limit can tell the two
  * apart, so while an answer is overdue, the node is asked something that costs it nothing.
- *
- * @param caller this node's boot id
  */
-record Link(Rpc rpc, Address address, String caller) {
+record Link(Rpc rpc, Address address) {
     private static final Duration CALL_TIMEOUT = Duration.ofMinutes(1);
     private static final Duration OVERDUE = Duration.ofMillis(1500);
     private static final Duration PING_TIMEOUT = Duration.ofMillis(1750);
@@ -72,7 +70,7 @@ record Link(Rpc rpc, Address address, String caller) {
     private void ping(Future<?> answer, int attempt) {
         for (int pings = 1; !answer.isDone(); pings++) {
             try {
-                rpc.call(Peer.at(address), Wire.PING, caller, PING_TIMEOUT.multipliedBy(1 + attempt));
+                rpc.call(Peer.at(address), Wire.PING, null, PING_TIMEOUT.multipliedBy(1 + attempt));
                 return;
             } catch (Unreachable e) {
                 if (pings == PINGS && !answer.isDone()) {

@@ -1,5 +1,6 @@
 package dev.weft.sql.engine.task;
 
+import dev.weft.cluster.ClusterNode;
 import com.google.inject.Inject;
 import dev.weft.cluster.rpc.Parcel;
 import dev.weft.cluster.rpc.Rpc;
@@ -23,7 +24,9 @@ public final class TaskService {
         this.heavy = heavy;
     }
 
-    public void serve(Rpc rpc) {
+    public void serve(ClusterNode node) {
+        Rpc rpc = node.rpc();
+        Wire.Boot self = Wire.Boot.of(node);
         rpc.handleParcels(Wire.UPDATE, call -> {
             TaskId task = TaskId.valueOf(call.value().task());
             orphans.note(task, call.value().gateway());
@@ -31,7 +34,6 @@ public final class TaskService {
         });
         rpc.handleParcels(Wire.WATCH, call -> {
             TaskId task = TaskId.valueOf(call.value().task());
-            orphans.heard(call.value().gateway());
             host.awaitChange(task, call.value().seen());
             return reply(() -> host.report(task, call.value().seen()));
         });
@@ -47,10 +49,7 @@ public final class TaskService {
             host.release(TaskId.valueOf(release.task()), release.buffer());
             return null;
         });
-        rpc.handle(Wire.PING, caller -> {
-            orphans.heard(caller);
-            return null;
-        });
+        rpc.handle(Wire.PING, _ -> self);
     }
 
     /** All in one turn of a thread: on a node that trains, each hand-over waits for the core. */

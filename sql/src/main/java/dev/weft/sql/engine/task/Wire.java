@@ -1,5 +1,7 @@
 package dev.weft.sql.engine.task;
 
+import dev.weft.cluster.rpc.Address;
+import dev.weft.cluster.ClusterNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.google.inject.Inject;
 import com.google.inject.Singleton;
@@ -28,14 +30,21 @@ final class Wire {
     static final Endpoint<String, Void> END = new Endpoint<>("task.end", String.class, Void.class);
     static final Endpoint<Read, Pages> READ = new Endpoint<>("task.read", Read.class, Pages.class);
     static final Endpoint<Release, Void> RELEASE = new Endpoint<>("task.release", Release.class, Void.class);
-    static final Endpoint<String, Void> PING = new Endpoint<>("task.ping", String.class, Void.class);
+    static final Endpoint<Void, Boot> PING = new Endpoint<>("task.ping", Void.class, Boot.class);
 
     private final JsonMapper json;
     private final HeavyWork heavy;
 
-    record Update(String task, String gateway) {}
+    /** One run of a node's process. */
+    record Boot(Address address, String id) {
+        static Boot of(ClusterNode node) {
+            return new Boot(node.self().address(), node.bootId());
+        }
+    }
 
-    record Watch(String task, String gateway, Seen seen) {}
+    record Update(String task, Boot gateway) {}
+
+    record Watch(String task, Seen seen) {}
 
     record Read(String task, Cursor cursor) {}
 

@@ -58,7 +58,7 @@ final class LinkTest {
     }
 
     private static String call(Supplier<String> work, Runnable ping) {
-        return new Link(new Node(work, ping), NODE, "caller")
+        return new Link(new Node(work, ping), NODE)
                 .call(WORK, Parcel.of(null), 0)
                 .value();
     }
