@@ -13,7 +13,7 @@ We considered lowering the SQL threads' priority, and did not try it. The kernel
 cases: fifty threads at the lowest priority still take about 40%, and a lone lookup gets 1.5%. Control groups would do it, but need rights
 that a node may not have.
 
-`CpuRation` instead counts the CPU time of clients' tasks and HTTP requests, and holds tasks back when the node is in debt. Requests
+`CpuRation` instead counts the CPU time of clients' tasks and of the requests about them, and holds tasks back when the node is in debt. Requests
 are counted but never delayed, because a delayed status request looks like a failing node.
 
 Three workers with one training thread each, not pinned, on a machine with a load of 90 to 150 on 32 cores. The figures are cores used by
@@ -59,6 +59,7 @@ which is warm and does not train. These follow from the costs above; we did not 
 Identical lookups share the file that the gateway fetched, but not their execution. In a profile of the gateway under the benchmark, planning
 took 25% of the samples, serving HTTP 20% and running the scans 11%. A shared execution would still need each user's own requests and access
 checks. So a burst is bound by the gateways' processors: 100 lookups at once on one gateway, on the same overloaded machine, took 1.0 to 2.0 s.
+[Later work](tasks-without-http.md) made every task cheaper instead.
 
 ## A dead gateway
 

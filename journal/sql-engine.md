@@ -20,7 +20,7 @@ The cost of embedding is that we use internal classes. The version is pinned, an
 | Part | What was wrong | Now |
 |---|---|---|
 | Discovery | New queries failed for 8.5 s after `kill -9`, and 14.5 s after a pause | `LiveNodes` reads the cluster's own heartbeats |
-| Noticing a lost task | With the defaults a query failed after 60 to 70 s. Timeouts of 2 s cured that, but would take a node busy with training for a dead one | Timeouts stay at 30 s, and `RunningTasks` fails a node's tasks as soon as it is declared dead |
+| Noticing a lost task | With the defaults a query failed after 60 to 70 s. Timeouts of 2 s cured that, but would take a node busy with training for a dead one | `RunningTasks` fails a node's tasks as soon as it is declared dead |
 | Results of restartable queries | Trino holds back the whole result, and above 32 MB needs an external store | `ResultBuffer` holds back the start, then streams. A failure after that is an error that says to retry |
 | Choice of nodes | An aggregate over 400 workers took 4.2 s, of which the scans took 0.24 s; the rest was one cold, random worker gathering | `WarmNodeSelector` gathers on the gateway, and keeps narrow stages on the same few workers. Not yet measured at 400 |
 | Memory polling | Each gateway asks each node every second | `QuietMemoryManager` asks only nodes where its own tasks have run for a second |
@@ -31,7 +31,7 @@ query would pay for. A write is applied once because only the gateway commits, a
 
 **What failed.**
 - Failing a dead node's tasks was not enough. The query restarted at once, and its client then waited 60 s more, because
-  Trino wants a last report from every task. There is no public way to stop that wait; it is our one use of reflection there.
+  Trino wants a last report from every task. There was no public way to stop that wait, so we used reflection, until we [wrote our own](tasks-without-http.md) handle on a task.
 - The memory connector numbers tables on each coordinator, so two gateways would mix their rows. Giving each gateway its
   own copy of the catalog failed, since a gateway cannot run tasks for a catalog that it does not have. It is now off
   unless a benchmark asks for it.

@@ -13,8 +13,7 @@ import io.trino.server.TaskUpdateRequest;
 record DistantHost(Link link, Wire wire, Wire.Boot self) implements TaskHost {
     @Override
     public TaskStatus update(TaskId task, TaskUpdateRequest update) {
-        Parcel<Wire.Update> request =
-                new Parcel<>(new Wire.Update(task.toString(), self), wire.encode(update));
+        Parcel<Wire.Update> request = new Parcel<>(new Wire.Update(task.toString(), self), wire.encode(update));
         return wire.decode(call(task, Wire.UPDATE, request).data(), TaskStatus.class);
     }
 

@@ -1,7 +1,7 @@
 package dev.weft.sql.engine.task;
 
-import dev.weft.cluster.ClusterNode;
 import com.google.inject.Inject;
+import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.rpc.Parcel;
 import dev.weft.cluster.rpc.Rpc;
 import dev.weft.sql.engine.task.TaskHost.Ending;

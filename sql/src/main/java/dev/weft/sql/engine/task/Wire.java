@@ -1,10 +1,10 @@
 package dev.weft.sql.engine.task;
 
-import dev.weft.cluster.rpc.Address;
-import dev.weft.cluster.ClusterNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.google.inject.Inject;
 import com.google.inject.Singleton;
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Endpoint;
 import dev.weft.cluster.rpc.Parcel;
 import dev.weft.sql.engine.task.TaskHost.Cursor;

@@ -1,0 +1,74 @@
+# Tasks without HTTP
+
+**The problem.** Four targets were missed on real machines, and they looked unrelated.
+
+- The lookups' p99 was 1,135 ms, in the burst of 100.
+- A trivial aggregate on 400 training workers took 1.27 s.
+- Reads stalled for up to 16.6 s after a pause, and for as long as a link was broken or a clock far off.
+- Scans that were under way when nodes were killed took up to 48 s.
+
+The record of the 13-machine fault run showed reads of a model of a few hundred kilobytes taking 5 s and more, one after another. Such
+a read scans four tables and groups each, and every grouping started a task on every node. From Trino's source, a task costs about a dozen HTTP
+requests, even when it runs on the gateway itself, and a node that trains pays for those out of its [ration](analysts.md). A restart then
+pays for all of them again. So we took the cost of a task, and the number of tasks, for the common cause.
+
+## Options
+
+| Option | |
+|---|---|
+| Share one execution among identical lookups | Not built. In a profile of bursts on a gateway, planning took 9% of the samples and scanning 8%, which is what sharing is sure to save. The compiler and the collector took 45%, and HTTP, the client's and the tasks', about 25%. It would help one shape of load, and must get rights, sessions and snapshots right |
+| Shorter timeouts | Tried [earlier](sql-engine.md): they take a busy node for a dead one |
+| Fewer requests, by delaying and merging them beneath Trino's client | Not tried. It keeps Jetty and Jersey on the workers, and the tokens that expire |
+| **Our own calls for tasks and exchanges** | `engine.task`. On one node they are method calls, with no JSON. The scheduler and the exchanges' flow control are still Trino's |
+| **Small queries on the gateway alone** | `SmallStatements`. It goes by upper bounds from the files' sizes, never by estimates, since a wrong guess would land on the gateway |
+| **Search for a lookup's key in our own code** | `KeySearch`. Trino generates a filter for each new literal, and running that cold over a bucket took 5.5% of the samples. Not timed by itself |
+
+## What our own calls allowed
+
+- **Telling busy from silent.** A call may take a minute, but once it is 1.5 s late the node is pinged, and two lost pings end the attempt.
+  Each restart waits longer, so that a cluster where everything is slow still answers.
+- **Going round a broken link.** The failure names both ends, and the gateway does without one of them for 20 s.
+- **No clocks.** The links prove the secret once, in their handshake.
+- **Ending a dead gateway's tasks** in seconds rather than after a minute. We first had workers listen to membership, and the test failed: with one
+  gateway, nobody is left to say that it is down. Counting its silence came next, but a gateway that is only busy is silent too. Now workers ask.
+
+## Figures
+
+All on one machine of 32 cores, shared with other work, one run each, before (5096d4a) and after. The load differed from run to run, so
+trust the processor times more than the latencies.
+
+`weft bench analysts --seconds 40 --seed 11` while training, with three dedicated gateways and six workers pinned to a core each.
+Milliseconds, p50 / p99:
+
+| | Before, load 58 | After, load 39 |
+|---|--:|--:|
+| Lookups by key | 76 / 297 | 38 / 82 |
+| Lookups in the burst | 658 / 1,021 | 381 / 500 |
+| Scans and joins | 982 / 3,826 | 570 / 2,241 |
+| The gateways' processor time, with the warm-up and the compiler | 166 s | 135 s |
+
+The same for 60 s, with a worker and then a gateway killed and started again:
+
+| | Before, load 61 | After, load 48 |
+|---|--:|--:|
+| Errors that did not say to retry | 4 | 0 |
+| The slowest retry succeeded, after it was due | 5.7 s | 2.1 s |
+| The slowest query that did not fail | 7.9 s | 2.4 s |
+
+We could not bring about the 48 s here, so that it is cured is a guess.
+
+`count(*)` and `sum(id)` over 24 million rows on 60 workers that do not train, in 20 tasks; the second ten of 21 runs on fresh nodes:
+
+| | Before, load 175 | After, load 157 |
+|---|--:|--:|
+| Median | 422 ms | 328 ms |
+| Processor time for each query: the gateway | 608 ms | 352 ms |
+| All workers, with their idling and compiling | 2,722 ms | 1,684 ms |
+
+With rows as wide as the benchmark's, a task of 740,000 rows now spends about 45% of its worker's samples on the scan, 16% on
+calls and plans, and 33% in the compiler. Nothing in the gateway's profile at 60 workers stood out as growing faster than the tasks.
+
+`weft faults --seed 7101 --storms 0` on seven nodes, at a load of about 30: the longest wait for a read of the model was 1.6 s after seven
+pauses, 1.0 s after two power losses, 1.5 s in four jumps of a clock and 0.7 s in three broken links. Those reads are small, and
+so need no other node's tasks. A query that does have a task on a paused node waits until membership calls it dead: on the 60
+workers, one that takes 0.6 s took 5.7 s.
