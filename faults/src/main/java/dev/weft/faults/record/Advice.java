@@ -6,7 +6,7 @@ import java.util.stream.Stream;
 /** What an error tells its reader. The first that matches counts. */
 public enum Advice {
     /** The driver's own words: it lost the gateway, which therefore said nothing. */
-    GATEWAY_LOST("^(Error executing query|Error fetching results|No answer)"),
+    GATEWAY_LOST("^(Error executing query|Error fetching results|No answer)(?!.*invalid response)"),
     OUTCOME_UNKNOWN("may or may not"),
     /** Whoever is told to send a write again must be able to do so without doubling it. */
     SEND_AGAIN("can be retried|try again"),

@@ -7,11 +7,14 @@ import dev.weft.harness.Sql;
 import java.sql.Timestamp;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 
 /** Sends statements one at a time, to each of its gateways in turn, and records every outcome. */
 final class Client {
@@ -20,6 +23,9 @@ final class Client {
 
     private static final Duration INSISTING_LIMIT = Duration.ofMinutes(15);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(300);
+
+    /** For half of the statements, since ours are so small that a gateway would run them alone, out of most faults' way. */
+    private static final String ON_ALL_NODES = "&sessionProperties=small_queries_on_gateway:false";
 
     private final String name;
     private final List<Gateway> gateways;
@@ -46,7 +52,7 @@ final class Client {
                             task -> Thread.ofPlatform().daemon().start(task))
                     .get(limit.toSeconds(), TimeUnit.SECONDS);
         } catch (ExecutionException e) {
-            error = String.valueOf(e.getCause().getMessage());
+            error = describe(e.getCause());
         } catch (TimeoutException _) {
             error = "No answer";
             recorder.trouble(
@@ -68,6 +74,16 @@ final class Client {
                 error);
         recorder.add(call);
         return call;
+    }
+
+    /** The driver hides a gateway's HTTP error among the causes of its own. */
+    private static String describe(Throwable failure) {
+        String message = String.valueOf(failure.getMessage());
+        return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+                .map(cause -> String.valueOf(cause.getMessage()))
+                .filter(cause -> cause.contains("invalid response"))
+                .findFirst()
+                .orElse(message);
     }
 
     /** Sends a statement that is safe to repeat until it succeeds. */
@@ -95,7 +111,9 @@ final class Client {
     }
 
     static List<List<String>> run(Gateway gateway, String text) {
-        try (Sql sql = Sql.connect(gateway.jdbcUrl(), System.getProperty("user.name"))) {
+        try (Sql sql = Sql.connect(
+                gateway.jdbcUrl() + (ThreadLocalRandom.current().nextBoolean() ? ON_ALL_NODES : ""),
+                System.getProperty("user.name"))) {
             return sql.rows(text).stream()
                     .map(row -> row.stream().map(Client::text).toList())
                     .toList();

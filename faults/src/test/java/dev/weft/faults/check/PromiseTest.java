@@ -235,11 +235,12 @@ final class PromiseTest {
         assertBroken(Promise.REFUSALS_CHANGE_NOTHING);
     }
 
-    @Test
-    void rejectsAFailedQueryThatGivesNoAdvice() {
+    @ParameterizedTest
+    @ValueSource(strings = {"Trino server is still initializing", "Error executing query: an invalid response: 404"})
+    void rejectsAFailedQueryThatGivesNoAdvice(String error) {
         fail(50, Ask.LOOKUP, "t", 5, "Node 3 failed; the statement can be retried");
         assertBroken();
-        fail(51, Ask.LOOKUP, "t", 5, "Trino server is still initializing");
+        fail(51, Ask.LOOKUP, "t", 5, error);
         assertBroken(Promise.FAILURES_SAY_RETRY);
     }
 
