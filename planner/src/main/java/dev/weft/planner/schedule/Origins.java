@@ -46,7 +46,9 @@ final class Origins {
         return new Origin(iteration, operator, own.place(), phase, own.depth(), false);
     }
 
-    Pace pace(int operator) {
+    int depthMax() { return Arrays.stream(origins).mapToInt(Origin::depth).max().orElse(0); }
+
+Pace pace(int operator) {
         return paces[operator];
     }
 

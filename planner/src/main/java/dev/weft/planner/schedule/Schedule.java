@@ -4,4 +4,6 @@ import dev.weft.planner.frame.Frame;
 import java.util.List;
 
 /** The tasks of a frame, in an order in which one thread could run them all. */
-public record Schedule(Frame frame, List<Task> tasks) {}
+public record Schedule(Frame frame, List<Task> tasks) {
+/** The most products that an example passes through, on whichever nodes. */
+public int depth() { return new Origins(frame).depthMax(); } }

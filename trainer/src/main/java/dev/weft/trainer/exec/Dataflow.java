@@ -27,6 +27,9 @@ import java.util.function.Supplier;
  * those of running the schedule in order, whatever the threads and the network do.
  */
 final class Dataflow {
+private static final double SHARE_IN_FLIGHT = 0.5;
+
+
     /** @param rect in the value's coordinates */
     record Access(int chunk, Rect rect) {}
 
@@ -68,6 +71,7 @@ final class Dataflow {
 
     private final Schedule schedule;
     private final Layout layout;
+private final int depth;
     private final Buffers buffers;
     private final List<Operation> operations = new ArrayList<>();
     private final List<Chunk> chunks = new ArrayList<>();
@@ -81,6 +85,7 @@ final class Dataflow {
     Dataflow(Schedule schedule, Layout layout) {
         this.schedule = schedule;
         this.layout = layout;
+this.depth = Math.max(1, schedule.depth());
         this.buffers = new Buffers(schedule.tasks());
         for (Task task : schedule.tasks()) {
             if (task.work() instanceof Work.Fetch
@@ -208,9 +213,10 @@ final class Dataflow {
     }
 
     /**
-     * Messages go first, as they are short and another node may be idle. Then comes the oldest micro-batch, so that
-     * errors flow back as soon as they can. Sums over the batch take what time is left, oldest rows first to free their
-     * memory; between replicas, first piece first, so that the next replica can start on it.
+     * Messages go first, as they are short and another node may be idle. Then come the micro-batches, each step when it
+     * would be due in a pipeline that holds half of the batch. Putting the oldest first would keep the later nodes short
+     * of work, and every hesitation of one node would then stop the rest. Sums over the batch take what time is left,
+     * oldest rows first to free their memory; between replicas, first piece first, so that the next replica can start.
      */
     private long rank(Task task, Span rows, int index) {
         long urgency = switch (task.work()) {
@@ -218,6 +224,9 @@ final class Dataflow {
             default -> task.pace() == Pace.GROUP ? 2 : 1;
         };
         long row = urgency == 2 && layout.replicas() > 1 ? 0 : rows.from();
-        return urgency << 60 | row << 29 | index;
+        if (urgency == 1 && task.pace() == Pace.MICRO_BATCH && layout.thrift().window() == 0) {
+row += (long) (SHARE_IN_FLIGHT * task.rows().length() * task.origin().depth() / depth);
+}
+return urgency << 61 | row << 29 | index;
     }
 }
