@@ -1,5 +1,6 @@
 package dev.weft.planner.layout;
 
+import java.util.function.BiFunction;
 import dev.weft.algebra.Shape;
 import dev.weft.tensor.Rect;
 import dev.weft.tensor.Span;
@@ -23,17 +24,17 @@ public final class Tiler {
 
     /** A node whose share rounds to no block gets no tile. */
     public static List<Tile> tile(Shape shape, List<Share> shares, int block) {
-        return cut(shape.whole(), strips(shares, stripCount(shape, shares.size(), block)), block);
+        return cut(shape.whole(), strips(shares, stripCount(shape, shares.size(), block)), (length, weights) -> divide(length, weights, block));
     }
 
-    static List<Tile> cut(Rect whole, List<List<Share>> strips, int block) {
+    /** @param divide cuts a length into one span for each weight */
+static List<Tile> cut(Rect whole, List<List<Share>> strips, BiFunction<Integer, List<Double>, List<Span>> divide) {
         List<Span> widths =
-                divide(whole.cols().length(), strips.stream().map(Tiler::weight).toList(), block);
+                divide.apply(whole.cols().length(), strips.stream().map(Tiler::weight).toList());
         List<Tile> tiles = new ArrayList<>();
         for (int strip = 0; strip < strips.size(); strip++) {
             List<Share> members = strips.get(strip);
-            List<Span> heights = divide(
-                    whole.rows().length(), members.stream().map(Share::weight).toList(), block);
+            List<Span> heights = divide.apply(whole.rows().length(), members.stream().map(Share::weight).toList());
             for (int member = 0; member < members.size(); member++) {
                 Rect rect = new Rect(heights.get(member), widths.get(strip));
                 if (rect.elements() > 0) {

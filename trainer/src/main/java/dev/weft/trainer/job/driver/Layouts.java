@@ -38,8 +38,7 @@ public final class Layouts {
     private static final double GAIN_WORTH_A_CHANGE = 1.05;
 
     private static final double LAGGARD = 0.3;
-    private static final double SPARE = 0.75;
-    private static final double SPARE_SHARE_MAX = 0.02;
+    
 
     private record Candidate(Worker worker, Member member, Capacity capacity) {}
 
@@ -110,7 +109,7 @@ public final class Layouts {
             throw new ClusterException("Waiting for a second machine: every version is stored on two");
         }
         List<Worker> all = Stream.concat(trusted.stream(), suspects.stream()).toList();
-        List<Worker> able = withoutSpares(job, model, trusted, speeds);
+        List<Worker> able = withoutLaggards(job, model, trusted, speeds);
         return seat(job, model, able, speeds)
                 .or(() -> able.size() == trusted.size() ? Optional.empty() : seat(job, model, trusted, speeds))
                 .or(() -> suspects.isEmpty() ? Optional.empty() : seat(job, model, all, speeds))
@@ -121,7 +120,7 @@ public final class Layouts {
 
     boolean isWorthChanging(Job job, Model model, Seating present, List<Worker> trusted, Map<String, Double> speeds) {
         int asked = geometryOf(model, job.terms().nodes()).nodes();
-        return seat(job, model, withoutSpares(job, model, trusted, speeds), speeds)
+        return seat(job, model, withoutLaggards(job, model, trusted, speeds), speeds)
                 .filter(other -> other.workers().size() > present.workers().size())
                 .filter(other -> asked > 0
                         || other.plan().seconds() * GAIN_WORTH_A_CHANGE
@@ -134,29 +133,6 @@ public final class Layouts {
         Map<Worker, Long> free = new HashMap<>();
         candidates().forEach(candidate -> free.put(candidate.worker, candidate.capacity.bytesFreeFor(job.id())));
         return workers.stream().map(worker -> free.getOrDefault(worker, 0L)).toList();
-    }
-
-    /**
-     * A large cluster does without its slowest few. A smaller tile does not help them enough, since a tile's traffic
-     * shrinks only with its edges, and they are the ones that now and then hold up everyone.
-     */
-    private static List<Worker> withoutSpares(Job job, Model model, List<Worker> workers, Map<String, Double> speeds) {
-        List<Worker> able = new ArrayList<>(withoutLaggards(job, model, workers, speeds));
-        if (geometryOf(model, job.terms().nodes()).nodes() > 0) {
-            return able;
-        }
-        double usual = medianFlops(speeds.values().stream());
-        ToDoubleFunction<Worker> speed = worker -> speeds.getOrDefault(worker.id(), usual);
-        double budget = SPARE_SHARE_MAX * able.stream().mapToDouble(speed).sum();
-        for (Worker worker :
-                able.stream().sorted(Comparator.comparingDouble(speed)).toList()) {
-            budget -= speed.applyAsDouble(worker);
-            if (budget < 0 || speed.applyAsDouble(worker) >= SPARE * usual) {
-                break;
-            }
-            able.remove(worker);
-        }
-        return able;
     }
 
     /**
