@@ -123,9 +123,9 @@ final class Driver implements AutoCloseable {
         return steering.status(now());
     }
 
-    synchronized List<NodeProfile> profiles() {
-        return latest.map(Attempt::observations).map(Observations::steady).orElse(List.of());
-    }
+    List<NodeProfile> profiles() { return latestObservations().map(Observations::steady).orElse(List.of()); }
+
+private synchronized Optional<Observations> latestObservations() { return latest.map(Attempt::observations); }
 
     private void carryOut(Command command) {
         Attempt current = attempt;
@@ -318,15 +318,8 @@ final class Driver implements AutoCloseable {
     }
 
     private void calibrate() {
-        Attempt last = attempt;
-        try {
-            if (last != null) {
-                Calibration.learn(
-                                cluster.catalog().latest(),
-                                last.observations.seating().costs(),
-                                profiles())
-                        .ifPresent(cluster.catalog()::commit);
-            }
+try {
+latestObservations().flatMap(seen -> Calibration.learn(cluster.catalog().latest(), seen.seating().costs(), seen.steady())).ifPresent(cluster.catalog()::commit);
         } catch (ClusterException e) {
             LOG.debug("The links' cost was not recorded: %s", e.getMessage());
         }
