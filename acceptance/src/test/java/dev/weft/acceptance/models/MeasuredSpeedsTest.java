@@ -11,7 +11,6 @@ import dev.weft.harness.LocalNode;
 import dev.weft.harness.Sql;
 import java.time.Duration;
 import java.util.List;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -32,7 +31,8 @@ final class MeasuredSpeedsTest {
     static void start() {
         cluster = LocalCluster.of(3).gateways(1).memory("2G").threads(1).start();
         sql = cluster.connect(0);
-        sql.execute("CREATE TABLE points AS SELECT sin(i) AS x, cos(i) AS y, i % 3 AS kind FROM UNNEST(sequence(1, 5000)) t(i)");
+        sql.execute(
+                "CREATE TABLE points AS SELECT sin(i) AS x, cos(i) AS y, i % 3 AS kind FROM UNNEST(sequence(1, 5000)) t(i)");
     }
 
     @AfterAll
@@ -42,7 +42,7 @@ final class MeasuredSpeedsTest {
     }
 
     @Test
-    void tilesLeaveANodeThatTurnsSlowAndTheBitsStayTheSame() throws InterruptedException {
+    void tilesLeaveANodeThatTurnsSlowAndTheBitsStayTheSame() {
         String definition = """
                 CREATE MODEL %s WITH (label = 'kind', hidden = ARRAY[1024, 1024, 1024, 1024], batch_size = 1024, seed = 3,
                     keep_versions = 1000, geometry = 'block = 32, layout = pipeline, nodes = 3')
@@ -51,16 +51,14 @@ final class MeasuredSpeedsTest {
         sql.run("TRAIN MODEL shifted FOR 1000000 ITERATIONS WITH (wait = false)");
         awaitJob(sql, "shifted", "under way", job -> job.get("iteration") != null && number(job, "iteration") > 0);
 
-        Thread stutter = Thread.ofPlatform().start(() -> stutter(cluster.node(2)));
-        long from;
-        try {
-            Await.until("new shares", () -> SHIFT.matcher(cluster.node(0).log()).find());
-            Matcher shift = SHIFT.matcher(cluster.node(0).log());
-            from = shift.find() ? Long.parseLong(shift.group(1)) : 0;
-        } finally {
-            stutter.interrupt();
-            stutter.join();
-        }
+        long from = Await.value("new shares", () -> {
+            stutter(cluster.node(2));
+            return SHIFT.matcher(cluster.node(0).log())
+                    .results()
+                    .map(shift -> Long.parseLong(shift.group(1)))
+                    .findFirst()
+                    .orElse(null);
+        });
         awaitJob(sql, "shifted", "past the shift", job -> number(job, "iteration") > from + ITERATIONS_IN_A_FRAME);
         long version = number(row(sql, "STOP TRAINING shifted"), "version");
 
@@ -94,20 +92,13 @@ final class MeasuredSpeedsTest {
                 WHERE model = 'shifted' AND family = 'weights' AND version = %d ORDER BY 1, 2, 3""".formatted(version));
     }
 
-    /** Halves a node's speed, in pauses too short to make it look dead. */
-    private static void stutter(LocalNode node) {
-        try {
-            while (true) {
-                node.pause();
-                try {
-                    Thread.sleep(STUTTER);
-                } finally {
-                    node.resume();
-                }
-                Thread.sleep(STUTTER);
-            }
-        } catch (InterruptedException _) {
-            // The node has been slow for long enough.
+    /** Halves a node's speed for a few seconds, in pauses too short to make it look dead. */
+    private static void stutter(LocalNode node) throws InterruptedException {
+        for (int round = 0; round < 10; round++) {
+            node.pause();
+            Thread.sleep(STUTTER);
+            node.resume();
+            Thread.sleep(STUTTER);
         }
     }
 }

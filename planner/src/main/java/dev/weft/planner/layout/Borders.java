@@ -1,17 +1,17 @@
 package dev.weft.planner.layout;
 
-import java.util.PriorityQueue;
-import java.util.Comparator;
-import java.util.function.IntToDoubleFunction;
-import java.util.stream.IntStream;
 import dev.weft.planner.layout.Tiler.Share;
 import dev.weft.tensor.Rect;
 import dev.weft.tensor.Span;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
 
 /**
  * Evens out a running layout by shifting the borders between its tiles. Every tile keeps its node and its neighbours, so
@@ -56,33 +56,38 @@ public final class Borders {
         List<Grid> grids = layout.homes().stream().map(Grid::of).toList();
         double[] scales = scales(grids, costs);
         return layout.withHomes(grids.stream()
-                .map(grid ->
-                        new Layout.Home(grid.home.slot(), Tiler.cut(grid.whole, grid.scaled(scales), (length, weights) -> deal(length, weights, layout.block()))))
+                .map(grid -> new Layout.Home(
+                        grid.home.slot(),
+                        Tiler.cut(
+                                grid.whole,
+                                grid.scaled(scales),
+                                (length, weights) -> deal(length, weights, layout.block()))))
                 .toList());
     }
 
     /** Each gets a block, so that its speed stays known, and each further block goes to whoever it overloads least. */
-private static List<Span> deal(int length, List<Double> weights, int block) {
-int[] blocks = new int[weights.size()];
-Arrays.fill(blocks, 1);
-int lacking = Math.ceilDiv(length, block) * block - length;
-IntToDoubleFunction loadWithAnother = index -> ((blocks[index] + 1.0) * block - (index == blocks.length - 1 ? lacking : 0)) / weights.get(index);
-PriorityQueue<Integer> next = new PriorityQueue<>(Comparator.comparingDouble(loadWithAnother::applyAsDouble));
-IntStream.range(0, blocks.length).forEach(next::add);
-for (int dealt = blocks.length; dealt < Math.ceilDiv(length, block); dealt++) {
-int index = next.remove();
-blocks[index]++;
-next.add(index);
-}
-List<Span> spans = new ArrayList<>();
-for (int count : blocks) {
-int from = spans.isEmpty() ? 0 : spans.getLast().to();
-spans.add(new Span(from, (int) Math.min(length, from + (long) count * block)));
-}
-return spans;
-}
+    private static List<Span> deal(int length, List<Double> weights, int block) {
+        int[] blocks = new int[weights.size()];
+        Arrays.fill(blocks, 1);
+        int lacking = Math.ceilDiv(length, block) * block - length;
+        IntToDoubleFunction loadWithAnother = index ->
+                ((blocks[index] + 1.0) * block - (index == blocks.length - 1 ? lacking : 0)) / weights.get(index);
+        PriorityQueue<Integer> next = new PriorityQueue<>(Comparator.comparingDouble(loadWithAnother::applyAsDouble));
+        IntStream.range(0, blocks.length).forEach(next::add);
+        for (int dealt = blocks.length; dealt < Math.ceilDiv(length, block); dealt++) {
+            int index = next.remove();
+            blocks[index]++;
+            next.add(index);
+        }
+        List<Span> spans = new ArrayList<>();
+        for (int count : blocks) {
+            int from = spans.isEmpty() ? 0 : spans.getLast().to();
+            spans.add(new Span(from, (int) Math.min(length, from + (long) count * block)));
+        }
+        return spans;
+    }
 
-/** Work passes from one matrix to the next through the nodes that serve both. */
+    /** Work passes from one matrix to the next through the nodes that serve both. */
     private static double[] scales(List<Grid> grids, List<Cost> costs) {
         double[] scales = new double[costs.size()];
         Arrays.fill(scales, 1);

@@ -1,11 +1,11 @@
 package dev.weft.planner.layout;
 
-import java.util.function.BiFunction;
 import dev.weft.algebra.Shape;
 import dev.weft.tensor.Rect;
 import dev.weft.tensor.Span;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 
 /**
  * Cuts a matrix into one rectangle of whole blocks for each node, with areas in proportion to the nodes' shares: first
@@ -24,17 +24,21 @@ public final class Tiler {
 
     /** A node whose share rounds to no block gets no tile. */
     public static List<Tile> tile(Shape shape, List<Share> shares, int block) {
-        return cut(shape.whole(), strips(shares, stripCount(shape, shares.size(), block)), (length, weights) -> divide(length, weights, block));
+        return cut(
+                shape.whole(),
+                strips(shares, stripCount(shape, shares.size(), block)),
+                (length, weights) -> divide(length, weights, block));
     }
 
     /** @param divide cuts a length into one span for each weight */
-static List<Tile> cut(Rect whole, List<List<Share>> strips, BiFunction<Integer, List<Double>, List<Span>> divide) {
-        List<Span> widths =
-                divide.apply(whole.cols().length(), strips.stream().map(Tiler::weight).toList());
+    static List<Tile> cut(Rect whole, List<List<Share>> strips, BiFunction<Integer, List<Double>, List<Span>> divide) {
+        List<Span> widths = divide.apply(
+                whole.cols().length(), strips.stream().map(Tiler::weight).toList());
         List<Tile> tiles = new ArrayList<>();
         for (int strip = 0; strip < strips.size(); strip++) {
             List<Share> members = strips.get(strip);
-            List<Span> heights = divide.apply(whole.rows().length(), members.stream().map(Share::weight).toList());
+            List<Span> heights = divide.apply(
+                    whole.rows().length(), members.stream().map(Share::weight).toList());
             for (int member = 0; member < members.size(); member++) {
                 Rect rect = new Rect(heights.get(member), widths.get(strip));
                 if (rect.elements() > 0) {

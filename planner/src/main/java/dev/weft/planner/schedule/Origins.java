@@ -46,9 +46,11 @@ final class Origins {
         return new Origin(iteration, operator, own.place(), phase, own.depth(), false);
     }
 
-    int depthMax() { return Arrays.stream(origins).mapToInt(Origin::depth).max().orElse(0); }
+    int depthMax() {
+        return Arrays.stream(origins).mapToInt(Origin::depth).max().orElse(0);
+    }
 
-Pace pace(int operator) {
+    Pace pace(int operator) {
         return paces[operator];
     }
 

@@ -5,5 +5,8 @@ import java.util.List;
 
 /** The tasks of a frame, in an order in which one thread could run them all. */
 public record Schedule(Frame frame, List<Task> tasks) {
-/** The most products that an example passes through, on whichever nodes. */
-public int depth() { return new Origins(frame).depthMax(); } }
+    /** The most products that an example passes through, on whichever nodes. */
+    public int depth() {
+        return new Origins(frame).depthMax();
+    }
+}

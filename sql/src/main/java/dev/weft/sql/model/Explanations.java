@@ -46,12 +46,12 @@ final class Explanations {
         }
         Stopwatch planning = Stopwatch.createStarted();
         double flopsPerByte = training.layouts().costs().flopsPerByte();
-Explanation explanation = plan(model, Math.max(0, Versions.latestNumber(snapshot, model)), order, explain);
+        Explanation explanation = plan(model, Math.max(0, Versions.latestNumber(snapshot, model)), order, explain);
         long planningMillis = planning.elapsed().toMillis();
         List<NodeProfile> profiles = explain.analyze() ? run(model, order) : List.of();
         if (explain.json()) {
             Map<String, Object> figures = explanation.figures(planningMillis);
-figures.put("flops_per_byte", flopsPerByte);
+            figures.put("flops_per_byte", flopsPerByte);
             if (explain.analyze()) {
                 figures.put("measured_network_bytes_per_iteration", Measurements.bytesPerIteration(profiles));
                 figures.put("measured_spilled_bytes_per_iteration", Measurements.spilledBytesPerIteration(profiles));

@@ -27,8 +27,7 @@ import java.util.function.Supplier;
  * those of running the schedule in order, whatever the threads and the network do.
  */
 final class Dataflow {
-private static final double SHARE_IN_FLIGHT = 0.5;
-
+    private static final double SHARE_IN_FLIGHT = 0.5;
 
     /** @param rect in the value's coordinates */
     record Access(int chunk, Rect rect) {}
@@ -71,7 +70,7 @@ private static final double SHARE_IN_FLIGHT = 0.5;
 
     private final Schedule schedule;
     private final Layout layout;
-private final int depth;
+    private final int depth;
     private final Buffers buffers;
     private final List<Operation> operations = new ArrayList<>();
     private final List<Chunk> chunks = new ArrayList<>();
@@ -85,7 +84,7 @@ private final int depth;
     Dataflow(Schedule schedule, Layout layout) {
         this.schedule = schedule;
         this.layout = layout;
-this.depth = Math.max(1, schedule.depth());
+        this.depth = Math.max(1, schedule.depth());
         this.buffers = new Buffers(schedule.tasks());
         for (Task task : schedule.tasks()) {
             if (task.work() instanceof Work.Fetch
@@ -225,8 +224,9 @@ this.depth = Math.max(1, schedule.depth());
         };
         long row = urgency == 2 && layout.replicas() > 1 ? 0 : rows.from();
         if (urgency == 1 && task.pace() == Pace.MICRO_BATCH && layout.thrift().window() == 0) {
-row += (long) (SHARE_IN_FLIGHT * task.rows().length() * task.origin().depth() / depth);
-}
-return urgency << 61 | row << 29 | index;
+            row += (long)
+                    (SHARE_IN_FLIGHT * task.rows().length() * task.origin().depth() / depth);
+        }
+        return urgency << 61 | row << 29 | index;
     }
 }

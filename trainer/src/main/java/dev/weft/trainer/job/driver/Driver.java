@@ -123,9 +123,13 @@ final class Driver implements AutoCloseable {
         return steering.status(now());
     }
 
-    List<NodeProfile> profiles() { return latestObservations().map(Observations::steady).orElse(List.of()); }
+    List<NodeProfile> profiles() {
+        return latestObservations().map(Observations::steady).orElse(List.of());
+    }
 
-private synchronized Optional<Observations> latestObservations() { return latest.map(Attempt::observations); }
+    private synchronized Optional<Observations> latestObservations() {
+        return latest.map(Attempt::observations);
+    }
 
     private void carryOut(Command command) {
         Attempt current = attempt;
@@ -318,8 +322,11 @@ private synchronized Optional<Observations> latestObservations() { return latest
     }
 
     private void calibrate() {
-try {
-latestObservations().flatMap(seen -> Calibration.learn(cluster.catalog().latest(), seen.seating().costs(), seen.steady())).ifPresent(cluster.catalog()::commit);
+        try {
+            latestObservations()
+                    .flatMap(seen -> Calibration.learn(
+                            cluster.catalog().latest(), seen.seating().costs(), seen.steady()))
+                    .ifPresent(cluster.catalog()::commit);
         } catch (ClusterException e) {
             LOG.debug("The links' cost was not recorded: %s", e.getMessage());
         }

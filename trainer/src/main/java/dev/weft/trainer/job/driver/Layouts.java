@@ -21,12 +21,10 @@ import dev.weft.trainer.model.Model;
 import dev.weft.trainer.model.ModelException;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
@@ -38,7 +36,6 @@ public final class Layouts {
     private static final double GAIN_WORTH_A_CHANGE = 1.05;
 
     private static final double LAGGARD = 0.3;
-    
 
     private record Candidate(Worker worker, Member member, Capacity capacity) {}
 
