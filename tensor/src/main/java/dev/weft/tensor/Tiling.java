@@ -33,15 +33,15 @@ final class Tiling {
     private static final int LINE_BYTES = 64;
 
     /**
-     * Java cannot prefetch, but a slow trickle of reads sets off the processor's own prefetcher. On AMD's
-     * processors with AVX-512 the same reads stall the kernel.
+     * Java cannot prefetch, but a slow trickle of reads sets off the processor's own prefetcher. The fewer rows a block
+     * has, the faster it must trickle, and on AMD's processors with AVX-512 that stalls the kernel.
      */
-    private static final boolean READS_AHEAD = LANES < 16 || isIntel();
+    private static final int READING_AHEAD_ROWS_MIN = LANES < 16 || isIntel() ? 0 : 192;
 
     /** The sums of this many rows are fetched at once, so that their cache misses overlap. */
-    private static final int FETCH_ROWS = (READS_AHEAD ? 4 : 8) * TALL_ROWS;
+    private static final int FETCH_ROWS = 8 * TALL_ROWS;
 
-    private static final ProductKernel TALL = ProductKernel.of(TALL_ROWS, PANEL / LANES, TALL_STEPS, READS_AHEAD);
+    private static final ProductKernel TALL = ProductKernel.of(TALL_ROWS, PANEL / LANES, TALL_STEPS, true);
     private static final ProductKernel MIDDLE = ProductKernel.of(MIDDLE_ROWS, PANEL / LANES, 1, false);
     private static final ProductKernel SHORT = ProductKernel.of(SHORT_ROWS, PANEL / LANES, 1, false);
     private static final ProductKernel NARROW = ProductKernel.of(NARROW_ROWS, 1, 1, false);
@@ -119,11 +119,11 @@ final class Tiling {
         long bytes = (long) depth * PANEL_ROW_BYTES;
         // Two middle tiles are faster than a tall and a short one.
         int tall = Math.max(0, height / TALL_ROWS - (height % TALL_ROWS == SHORT_ROWS ? 1 : 0));
-        // The tall tiles share the reading of the next panel. At the operand's end they read zeros instead.
+        // The tall tiles share the reading of the next panel. If they must not, they read zeros instead.
         long end = right.data().address() + Packing.rightBytes(right.inner(), right.outer());
-        boolean inside = next + bytes + 2 * LINE_BYTES <= end;
-        long ahead = inside ? next : ZEROS;
-        long step = inside ? TALL_STEPS * PANEL_ROW_BYTES / Math.max(1, tall) : 0;
+        boolean readsAhead = height >= READING_AHEAD_ROWS_MIN && next + bytes + 2 * LINE_BYTES <= end;
+        long ahead = readsAhead ? next : ZEROS;
+        long step = readsAhead ? TALL_STEPS * PANEL_ROW_BYTES / Math.max(1, tall) : 0;
         int rubbish = 0;
         for (int row = 0; row < tall * TALL_ROWS; row += TALL_ROWS) {
             long to = c + row * stride;
