@@ -20,12 +20,14 @@ import java.util.stream.IntStream;
 /** Tries a few arrangements of the nodes, prices each by its real schedule, and evens out the best. */
 final class LayoutSearch {
     private static final List<Integer> MICRO_BATCHES = List.of(64, 96, 128, 256, 512);
-    private static final int SHRINKING_ROUNDS_MAX = 6;
+    private static final int SHRINKING_ROUNDS_MAX = 8;
     private static final int BALANCING_ROUNDS_MAX = 8;
 
     /** Planning stops improving once it has priced about this many tasks and operators. */
     private static final long EFFORT_MAX = 450_000;
 
+    /** Many windows are tried for each tiling. */
+    private static final long THRIFTY_EFFORT = 2;
     /** With this many tasks, tiles are a few blocks wide, and rounding them undoes what further rounds would correct. */
     private static final int COSTLY_ROUND = 40_000;
     /** More nodes must be this much faster to be worth taking from the analysts. */
@@ -94,13 +96,21 @@ final class LayoutSearch {
 
     /** The disk is not considered if a plan fits without giving anything up. */
     private void addThrifty(List<Trial> trials) {
-        boolean spills = trials.isEmpty();
+        List<Means> choices = new ArrayList<>();
+        for (boolean repacks : List.of(false, true)) {
+            // A small node that may spill keeps its share, where it might do better to hand work to a large one.
+            if (!trials.isEmpty() || !arrangements.haveEqualBudgets()) {
+                choices.add(new Means(true, repacks, false));
+            }
+            if (trials.isEmpty()) {
+                choices.add(new Means(true, repacks, true));
+            }
+        }
         for (Arrangement arrangement : arrangements.all()) {
             if (arrangements.mayFit(arrangement, workload.heavyBytes())
                     && (trials.isEmpty() || effort < EFFORT_MAX / 2)) {
-                for (boolean repacks : List.of(false, true)) {
-                    Trial trial =
-                            attempt(arrangement, arrangements.speeds(arrangement), new Means(true, repacks, spills));
+                for (Means means : choices) {
+                    Trial trial = attempt(arrangement, arrangements.speeds(arrangement), means);
                     withinBudgets(trial).ifPresent(trials::add);
                     if (arrangement.replicas() == 1) {
                         long needed = trial.plan().estimate().maxMemoryBytes() * arrangement.nodes();
@@ -119,7 +129,7 @@ final class LayoutSearch {
             for (int part = 0; part < shares.length; part++) {
                 double fullness = fullness(trial, part);
                 // Activations shrink only with a tile's edges, so a share must fall by more than the excess.
-                shares[part] *= fullness > 1 ? 0.95 * Math.pow(fullness, -1.5) : 1;
+                shares[part] *= fullness > 1 ? Math.pow(0.95, round + 1) * Math.pow(fullness, -1.5) : 1;
             }
             trial = attempt(trial.arrangement(), shares, trial.means());
         }
@@ -256,7 +266,7 @@ final class LayoutSearch {
             Arrangement arrangement, double[] shares, Means means, BiFunction<Pricing, Integer, Plan> price) {
         Layout layout = arrangements.layout(arrangement, shares, costs.wireEffort());
         Pricing pricing = new Pricing(layout, means, iteration, workload.batchRows(), machines, costs);
-        effort += pricing.taskCount() * (means.thrifty() ? 2L : 1L);
+        effort += pricing.taskCount() * (means.thrifty() ? THRIFTY_EFFORT : 1L);
         return new Trial(arrangement, shares, means, pricing, price.apply(pricing, layout.microBatch()));
     }
 }

@@ -9,6 +9,7 @@ import dev.weft.planner.layout.Geometry;
 import dev.weft.planner.layout.Layout;
 import dev.weft.planner.layout.Lineup;
 import dev.weft.planner.layout.Machine;
+import dev.weft.planner.layout.Thrift;
 import dev.weft.planner.layout.Workload;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -77,7 +78,7 @@ public final class Planner {
                 .filter(fewer -> withAll.isEmpty()
                         || fewer.geometry().nodes() <= fewer.fastestFirst().size())
                 .flatMap(fewer -> new LayoutSearch(fewer, iteration, costs).best())
-                .filter(plan -> withAll.isEmpty() || LayoutSearch.isBetter(plan, withAll.get()));
+                .filter(plan -> withAll.isEmpty() || isBetter(plan, withAll.get()));
         long offered = arrangements.budgetOf(arrangements.fastestFirst());
         return withFewer
                 .or(() -> withAll)
@@ -86,6 +87,12 @@ public final class Planner {
                         Math.max(search.neededBytes(), offered + offered / 10),
                         arrangements.machines().size(),
                         offered));
+    }
+
+    private static boolean isBetter(Plan withFewer, Plan withAll) {
+        boolean savesTheDisk =
+                withAll.estimate().spills() && withFewer.layout().thrift().equals(Thrift.NONE);
+        return savesTheDisk || LayoutSearch.isBetter(withFewer, withAll);
     }
 
     private static Arrangements arrangements(

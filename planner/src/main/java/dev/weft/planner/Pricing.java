@@ -14,7 +14,6 @@ import dev.weft.planner.schedule.Schedule;
 import dev.weft.planner.schedule.Scheduler;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -83,21 +82,7 @@ final class Pricing {
         if (!means.thrifty()) {
             return new Plan(layout, footprints.addTo(time, layout, machines, Set.of()));
         }
-        List<Plan> sketches = new ArrayList<>();
-        for (int window : windows(layout)) {
-            for (boolean waits : List.of(false, true)) {
-                Layout thrifty = layout.with(new Thrift(window, waits, means.repacks(), List.of()));
-                Set<Relief.Kind> allowed = EnumSet.noneOf(Relief.Kind.class);
-                if (window > 0) {
-                    allowed.add(Relief.Kind.RECOMPUTE);
-                }
-                sketches.add(new Plan(thrifty, footprints.addTo(time, thrifty, machines, allowed)));
-                if (waits && means.spills() && !sketches.getLast().fits(machines)) {
-                    allowed.add(Relief.Kind.SPILL);
-                    sketches.add(new Plan(thrifty, footprints.addTo(time, thrifty, machines, allowed)));
-                }
-            }
-        }
+        List<Plan> sketches = sketches(layout, time);
         // Sorting is stable, so among equals the one that gives up least comes first.
         return sketches.stream()
                 .filter(sketch -> sketch.fits(machines))
@@ -108,6 +93,42 @@ final class Pricing {
                 .orElseGet(() -> finish(sketches.stream()
                         .min(Comparator.comparingDouble(sketch -> sketch.fullness(machines)))
                         .orElseThrow()));
+    }
+
+    /** From the widest window down, until a narrower one could only be slower than what already fits. */
+    private List<Plan> sketches(Layout layout, Estimate time) {
+        List<Plan> sketches = new ArrayList<>();
+        double best = Double.MAX_VALUE;
+        for (int window : windows(layout)) {
+            for (boolean waits : List.of(false, true)) {
+                Layout thrifty = layout.with(new Thrift(window, waits, means.repacks(), List.of()));
+                Plan plan = new Plan(thrifty, footprints.addTo(time, thrifty, machines, Set.of()));
+                if (cost(plan) >= best) {
+                    continue;
+                }
+                for (Set<Relief.Kind> allowed : reliefs(thrifty.thrift())) {
+                    plan = plan.fits(machines)
+                            ? plan
+                            : new Plan(thrifty, footprints.addTo(time, thrifty, machines, allowed));
+                }
+                sketches.add(plan);
+                best = plan.fits(machines) ? Math.min(best, cost(plan)) : best;
+            }
+        }
+        return sketches;
+    }
+
+    /** A copy is made only when the window reaches it. The disk comes last, after the spare version has been given up. */
+    private List<Set<Relief.Kind>> reliefs(Thrift thrift) {
+        List<Set<Relief.Kind>> reliefs = new ArrayList<>();
+        if (thrift.window() > 0) {
+            reliefs.add(Set.of(Relief.Kind.RECOMPUTE));
+        }
+        if (thrift.waitsForSaves() && means.spills()) {
+            reliefs.add(
+                    thrift.window() > 0 ? Set.of(Relief.Kind.RECOMPUTE, Relief.Kind.SPILL) : Set.of(Relief.Kind.SPILL));
+        }
+        return reliefs;
     }
 
     /** For comparing plans. */

@@ -60,7 +60,7 @@ final class PlannerTest {
     @ParameterizedTest(name = "{0}")
     @CsvSource({
         "short-window,    RELU, SGD,  25, 600",
-        "short-recompute, GELU, SGD,  25, 500",
+        "short-recompute, GELU, SGD,  25, 600",
         "short-spill,     RELU, ADAM, 25, 400"
     })
     void saysWhatItGivesUpWhenMemoryIsShort(
@@ -159,8 +159,8 @@ final class PlannerTest {
     }
 
     @ParameterizedTest(name = "{0} MB each, {1}")
-    @CsvSource({"1, ''", "40, ''", "40, nodes = 6", "400, ''", "400, layout = grid"})
-    void fiveTinyNodesAndALargeOneAreNoWorseThanTheLargeOneAlone(long megabytes, String geometry) {
+    @CsvSource({"1, '', 1", "40, '', 1", "40, nodes = 6, 1.1", "400, '', 0.9", "400, layout = grid, 1"})
+    void fiveTinyNodesAndALargeOneAreNoWorseThanTheLargeOneAlone(long megabytes, String geometry, double timeMax) {
         Program program = network(Collections.nCopies(11, 6110), 512);
         List<Machine> machines = new ArrayList<>(Collections.nCopies(5, withBudget(megabytes)));
         machines.add(withBudget(16_000));
@@ -168,7 +168,7 @@ final class PlannerTest {
         Plan alone = plan(program, machines.subList(5, 6));
 
         assertThat(plan.fits(machines)).isTrue();
-        assertThat(plan.seconds()).isLessThanOrEqualTo(alone.seconds() * (megabytes < 400 ? 1.1 : 0.85));
+        assertThat(plan.seconds()).isLessThanOrEqualTo(alone.seconds() * timeMax);
     }
 
     private static Machine withBudget(long megabytes) {

@@ -4,15 +4,19 @@ import dev.weft.algebra.Slot;
 import dev.weft.planner.layout.Layout;
 import dev.weft.planner.layout.Machine;
 import dev.weft.planner.schedule.Pace;
+import dev.weft.planner.schedule.Recomputation;
+import dev.weft.planner.schedule.Recomputation.Recipe;
 import dev.weft.planner.schedule.Task;
 import dev.weft.planner.schedule.Value;
 import dev.weft.planner.schedule.Work;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -27,7 +31,7 @@ final class Footprint {
     /** Operands, a result and a message. */
     private static final int SLICES_PER_CORE = 4;
     /** Padded rows, and holes between blocks. */
-    private static final double WASTE = 1.03;
+    private static final double WASTE = 1.1;
 
     enum Stay {
         /** All of it, from its first moment to its last. */
@@ -36,6 +40,8 @@ final class Footprint {
         UNSAVED,
         /** The rows that are in flight. */
         IN_FLIGHT,
+        /** An idle core packs a gradient's operand early. One with no idle time holds errors instead, so half counts. */
+        SECOND_COPY,
         BACKLOG
     }
 
@@ -46,16 +52,23 @@ final class Footprint {
             return switch (stay) {
                 case WHOLE, UNSAVED -> value.bytes();
                 case IN_FLIGHT -> bytesOf(value, rows);
-                case BACKLOG -> bytesOf(value, (long) (BACKLOG_SHARE * rows));
+                case SECOND_COPY -> bytesOf(value, Math.max(rows / 2, layout.groupRows()));
+                case BACKLOG ->
+                    bytesOf(value, Math.max((long) (BACKLOG_SHARE * rows), Math.min(rows, 2L * layout.groupRows())));
             };
         }
     }
 
-    final List<Task> tasks;
-    final Map<Integer, Value> values;
     final List<Holding> holdings = new ArrayList<>();
+    private final List<Task> tasks;
+    private final Map<Integer, Value> values;
+    private final Map<Integer, BitSet> uses = new HashMap<>();
+    /** Rows then flow one way, and no window holds back a sender that is faster than this node. */
+    private final boolean waitsForWholeBatch;
+
     private final int[] moments;
     private final int end;
+    private Map<Integer, Optional<Recipe>> recipes;
     private long stateBytes;
     private long passingBytesPerRow;
 
@@ -70,6 +83,8 @@ final class Footprint {
                 imported.add(slot);
             }
         }
+        waitsForWholeBatch = values.values().stream()
+                .anyMatch(value -> crossesPhases(value) && !(value.firstWriter().work() instanceof Work.Fetch));
         values.values().forEach(value -> survey(value, imported));
     }
 
@@ -99,21 +114,35 @@ final class Footprint {
 
     /** The moments at which a task needs the value's elements. Handing a tile on needs none. */
     BitSet uses(Value value) {
-        BitSet uses = new BitSet();
+        return uses.computeIfAbsent(value.id(), _ -> findUses(value));
+    }
+
+    Optional<Recipe> recipe(Value value) {
+        if (recipes == null) {
+            Recomputation recomputation = new Recomputation(tasks, values);
+            recipes = new HashMap<>();
+            holdings.forEach(holding ->
+                    recipes.computeIfAbsent(holding.value().id(), _ -> recomputation.recipe(holding.value())));
+        }
+        return recipes.get(value.id());
+    }
+
+    private BitSet findUses(Value value) {
+        BitSet found = new BitSet();
         for (List<Integer> positions : List.of(value.writers(), value.readers())) {
             for (int position : positions) {
                 if (!handsOn(tasks.get(position).work())) {
-                    uses.set(moments[position]);
+                    found.set(moments[position]);
                 }
             }
         }
-        return uses;
+        return found;
     }
 
     private void survey(Value value, Set<Slot> imported) {
-        BitSet uses = uses(value);
-        int first = Math.max(0, uses.nextSetBit(0));
-        int last = Math.max(0, uses.length() - 1);
+        BitSet used = findUses(value);
+        int first = Math.max(0, used.nextSetBit(0));
+        int last = Math.max(0, used.length() - 1);
         if (value.sliced()) {
             surveyRows(value, first, last);
             return;
@@ -140,10 +169,11 @@ final class Footprint {
 
     private void surveyRows(Value value, int first, int last) {
         Task writer = value.firstWriter();
-        if (phaseOfLastUse(value) > writer.origin().phase()) {
+        if (crossesPhases(value) || (waitsForWholeBatch && writer.work() instanceof Work.Receive)) {
             holdings.add(new Holding(value, Stay.WHOLE, first, last, null));
         } else if (waits(value)) {
-            holdings.add(new Holding(value, Stay.IN_FLIGHT, first, last, null));
+            Stay stay = writer.work() instanceof Work.Pack ? Stay.SECOND_COPY : Stay.IN_FLIGHT;
+            holdings.add(new Holding(value, stay, first, last, null));
         } else if (writer.work() instanceof Work.Receive) {
             holdings.add(new Holding(value, Stay.BACKLOG, first, last, null));
         } else {
@@ -155,8 +185,9 @@ final class Footprint {
         }
     }
 
-    private int phaseOfLastUse(Value value) {
-        return Math.max(value.keptUntil(), value.lastWriter().origin().phase());
+    private static boolean crossesPhases(Value value) {
+        return value.sliced()
+                && value.keptUntil() > value.firstWriter().origin().phase();
     }
 
     private boolean waits(Value value) {
@@ -164,7 +195,7 @@ final class Footprint {
         if (writer.pace() != Pace.GROUP || writer.work() instanceof Work.Fetch) {
             return value.keptUntil() >= 0;
         }
-        // An idle core packs a gradient's operand early. That takes the place of its source, unless both must wait.
+        // A gradient's packed operand takes the place of its source, unless both must wait.
         if (writer.work() instanceof Work.Pack && !writer.origin().repeated()) {
             Value source = values.get(writer.reads().getFirst().value());
             return source.readers().stream()

@@ -12,9 +12,11 @@ import dev.weft.planner.schedule.Work;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,7 +39,7 @@ final class Shedding {
     private final int node;
     private final long[] bytes;
     private final List<Relief> reliefs = new ArrayList<>();
-    private final Set<Holding> shed = new HashSet<>();
+    private final Set<Holding> shed = Collections.newSetFromMap(new IdentityHashMap<>());
     private final Set<Integer> recomputed = new HashSet<>();
     private final Set<Integer> sources = new HashSet<>();
     private final Map<Slot, List<Holding>> bySlot = new HashMap<>();
@@ -127,7 +129,6 @@ final class Shedding {
     }
 
     private List<Option> options(Set<Relief.Kind> allowed) {
-        Recomputation recomputation = new Recomputation(footprint.tasks, footprint.values);
         List<Option> options = new ArrayList<>();
         for (Holding holding : footprint.holdings) {
             if (holding.slot() != null) {
@@ -137,7 +138,7 @@ final class Shedding {
                 options.add(spill(holding));
             }
             if (allowed.contains(Relief.Kind.RECOMPUTE)) {
-                recomputation.recipe(holding.value()).ifPresent(recipe -> options.add(recompute(holding, recipe)));
+                footprint.recipe(holding.value()).ifPresent(recipe -> options.add(recompute(holding, recipe)));
             }
         }
         options.removeIf(option -> !Double.isFinite(option.secondsPerByte()));

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 
 /** One node's part of a matrix, with the tasks that write and read it. Tasks are named by their positions. */
 public final class Value {
@@ -15,6 +14,7 @@ public final class Value {
     private long bytes;
     private int rows;
     private boolean sliced = true;
+    private boolean usedByTheBatch;
 
     private Value(int id, List<Task> tasks) {
         this.id = id;
@@ -34,11 +34,11 @@ public final class Value {
             for (View view : task.reads()) {
                 inPlace |= view.value() == written;
                 if (view.value() != written) {
-                    touch(values, view, tasksOfOneNode).readers.add(position);
+                    touch(values, task, view, tasksOfOneNode).readers.add(position);
                 }
             }
             if (written >= 0) {
-                Value value = touch(values, task.write().get(), tasksOfOneNode);
+                Value value = touch(values, task, task.write().get(), tasksOfOneNode);
                 value.writers.add(position);
                 value.bytes += inPlace ? 0 : task.write().get().rect().bytes();
             }
@@ -46,12 +46,13 @@ public final class Value {
         return values;
     }
 
-    private static Value touch(Map<Integer, Value> values, View view, List<Task> tasks) {
+    private static Value touch(Map<Integer, Value> values, Task task, View view, List<Task> tasks) {
         Value value = values.get(view.value());
         if (value == null) {
             value = new Value(view.value(), tasks);
             values.put(value.id, value);
         }
+        value.usedByTheBatch |= task.pace() != Pace.ONCE || task.work() instanceof Work.Pack;
         value.sliced &= view.sliced();
         value.rows = Math.max(value.rows, view.rect().rows().length());
         return value;
@@ -101,9 +102,7 @@ public final class Value {
 
     /** Whether it is read or added to for each slice of the batch, itself or in a packed copy. */
     public boolean isUsedByTheBatch() {
-        return Stream.concat(writers.stream(), readers.stream())
-                .map(tasks::get)
-                .anyMatch(task -> task.pace() != Pace.ONCE || task.work() instanceof Work.Pack);
+        return usedByTheBatch;
     }
 
     /** The last phase in which it is read after a wait, or -1. */

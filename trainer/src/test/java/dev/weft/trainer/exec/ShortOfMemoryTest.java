@@ -140,8 +140,7 @@ final class ShortOfMemoryTest {
         Geometry geometry = Geometry.parse("nodes = 1");
         long budget = plan(program, geometry, 1, 1L << 30).estimate().maxMemoryBytes() / 3;
         Plan plan = plan(program, geometry, 1, budget);
-        Shortage planned = Explanation.of(program, 1, 2, geometry, machines(1, budget), Costs.LOOPBACK)
-                .shortage();
+        Shortage planned = shortage(program, new Machine(1e11, 1, budget));
         assertThat(planned.recomputedFlops()).isPositive();
         assertThat(planned.spilledBytes()).isZero();
 
@@ -158,9 +157,7 @@ final class ShortOfMemoryTest {
         Geometry geometry = Geometry.parse("nodes = 1");
         long budget = 10_000_000;
         Plan plan = plan(program, geometry, 1, budget);
-        assertThat(Explanation.of(program, 1, 2, geometry, machines(1, budget), Costs.LOOPBACK)
-                        .shortage()
-                        .spilledBytes())
+        assertThat(shortage(program, new Machine(1e11, 1, budget)).spilledBytes())
                 .isPositive();
 
         Rehearsal rehearsal = new Rehearsal(program, LAST_VERSION);
@@ -168,6 +165,59 @@ final class ShortOfMemoryTest {
         assertThat(total(rehearsal, profile -> profile.spills().bytesRead())).isPositive();
         assertThatThrownBy(() -> rehearsal.run(plan.layout(), -1, 2, _ -> budget, Rehearsal.NO_DISK))
                 .hasCauseInstanceOf(ScratchException.class);
+    }
+
+    @Test
+    void aFastNodeRecomputesWhatASlowOneSpills() {
+        Program program = bind(CENTRED.formatted(8, 256), 8192, 16, 0);
+        Shortage fast = shortage(program, new Machine(1e12, 1, 50_000_000));
+        Shortage slow = shortage(program, new Machine(1e10, 1, 50_000_000));
+
+        assertThat(fast.recomputedFlops()).isPositive();
+        assertThat(fast.spilledBytes()).isZero();
+        assertThat(slow.recomputedFlops()).isLessThan(fast.recomputedFlops() / 10);
+        assertThat(slow.spilledBytes()).isPositive();
+    }
+
+    @Test
+    void valuesThatCrossACutInsideAnIterationAreSpilled() throws IOException {
+        Program program = bind(CENTRED.formatted(500, 32), 256, 16, 0);
+        Layout layout = plan(program, Geometry.parse("nodes = 2, layout = pipeline"), 1, 1L << 30)
+                .layout();
+        assertThat(Planner.frames(program, 1, layout).next().completes()).isZero();
+
+        Rehearsal rehearsal = new Rehearsal(program, 2);
+        assertThat(rehearsal.run(layout, 0, 2, _ -> 6_000_000, scratch)).isEqualTo(rehearsal.expected(0));
+        assertThat(total(rehearsal, profile -> profile.spills().bytesRead())).isPositive();
+    }
+
+    @Test
+    void anInvariantIsWrittenOnceAndReadInEveryIteration() throws IOException {
+        String text = """
+                x[0] AS (SELECT r, c, m FROM TABLE(random_blocks(400, 400, scale => 0.05))),
+                v[0] AS (SELECT r, c, m FROM TABLE(random_blocks(400, 4, stream => 1, scale => 1))),
+                k[i:1...][l:1...12] AS (SELECT r, c, tanh(m * l) AS m FROM x[0]),
+                u[i:1...][0] AS (SELECT r, c, m FROM v[i-1]),
+                u[i:1...][l:1...12] AS (
+                    SELECT k.r, u.c, sum(matmul(k.m, u.m)) AS m FROM k[i][l] k JOIN u[i][l-1] u ON k.c = u.r GROUP BY k.r, u.c),
+                v[i:1...] AS (SELECT r, c, tanh(m) AS m FROM u[i][12]),
+                cost[i:1...] AS (SELECT sum(total(m * m)) FROM v[i])
+                LOSS cost[i]""";
+        Program program = bind(text, 8, 1, 0);
+        long budget = 6_000_000;
+        assertThat(shortage(program, new Machine(1e11, 1, budget)).spilledBytes())
+                .isPositive();
+
+        Rehearsal rehearsal = new Rehearsal(program, 12);
+        Layout layout = plan(program, Geometry.parse("nodes = 1"), 1, budget).layout();
+        assertThat(rehearsal.run(layout, 0, 1, _ -> budget, scratch)).isEqualTo(rehearsal.expected(0));
+        assertThat(total(rehearsal, profile -> profile.spills().bytesRead()))
+                .isGreaterThan(2 * total(rehearsal, profile -> profile.spills().bytesWritten()));
+    }
+
+    private static Shortage shortage(Program program, Machine machine) {
+        return Explanation.of(program, 1, 2, Geometry.DEFAULT, List.of(machine), Costs.LOOPBACK)
+                .shortage();
     }
 
     private static double total(Rehearsal rehearsal, ToDoubleFunction<Profile> figure) {
