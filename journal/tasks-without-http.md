@@ -25,7 +25,7 @@ pays for all of them again. So we took the cost of a task, and the number of tas
 
 ## What our own calls allowed
 
-- **Telling busy from silent.** A call may take a minute, but once it is 1.5 s late the node is pinged, and two lost pings end the attempt.
+- **Telling busy from silent.** A call is repeated with ever longer limits, for over two minutes, but once it has taken 1.5 s the node is pinged, and two lost pings end the attempt.
   Each restart waits longer, so that a cluster where everything is slow still answers.
 - **Going round a broken link.** The failure names both ends, and the gateway does without one of them for 20 s.
 - **No clocks.** The links prove the secret once, in their handshake.
@@ -72,3 +72,11 @@ calls and plans, and 33% in the compiler. Nothing in the gateway's profile at 60
 pauses, 1.0 s after two power losses, 1.5 s in four jumps of a clock and 0.7 s in three broken links. Those reads are small, and
 so need no other node's tasks. A query that does have a task on a paused node waits until membership calls it dead: on the 60
 workers, one that takes 0.6 s took 5.7 s.
+
+So we ran it again with small queries spread out (seed 7102, a load of about 100, and crowds of clients on one key). Every rule held.
+The longest waits for a read were 1.2 s after two kills, 6.0 s after four pauses, 5.6 s in two broken links and 5.5 s in two one-way cuts. Two
+things were worse, and we changed both:
+
+- 11.4 s under packet loss. Probably one connection was stuck in TCP's back-off while pings got through, so a call is now made again after 5 s.
+- Up to 11 s **with no fault at all**, whenever a crowd sent 150 lookups a second to a gateway that trained. By our reading, its requests kept that node's
+  ration in debt, and every task there waited 5 s for each turn. A task that has used under 30 ms now waits 2 s in all.

@@ -22,6 +22,11 @@ public final class CpuRation implements Ration {
     /** Beyond this, debt is forgiven, so that one step that could not be interrupted does not stop all queries for long. */
     private static final long DEBT_NANOS_MAX = 2 * OVERDRAFT_NANOS;
 
+    /** A task that has used less than this, and is older than that, is held no longer. */
+    private static final long TRIFLE_NANOS = 30_000_000;
+
+    private static final long TRIFLE_AGE_NANOS_MAX = 2_000_000_000;
+
     private final BooleanSupplier training;
     private final LongSupplier clock;
     private final Balance shared;
@@ -63,6 +68,15 @@ public final class CpuRation implements Ration {
     synchronized long waitNanos(boolean brief) {
         refill();
         return brief ? shared.nanosUntil(-OVERDRAFT_NANOS) : Math.min(shared.nanosUntil(0), reserved.nanosUntil(0));
+    }
+
+    /**
+     * The same for one task. Requests are never held back, so a flood of them can keep the node in debt, and every query
+     * that needs a moment of it would wait at each of its stages.
+     */
+    long waitNanos(boolean brief, long usedNanos, long ageNanos) {
+        long wait = waitNanos(brief);
+        return usedNanos < TRIFLE_NANOS ? Math.clamp(TRIFLE_AGE_NANOS_MAX - ageNanos, 0, wait) : wait;
     }
 
     private void refill() {

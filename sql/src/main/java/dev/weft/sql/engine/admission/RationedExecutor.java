@@ -143,7 +143,9 @@ public final class RationedExecutor implements TaskExecutor {
             if (isYielding()) {
                 return nap(NAP_NANOS_MAX);
             }
-            long nap = Math.min(NAP_NANOS_MAX, ration.waitNanos(brief));
+            long age = System.nanoTime() - task.bornNanos();
+            long nap = Math.min(
+                    NAP_NANOS_MAX, ration.waitNanos(brief, task.cpuNanos().get(), age));
             if (nap > 0 && heldNanos < HELD_NANOS_MAX) {
                 heldNanos += nap;
                 return nap(nap);

@@ -22,15 +22,17 @@ import java.util.concurrent.TimeoutException;
  * apart, so while an answer is overdue, the node is asked something that costs it nothing.
  */
 record Link(Rpc rpc, Address address) {
-    private static final Duration CALL_TIMEOUT = Duration.ofMinutes(1);
+    /** It doubles with each try. After losing packets one connection can stay stuck, while a new one gets through. */
+    private static final Duration FIRST_TIMEOUT = Duration.ofSeconds(5);
+
     private static final Duration OVERDUE = Duration.ofMillis(1500);
     private static final Duration PING_TIMEOUT = Duration.ofMillis(1750);
 
     /** More than one, because the first may have timed out only because this node was paused itself. */
     private static final int PINGS = 2;
 
-    private static final int TRIES = 4;
-    private static final Duration PAUSE = Duration.ofMillis(100);
+    private static final int TRIES = 5;
+    private static final Duration PAUSE = Duration.ofMillis(50);
 
     /**
      * @param attempt how often the statement has been restarted. Each time it gets more patient, so that it still ends
@@ -39,10 +41,11 @@ record Link(Rpc rpc, Address address) {
      */
     <Q, R> Parcel<R> call(Endpoint<Q, R> endpoint, Parcel<Q> request, int attempt) {
         for (int tries = 1; ; tries++) {
+            Duration timeout = FIRST_TIMEOUT.multipliedBy(1L << (tries - 1));
             try {
                 return await(
                         CompletableFuture.supplyAsync(
-                                () -> rpc.exchange(Peer.at(address), endpoint, request, CALL_TIMEOUT),
+                                () -> rpc.exchange(Peer.at(address), endpoint, request, timeout),
                                 Thread::startVirtualThread),
                         attempt);
             } catch (Unreachable e) {
@@ -68,12 +71,12 @@ record Link(Rpc rpc, Address address) {
     }
 
     private void ping(Future<?> answer, int attempt) {
-        for (int pings = 1; !answer.isDone(); pings++) {
+        for (int pings = 1; answer.state() != Future.State.SUCCESS; pings++) {
             try {
                 rpc.call(Peer.at(address), Wire.PING, null, PING_TIMEOUT.multipliedBy(1 + attempt));
                 return;
             } catch (Unreachable e) {
-                if (pings == PINGS && !answer.isDone()) {
+                if (pings == PINGS && answer.state() != Future.State.SUCCESS) {
                     throw broken(e);
                 }
             }

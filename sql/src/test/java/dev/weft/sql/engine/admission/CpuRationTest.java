@@ -29,6 +29,16 @@ final class CpuRationTest {
     }
 
     @Test
+    void aFloodOfRequestsHoldsATrifleForTwoSecondsAtMost() {
+        long second = 1_000_000_000;
+        ration.forOverhead().charge(60 * second);
+
+        assertThat(ration.waitNanos(true, 0, second / 2)).isEqualTo(3 * second / 2);
+        assertThat(ration.waitNanos(true, STEP_NANOS, 2 * second)).isZero();
+        assertThat(ration.waitNanos(true, 10 * STEP_NANOS, 2 * second)).isGreaterThan(2 * second);
+    }
+
+    @Test
     void thereIsNoLimitOnceTrainingEnds() {
         compete(true, true);
         training = false;
