@@ -65,6 +65,7 @@ final class Driver implements AutoCloseable {
     private final Job job;
     private final Sampler sampler;
     private final Speeds speeds;
+    private final Goal goal;
     private final Steering steering;
     /** Not virtual threads: planning would keep a small gateway's only carrier, and with it the heartbeats, for seconds. */
     private final ExecutorService errands = Executors.newCachedThreadPool(
@@ -76,6 +77,7 @@ final class Driver implements AutoCloseable {
     private Attempt outdated;
     private Attempt attempt;
     private volatile long epoch;
+    private volatile boolean sampledEarly;
     private volatile boolean closed;
 
     Driver(ClusterNode cluster, Store store, Feeds feeds, Validator validator, Layouts layouts, Job job) {
@@ -92,16 +94,15 @@ final class Driver implements AutoCloseable {
                 .deadline()
                 .map(at -> now() + Duration.between(Instant.now(), at).toMillis())
                 .orElse(Goal.NONE);
-        this.steering = new Steering(
-                new Goal(
-                        job.terms().target().orElse(Goal.NONE),
-                        deadline,
-                        job.terms().commitEvery(),
-                        job.recipe()
-                                .flatMap(recipe -> recipe.model().options().validation())
-                                .map(checks -> (long) checks.every())
-                                .orElse(Goal.NONE)),
-                job.epoch() > 0);
+        this.goal = new Goal(
+                job.terms().target().orElse(Goal.NONE),
+                deadline,
+                job.terms().commitEvery(),
+                job.recipe()
+                        .flatMap(recipe -> recipe.model().options().validation())
+                        .map(checks -> (long) checks.every())
+                        .orElse(Goal.NONE));
+        this.steering = new Steering(goal, job.epoch() > 0);
     }
 
     synchronized void handle(Event event) {
@@ -186,6 +187,7 @@ final class Driver implements AutoCloseable {
             return new Event.Converged();
         }
         Model model = footing.recipe().model();
+        sampleWhilePlanning(footing, model);
         Seating seating = takeRebalanced(open.trusted())
                 .orElseGet(() -> layouts.seat(job, model, open.trusted(), open.suspects(), speedsFor(model)));
         RunId run = new RunId(job.id(), recorded.nextEpoch(snapshot));
@@ -223,6 +225,27 @@ final class Driver implements AutoCloseable {
                 seating.stateBytesPerNode(),
                 seating.iterationMillis(),
                 model.program().step(model.program().steadyFrom()).result().isPresent()));
+    }
+
+    /**
+     * A job that is large enough to have its nodes measured takes seconds to plan, and they would stand idle meanwhile.
+     * The epoch's own request then finds the spool, or waits for it.
+     */
+    private void sampleWhilePlanning(Footing footing, Model model) {
+        double flops = speeds.total(speedsFor(model));
+        long from = footing.from().map(Version::number).orElse(0L) + 1;
+        if (flops == 0 || sampledEarly || footing.restoring().isPresent() || from > goal.version()) {
+            return;
+        }
+        sampledEarly = true;
+        long until = goal.lastReachable(from, 1e3 * iterationFlops(model) / flops, now());
+        errands.execute(() -> {
+            try {
+                sampler.feedOf(footing.recipe()).spool(from, until);
+            } catch (RuntimeException _) {
+                // The epoch's request will meet the same failure, and has someone to tell.
+            }
+        });
     }
 
     private Event sample(Attempt current, Command.Sample sample) {
@@ -310,8 +333,11 @@ final class Driver implements AutoCloseable {
     }
 
     private Map<String, Double> speedsFor(Model model) {
-        return speeds.of(
-                Workload.of(model.program().step(model.program().steadyFrom())).flops());
+        return speeds.of(iterationFlops(model));
+    }
+
+    private static double iterationFlops(Model model) {
+        return Workload.of(model.program().step(model.program().steadyFrom())).flops();
     }
 
     private synchronized Optional<Seating> takeRebalanced(List<Worker> trusted) {

@@ -37,6 +37,13 @@ final class Speeds {
         return byNode;
     }
 
+    /** Of all the cores of the nodes that have a reading, which is for one core. */
+    double total(Map<String, Double> readings) {
+        return cluster.membership().members().stream()
+                .mapToDouble(member -> readings.getOrDefault(member.id(), 0.0) * member.cores())
+                .sum();
+    }
+
     /** On one host the cores are alike, and a reading shows only which of them had a busy sibling at that moment. */
     private boolean spansHosts() {
         return cluster.membership().members().stream()

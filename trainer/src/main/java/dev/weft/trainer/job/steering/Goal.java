@@ -15,6 +15,13 @@ public record Goal(long version, long deadline, long commitEvery, long validateE
         this(version, deadline, commitEvery, NONE);
     }
 
+    /** The last iteration that a job could need, if it starts with {@code from} and none is quicker than given. */
+    public long lastReachable(long from, double iterationMillis, long now) {
+        return deadline == NONE
+                ? version
+                : Math.min(version, from + 1 + (int) (Math.max(0, deadline - now) / iterationMillis));
+    }
+
     boolean validates(long iteration) {
         return iteration > 0 && iteration % validateEvery == 0;
     }
