@@ -22,7 +22,7 @@ None of the alternatives was built. They were dropped on paper:
 | Batch i as a fixed range of hashes | Needs no counts, but batches differ in size, or overlap and leave rows out |
 | `row_number() OVER (PARTITION BY hash)` to number the copies | Shuffles the whole table to learn, nearly always, that there are none |
 | Merging nodes that write finished batches | A second write and a second hop before the first batch. A reader needs only one range from each node for several batches |
-| Hashing only the `id` | Saves nothing while the other columns are decoded anyway (below), and a repeated id needs a second scheme |
+| Hashing only the `id` | A repeated or missing id needs a second scheme, and every model's batches would change |
 
 ## Copies
 
@@ -81,8 +81,45 @@ five runs gave the fingerprints that they gave before. On the same four nodes, n
 | The scan and spool of the five runs | 3.5, 2.1, 1.5, 1.7, 1.7 s | |
 | Two more runs, whole | 2.2, 2.0 s | Scanning threads 1.9 s each time; the JIT compiler 2.5 and 2.0 s |
 
-So a gigabyte takes 1.9 s of scanning, and at this size the compiler costs more than the scan. Skipping the values of rows
-that are not chosen would need a hash of the `id` alone; every page would still be read, checked and decompressed, as
-each holds some chosen row. We left it. The new decoder has not been timed on real machines.
+So a gigabyte takes 1.9 s of scanning, and at this size the compiler costs more than the scan.
 
 A filter meant to slow a test's scan to a few seconds (7.5 million SHA-512 calls in a lambda) made it take 103 s.
+
+## Drawing rows without reading them
+
+On real one-core machines, 6 GB a worker took 22 to 26 s to sample, for 0.3% of the rows. The profile had no villain: the
+disk's reads, CRCs, Snappy, two copies, the hash, and 4 s of garbage collection. Tuning might have halved it, and 100 GB a
+worker would still have waited minutes. We had suspected remote reads; the profile showed none.
+
+A row's hash is made of its columns' hashes. So a table now stores the hash of each `ARRAY(REAL)` in a hidden column, and
+the draw is the same as before: no model needed a new version of it. Three things make use of that:
+
+- **Small pages with an index.** Vectors are written by our own code, in pages of 16 kB with Parquet's offset index.
+  Trino's writer has no seam for a column, so it writes each row group's other columns as a small file within ours.
+- **Stubs.** Where a vector goes from a scan to the feed unchanged, the planner passes a stub: the hash, and the page's
+  place. Stubs survive filters, joins and unions, and make a join's shuffle small too. The feed fetches the rows it draws.
+- **Old files** give stubs that carry their vectors, so a table may mix both kinds.
+
+Sampling the same rows then took 7 to 12 s, with the same fingerprints ([every run](../docs/real-machines.md#a-source-larger-than-memory)).
+About 3 s of that grow with the source. The rest is the run's own: version 0 or loading the weights, and the fetches.
+
+| Option, none built | Why not |
+|---|---|
+| Drawing by position in the files, which needs no scan at all | The same rows, loaded twice, would train to other bits |
+| Keeping spools or counts of unchanged files for the next night | Right only for queries that work row by row, and no help to a first run |
+| Making the first spool during `CREATE MODEL` | Moves the work off a benchmark's clock. A nightly job has a new snapshot anyway |
+| Reading a drawn row alone, past the store's checksums | A fetch reads 80 kB on average for a row of 1 kB, since the store checks units of 64 kB. So a draw of 2.4% still read the whole table (and took 15 s). But this cost grows with the run and not with the source, and by our estimate it is under 1% of what training on the row costs on `rack` |
+| A tiny first spool, and the rest in the background | The work is the same, plus a scan. A second spool delayed a busy job by 11 of the 14.7 s that it took |
+
+Smaller things:
+
+- A timed job knew no speed before its first iteration, and asked for 1/64 of the source, up to 128 GB. It now goes by the plan.
+- A large job starts to sample once its nodes are measured, while the gateway plans. The gain was not measured.
+- Hashing column by column, and not turning small labels into text, gave less than the profile promised. A scan of the hashes
+  took 4.0, 3.0 and 3.0 s before, and 4.4, 3.2 and 3.0 s after on restarted nodes, falling to 2.2 s by the ninth.
+- The new writer copies floats in bulk, and we expected loading to gain. It did not: 257 s before, 273 s after.
+- Pages of vectors have no dictionary any more. They are compressed with Zstandard if the first of a row group shrinks by a fifth.
+
+Still slow: a table whose width is in many plain columns, or in other kinds of array, is read in full. A scan of up to 256
+splits a node is dealt out at its start, so it waits for the slowest node (ending 2 to 4 s after the others, of 10). And a job that
+resumed just as all nodes restarted sampled on only two of the four, which took 47 s beside another scan.

@@ -74,6 +74,9 @@ We did not keep it. Other tools would see only bytes, `VectorPages` speeds up re
 saving is about 7 s of CPU per GB, where 25 real one-core machines took 240 s for a GB each. Most of that is still
 unexplained; the network and the disks are the suspects.
 
+Since then these columns have [a writer of their own, and a hidden column of hashes](feed.md#drawing-rows-without-reading-them).
+They are still ordinary lists.
+
 A wrong guess: each writer first sent all but its first file to a random copy
 group, in case it was the only writer. That is three transfers instead of two for nearly every byte of a large load. It
 now does so only after 2 GB.
