@@ -123,9 +123,7 @@ record Model(Table source, int round, Shape shape) {
     }
 
     Statement files() {
-        return other(
-                "SELECT version, array_join(array_agg(DISTINCT file), ' ') FROM system.placement WHERE model = '%s' GROUP BY 1"
-                        .formatted(name()));
+        return other("SELECT DISTINCT version, file FROM system.placement WHERE model = '%s'".formatted(name()));
     }
 
     Statement jobs() {

@@ -10,12 +10,15 @@ import dev.weft.faults.record.Rows;
 import dev.weft.harness.Await;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Trains one model after another, while analysts read the model and the tables and writers add to them. */
@@ -128,21 +131,15 @@ public final class Workload {
     /** Adds a client that counts the copies of each version's files by looking at the disks. */
     public void auditDisks(ToIntFunction<String> disksHolding) {
         repeat(crew.client("auditor"), auditor -> {
-            Model audited = model;
+            Model audited = ThreadLocalRandom.current().nextInt(4) == 0 ? reference : model;
             Call files = auditor.send(audited.files());
-            List<List<String>> counts = files.rows().stream()
-                    .map(row -> List.of(
-                            row.get(0),
-                            String.valueOf(Stream.of(row.get(1).split(" "))
-                                    .mapToInt(disksHolding)
-                                    .min()
-                                    .orElseThrow())))
-                    .toList();
+            Map<List<String>, Integer> counts = files.rows().stream()
+                    .collect(Collectors.toMap(row -> row, row -> disksHolding.applyAsInt(row.get(1))));
             long looked = recorder.now();
-            // The files of a version that has expired meanwhile are rightly gone.
-            List<String> kept = auditor.send(audited.versions()).rows().stream()
-                    .map(List::getFirst)
-                    .toList();
+            // A file is rightly gone if its version has meanwhile expired, or been written anew with more copies.
+            counts.keySet().retainAll(auditor.send(audited.files()).rows());
+            Map<String, Integer> fewest = new TreeMap<>();
+            counts.forEach((row, count) -> fewest.merge(row.getFirst(), count, Math::min));
             recorder.add(new Call(
                     "auditor",
                     files.gateway(),
@@ -152,7 +149,10 @@ public final class Workload {
                     "",
                     files.start(),
                     looked,
-                    counts.stream().filter(row -> kept.contains(row.getFirst())).toList(),
+                    fewest.entrySet().stream()
+                            .map(count ->
+                                    List.of(count.getKey(), count.getValue().toString()))
+                            .toList(),
                     null));
             LockSupport.parkNanos(THINKING.multipliedBy(4).toNanos());
         });
