@@ -5,6 +5,7 @@ import static dev.weft.faults.check.History.number;
 import dev.weft.faults.check.History.Commit;
 import dev.weft.faults.record.Ask;
 import dev.weft.faults.record.Event.Call;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -35,15 +36,28 @@ final class CopyRules {
             }
         }
         Map<Commit, Long> times = history.trustedCommitTimes();
+        Map<Commit, Long> thirdCopies = thirdCopies(history);
         for (Call call : history.answers(Ask.DISKS)) {
             for (List<String> row : call.rows()) {
-                Long committed = times.get(new Commit(call.subject(), number(row, 0)));
-                if (committed != null && number(row, 1) < COPIES - copiesDestroyed(history, committed, call.end())) {
-                    violation.accept("a file of version %s of %s was on %s disks"
-                            .formatted(row.get(0), call.subject(), row.get(1)));
+                var commit = new Commit(call.subject(), number(row, 0));
+                int due = thirdCopies.getOrDefault(commit, Long.MAX_VALUE) < call.start() ? COPIES + 1 : COPIES;
+                Long committed = times.get(commit);
+                if (committed != null && number(row, 1) < due - copiesDestroyed(history, committed, call.end())) {
+                    violation.accept("a file of %s was on %s disks, not %d".formatted(commit, row.get(1), due));
                 }
             }
         }
+    }
+
+    /** When a version was first said to have more than two copies. */
+    private static Map<Commit, Long> thirdCopies(History history) {
+        Map<Commit, Long> said = new HashMap<>();
+        for (Call call : history.answers(Ask.VERSIONS)) {
+            call.rows().stream()
+                    .filter(row -> number(row, 2) > COPIES)
+                    .forEach(row -> said.merge(new Commit(call.subject(), number(row, 0)), call.end(), Math::min));
+        }
+        return said;
     }
 
     /** Kills and power losses excuse nothing: a copy that counts has been synced. */

@@ -132,6 +132,7 @@ public final class Workload {
     public void auditDisks(ToIntFunction<String> disksHolding) {
         repeat(crew.client("auditor"), auditor -> {
             Model audited = ThreadLocalRandom.current().nextInt(4) == 0 ? reference : model;
+            auditor.send(audited.versions());
             Call files = auditor.send(audited.files());
             Map<List<String>, Integer> counts = files.rows().stream()
                     .collect(Collectors.toMap(row -> row, row -> disksHolding.applyAsInt(row.get(1))));

@@ -92,6 +92,15 @@ final class PromiseTest {
     }
 
     @Test
+    void rejectsAThirdCopyThatIsOnlyClaimed() {
+        read(110, Ask.DISKS, "20 2");
+        read(111, Ask.VERSIONS, "20 f20 3 100000");
+        assertBroken();
+        read(112, Ask.DISKS, "20 2");
+        assertBroken(Promise.TWO_COPIES);
+    }
+
+    @Test
     void rejectsAReadOfTwoVersions() {
         read(102, Ask.BLOCKS, "20 weights 4 w20", "10 biases 2 b10", "20 optimizer_state 12 o20");
         assertBroken(Promise.ONE_VERSION_TO_A_READ);
