@@ -84,7 +84,8 @@ final class Calibration {
         Matrix gate = apply(new Formula.Unary(UnaryFunction.RELU, NORMAL), 17, 150);
         Matrix out = Matrix.zeros(17, 150);
         MemorySegment buffer = bytes(Products.leftBytes(150, 150));
-        Runnable deep = product(19, 25, 80, false);
+        // 23 rows take tiles of every height, and each must go round its loop.
+        Runnable deep = product(23, 25, 80, false);
         Runnable shallow = product(15, 1, 120, true);
         List<Runnable> exercises = new ArrayList<>();
         exercises.add(() -> {

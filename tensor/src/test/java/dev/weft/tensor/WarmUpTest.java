@@ -1,0 +1,67 @@
+package dev.weft.tensor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.management.ThreadMXBean;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A kernel that meets a branch which the warm-up never took is compiled again, for a second or two. In a job's first
+ * iteration the nodes of a pipeline would do that one after another.
+ */
+final class WarmUpTest {
+    /** An interpreted kernel makes megabytes of garbage in one call. */
+    private static final long GARBAGE_BYTES_MAX = 100_000;
+
+    @Test
+    void realShapesNeedNoMoreCompiling() throws IOException, InterruptedException {
+        Process fresh = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "--add-modules=jdk.incubator.vector",
+                        "--enable-native-access=ALL-UNNAMED",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        WarmUpTest.class.getName())
+                .redirectErrorStream(true)
+                .start();
+        List<String> lines = fresh.inputReader().lines().toList();
+        assertThat(fresh.waitFor()).as("%s", lines).isZero();
+        assertThat(lines).contains("done").noneMatch(line -> line.startsWith("slow"));
+    }
+
+    static void main() {
+        Products.warmUp();
+        for (int rows : List.of(64, 96, 128, 47, 250)) {
+            for (int cols : List.of(1024, 700, 16)) {
+                Matrix x = Samples.normal(rows, 1101, 1);
+                Matrix w = Samples.normal(1101, cols, 2);
+                Matrix z = Matrix.zeros(rows, cols);
+                Packed left = Products.packLeft(x, false, bytes(Products.leftBytes(rows, 1101)));
+                Packed right = Products.packRight(w, false, bytes(Products.rightBytes(1101, cols)));
+                Runnable product = () -> Products.multiply(left, Span.of(rows), right, Span.of(cols), z, rows % 3 == 0);
+                check("a product of %d x %d".formatted(rows, cols), product);
+            }
+        }
+        System.out.println("done");
+    }
+
+    private static void check(String what, Runnable kernel) {
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long before = threads.getCurrentThreadAllocatedBytes();
+        kernel.run();
+        long garbage = threads.getCurrentThreadAllocatedBytes() - before;
+        if (garbage > GARBAGE_BYTES_MAX) {
+            System.out.printf("slow: %s made %d bytes of garbage%n", what, garbage);
+        }
+    }
+
+    private static MemorySegment bytes(long size) {
+        return Arena.ofAuto().allocate(size, Matrix.ALIGNMENT);
+    }
+}
