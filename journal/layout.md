@@ -50,7 +50,6 @@ Measured at the sockets, bytes were 0.3% below the prediction on `desk`, and 2 t
   nothing of its traffic. The first formula chose micro-batches of 256 rows where 128 is better.
 - Evening out to 1% on paper matters less than we thought, since real nodes differ by 30% from minute to minute.
 
-## Not built
+## Memory
 
-When memory is short the planner repacks operands and waits for saves, but it never spills or recomputes activations. A
-model that does not fit in twice its size is refused, with the memory that it needs.
+What the planner does when a layout does not fit is in [short-of-memory.md](short-of-memory.md).
