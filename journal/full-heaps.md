@@ -26,7 +26,7 @@ stopped. Nobody knows what a query holds uncounted, so we add what its splits al
 restarted, unless it took half of the heap. With the old headroom, the eight queries all finished, after one such stop.
 
 **One huge array** never reaches a check, and `-XX:+ExitOnOutOfMemoryError` ended the node for it, though the heap was as empty as before. The flag is gone. `FullHeap` ends
-the process only if a full collection leaves over 96% in use, or the error kills a thread that is not a statement's. We gave up certainty there: if the heap is full
+the process only if a full collection leaves over 96% in use, ten in a row leave 90%, or the error kills a thread that is not a statement's. We gave up certainty there: if the heap is full
 for a moment between two of its looks, another thread may fail, and the node go on.
 
 **What failed.**
@@ -39,6 +39,13 @@ for a moment between two of its looks, another thread may fail, and the node go 
 Six statements of a million characters at once left a gateway with a heap of 1 GB unable to answer for over three minutes. One of 500,000 tokens still held 80 MB after it had ended, as Trino
 keeps the analyses of its last hundred; so a client that sent long `INSERT`s one by one would have done the same. Long statements now share a third of the heap, by an
 estimate of 300 bytes a token, and what is left of them is cleared when the next needs the room. A second dump found 137 MB more, held for a minute by the gateway's own finished tasks.
+
+## Results that nobody reads
+
+300 clients at once asked a gateway of 512 MB for 7 MB each, by a query that is light by its plan, and read none of it. The gateway stood still for over a minute, and `FullHeap` with it,
+since its own look at the collector needed memory; it now has a second watcher that needs none. A check on each arriving page was too late, with hundreds of reads under way.
+So a result needs one of a few slots for more than its first 256 kB, and the sender withholds pages until it has one. With that, 16 of the 300 got rows, the rest waited, and
+small queries went on. The price is one more round trip for each large result, and that one user's open cursors can take all the slots.
 
 ## Not done
 

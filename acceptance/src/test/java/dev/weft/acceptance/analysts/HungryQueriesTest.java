@@ -8,6 +8,9 @@ import dev.weft.harness.Await;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.LocalNode;
 import dev.weft.harness.Sql;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -98,6 +101,34 @@ final class HungryQueriesTest {
         assertThatThrownBy(() -> sql.rows(countOfValues(490_000))).hasMessageContaining("memory limit");
         assertThatThrownBy(() -> sql.rows("SELECT 1 --" + "x".repeat(20_000_000)))
                 .hasStackTraceContaining("The statement is too long");
+    }
+
+    /** Each is light by its plan, and would keep several megabytes on the gateway. */
+    @Test
+    void largeResultsThatNobodyReadsTakeTurnsWhileSmallOnesGoAhead() throws SQLException {
+        sql.execute("CREATE TABLE seeds AS SELECT CAST(n AS varchar) AS seed FROM UNNEST(sequence(1, 400)) t(n)");
+        String large = "SELECT rpad(seed, 2500, 'x') FROM seeds";
+        List<Statement> unread = new ArrayList<>();
+        String endless =
+                "SELECT rpad(seed || CAST(n AS varchar), 2500, 'x') FROM seeds, UNNEST(sequence(1, 1000)) t(n)";
+        for (int slot = 0; slot < 16; slot++) {
+            unread.add(sql.connection().createStatement());
+            assertThat(unread.getLast().executeQuery(endless).next()).isTrue();
+        }
+
+        CompletableFuture<Integer> waiting =
+                CompletableFuture.supplyAsync(() -> sql.rows(large).size());
+        Await.until("it has waited a while", () -> sql.longValue("""
+                SELECT count(*) FROM system.runtime.queries
+                WHERE ends_with(query, 'FROM seeds') AND "end" IS NULL AND created < now() - INTERVAL '2' SECOND""") == 1);
+        assertThat(sql.column("SELECT seed FROM seeds")).hasSize(400);
+
+        for (Statement statement : unread) {
+            statement.close();
+        }
+        assertThat(waiting.join()).isEqualTo(400);
+        // Each gives its slot back.
+        IntStream.range(0, 20).forEach(_ -> assertThat(sql.rows(large)).hasSize(400));
     }
 
     /** The model's 69 MB are more than a node caches, so each node computes for the other. */

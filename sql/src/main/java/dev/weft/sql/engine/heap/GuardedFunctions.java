@@ -9,6 +9,7 @@ import io.trino.metadata.FunctionManager;
 import io.trino.metadata.GlobalFunctionCatalog;
 import io.trino.metadata.LanguageFunctionProvider;
 import io.trino.metadata.ResolvedFunction;
+import io.trino.spi.TrinoException;
 import io.trino.spi.block.Block;
 import io.trino.spi.block.SqlMap;
 import io.trino.spi.function.FunctionProvider;
@@ -89,12 +90,21 @@ public final class GuardedFunctions extends FunctionManager {
 
     private static void maybeCheck(HeapGuard guard, long bytes) {
         if (ThreadLocalRandom.current().nextInt(BYTES_PER_CHECK) < bytes) {
-            guard.check();
+            try {
+                guard.check();
+            } catch (TrinoException e) {
+                throw fatal(e);
+            }
         }
+    }
+
+    /** The planner would swallow a bare {@link TrinoException} from a constant, and evaluate it again at each pass. */
+    private static RuntimeException fatal(TrinoException reason) {
+        return Appetite.CURRENT.isBound() ? reason : new RuntimeException(reason.getMessage(), reason);
     }
 
     /** One call asked for more than is free. That harms nobody else, since it got none of it. */
     private static Object refuse(OutOfMemoryError error) {
-        throw HeapGuard.tooLargeForCaller();
+        throw fatal(HeapGuard.tooLarge());
     }
 }

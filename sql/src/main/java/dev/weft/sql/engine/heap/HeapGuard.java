@@ -81,18 +81,18 @@ public final class HeapGuard {
         check(Appetite.CURRENT.isBound() ? Optional.of(Appetite.CURRENT.get()) : Optional.empty());
     }
 
-    /** @param caller empty while a statement is being planned */
+    /** @param caller empty while a statement is being planned, or its pages fetched */
     private void check(Optional<Appetite> caller) {
         caller.ifPresent(Appetite::throwIfStopped);
         while (Heap.isCrowded()) {
-            makeRoom(caller.isEmpty()).ifPresent(this::failTasks);
+            makeRoom().ifPresent(this::failTasks);
             caller.ifPresent(Appetite::throwIfStopped);
         }
     }
 
     private record Stop(Suspect suspect, TrinoException reason) {}
 
-    private synchronized Optional<Stop> makeRoom(boolean planning) {
+    private synchronized Optional<Stop> makeRoom() {
         if (!Heap.isCrowded()) {
             return Optional.empty();
         }
@@ -104,7 +104,7 @@ public final class HeapGuard {
         if (live <= LIVE_BYTES_MAX) {
             return Optional.empty();
         }
-        Suspect hungriest = hungriest().orElseThrow(() -> planning ? tooLargeForCaller() : crowdedOut());
+        Suspect hungriest = hungriest().orElseThrow(HeapGuard::crowdedOut);
         LOG.warn(
                 "%s of the heap are in use, and queries have counted %s. Stopping query %s, which has up to %s",
                 succinctBytes(live),
@@ -157,13 +157,7 @@ public final class HeapGuard {
         }
     }
 
-    /** The planner would swallow a bare {@link TrinoException} from a constant, and evaluate it again at each pass. */
-    static RuntimeException tooLargeForCaller() {
-        TrinoException reason = tooLarge();
-        return Appetite.CURRENT.isBound() ? reason : new RuntimeException(reason.getMessage(), reason);
-    }
-
-    private static TrinoException tooLarge() {
+    static TrinoException tooLarge() {
         return new TrinoException(
                 EXCEEDED_LOCAL_MEMORY_LIMIT,
                 "The statement exceeds the memory limit of a node, whose heap is " + succinctBytes(Heap.BYTES));

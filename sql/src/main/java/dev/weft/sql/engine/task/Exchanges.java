@@ -2,6 +2,7 @@ package dev.weft.sql.engine.task;
 
 import com.google.inject.Inject;
 import dev.weft.cluster.ClusterNode;
+import dev.weft.sql.engine.heap.HeapGuard;
 import io.airlift.units.DataSize;
 import io.opentelemetry.api.trace.Span;
 import io.trino.FeaturesConfig.DataIntegrityVerification;
@@ -27,7 +28,9 @@ import java.util.concurrent.ScheduledExecutorService;
 final class Exchanges implements DirectExchangeClientSupplier {
     private final String self;
     private final DirectExchangeClientConfig config;
-    private final PageCalls calls;
+    private final Hosts hosts;
+    private final HeapGuard heap;
+    private final ResultSlots slots;
     private final ScheduledExecutorService scheduler;
     private final Executor callbacks;
 
@@ -35,11 +38,14 @@ final class Exchanges implements DirectExchangeClientSupplier {
     Exchanges(
             ClusterNode node,
             Hosts hosts,
+            HeapGuard heap,
             DirectExchangeClientConfig config,
             @ForExchange ScheduledExecutorService scheduler) {
         this.self = node.self().address().toString();
         this.config = config;
-        this.calls = new PageCalls(hosts, config.getMaxResponseSize().toBytes() / 2);
+        this.hosts = hosts;
+        this.heap = heap;
+        this.slots = new ResultSlots(config.getMaxBufferSize().toBytes());
         this.scheduler = scheduler;
         this.callbacks = Executors.newFixedThreadPool(
                 2 + node.self().cores(),
@@ -58,6 +64,9 @@ final class Exchanges implements DirectExchangeClientSupplier {
         DirectExchangeBuffer buffer = outlivesRestarts
                 ? new ResultBuffer(scheduler, config.getMaxBufferSize().toBytes())
                 : new StreamingDirectExchangeBuffer(scheduler, config.getMaxBufferSize());
+        ResultSlots.Claim claim = slots.claim(outlivesRestarts);
+        var calls =
+                new PageCalls(hosts, heap, claim, config.getMaxResponseSize().toBytes() / 2);
         // Wire checks the pages, and each read acknowledges the one before.
         return new DirectExchangeClient(
                 self,
@@ -76,6 +85,12 @@ final class Exchanges implements DirectExchangeClientSupplier {
             @Override
             public boolean isFinished() {
                 return outlivesRestarts ? buffer.isFinished() : super.isFinished();
+            }
+
+            @Override
+            public synchronized void close() {
+                super.close();
+                claim.close();
             }
         };
     }

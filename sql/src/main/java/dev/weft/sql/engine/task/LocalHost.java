@@ -15,6 +15,7 @@ import io.trino.execution.buffer.BufferResult;
 import io.trino.execution.buffer.PipelinedOutputBuffers.OutputBufferId;
 import io.trino.metadata.SessionPropertyManager;
 import io.trino.server.TaskUpdateRequest;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
@@ -100,10 +101,20 @@ final class LocalHost implements TaskHost {
         source.recordHeartbeat();
         // Looked at only now, so that the buffer of a task that has just failed is never taken for complete.
         boolean failed = source.isTaskFailedOrFailing();
-        return new Output(
+        Output output = new Output(
                 new Progress(
-                        result.taskInstanceId(), result.token(), result.nextToken(), result.bufferComplete(), failed),
+                        result.taskInstanceId(),
+                        result.token(),
+                        result.nextToken(),
+                        result.bufferComplete(),
+                        failed,
+                        false),
                 result.serializedPages());
+        return output.bytes() <= cursor.allowedBytes()
+                ? output
+                : new Output(
+                        new Progress(result.taskInstanceId(), result.token(), result.token(), false, failed, true),
+                        List.of());
     }
 
     @Override

@@ -4,6 +4,7 @@ import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.util.concurrent.AbstractFuture;
 import dev.weft.cluster.rpc.Address;
+import dev.weft.sql.engine.heap.HeapGuard;
 import dev.weft.sql.engine.task.TaskHost.Cursor;
 import dev.weft.sql.engine.task.TaskHost.Output;
 import dev.weft.sql.engine.task.TaskHost.Progress;
@@ -22,7 +23,7 @@ import java.util.List;
  * Stands in for HTTP beneath Trino's exchanges, which keep their own flow control. They make only two requests: {@code GET
  * TASK/results/BUFFER/TOKEN} and {@code DELETE TASK/results/BUFFER}. Each gets what its handler would have parsed.
  */
-record PageCalls(Hosts hosts, long bytesMax) implements HttpClient {
+record PageCalls(Hosts hosts, HeapGuard heap, ResultSlots.Claim claim, long bytesMax) implements HttpClient {
     @Override
     @SuppressWarnings("unchecked")
     public <T, E extends Exception> HttpResponseFuture<T> executeAsync(Request request, ResponseHandler<T, E> handler) {
@@ -47,7 +48,14 @@ record PageCalls(Hosts hosts, long bytesMax) implements HttpClient {
             host.release(task, buffer);
             return new StatusResponse(HttpStatus.NO_CONTENT.code(), ImmutableListMultimap.of());
         }
-        Output output = host.read(task, new Cursor(buffer, Long.parseLong(path.get(3)), bytesMax));
+        Output output =
+                host.read(task, new Cursor(buffer, Long.parseLong(path.get(3)), bytesMax, claim.allowedBytes()));
+        claim.received(output.bytes());
+        if (output.progress().withheld()) {
+            claim.awaitSlot();
+        } else if (!output.pages().isEmpty()) {
+            heap.check();
+        }
         Progress progress = output.progress();
         return PagesResponse.createPagesResponse(
                 String.valueOf(progress.instance()),

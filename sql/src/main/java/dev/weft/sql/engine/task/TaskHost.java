@@ -41,10 +41,18 @@ interface TaskHost {
         static final Ending ABORT = new Ending(false, Optional.empty());
     }
 
-    record Cursor(int buffer, long token, long bytesMax) {}
+    /**
+     * @param bytesMax for the pages, except that there is always one
+     * @param allowedBytes if they have more, they are withheld
+     */
+    record Cursor(int buffer, long token, long bytesMax, long allowedBytes) {}
 
     /** @param instance differs if the task has been lost and made anew, as by a restart of its node */
-    record Progress(long instance, long token, long nextToken, boolean complete, boolean failed) {}
+    record Progress(long instance, long token, long nextToken, boolean complete, boolean failed, boolean withheld) {}
 
-    record Output(Progress progress, List<Slice> pages) {}
+    record Output(Progress progress, List<Slice> pages) {
+        long bytes() {
+            return pages.stream().mapToLong(Slice::length).sum();
+        }
+    }
 }
