@@ -104,6 +104,9 @@ public final class Faults implements Callable<Integer> {
     @Option(names = "--commit-every")
     private int commitEvery = 10;
 
+    @Option(names = "--bulk-rows", description = "More rows for the source. With over two million, it is sampled.")
+    private int bulkRows;
+
     public static void main(String[] arguments) {
         System.exit(new CommandLine(new Faults())
                 .setExecutionExceptionHandler((failure, _, _) -> {
@@ -184,7 +187,7 @@ public final class Faults implements Callable<Integer> {
         List<Gateway> gateways = IntStream.range(0, urls.size())
                 .mapToObj(index -> new Gateway("node-" + index, urls.get(index)))
                 .toList();
-        return new Workload(gateways, recorder, seed, new Shape(width, batchSize, iterations, commitEvery));
+        return new Workload(gateways, recorder, seed, new Shape(width, batchSize, iterations, commitEvery, bulkRows));
     }
 
     private int check(Path file) throws IOException {

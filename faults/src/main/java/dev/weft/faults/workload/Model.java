@@ -31,17 +31,22 @@ record Model(Table source, int round, Shape shape) {
                 : Optional.empty();
     }
 
+    Table bulk() {
+        return new Table(source.name() + "_bulk");
+    }
+
     Statement create(long seed) {
         return other("""
                 CREATE MODEL IF NOT EXISTS %s WITH (label = 'label', id = 'id', hidden = ARRAY[%d, %2$d, %2$d], dropout = 0.1, \
-                batch_size = %d, seed = %d, keep_versions = %d) AS SELECT id, signal, label FROM %s WHERE round IN (0, %d)""".formatted(
+                batch_size = %d, seed = %d, keep_versions = %d) AS SELECT id, signal, label FROM %s WHERE round IN (0, %d)%s""".formatted(
                         name(),
                         shape.width(),
                         shape.batchSize(),
                         seed,
                         round == 0 ? 10_000 : KEPT_VERSIONS,
                         source.name(),
-                        round));
+                        round,
+                        shape.bulkRows() == 0 ? "" : " UNION ALL SELECT * FROM " + bulk().name()));
     }
 
     Statement start(int nodes) {

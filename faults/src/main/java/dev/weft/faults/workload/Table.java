@@ -16,6 +16,13 @@ record Table(String name) {
                         + " (id bigint, batch bigint, round bigint, label bigint, signal array(real))");
     }
 
+    /** Rows that no rule reads, with ids of their own. */
+    Statement createInBulk(int rows) {
+        return new Statement(Ask.OTHER, name, """
+                CREATE TABLE %s AS SELECT -id AS id, signal, label \
+                FROM TABLE(generate_examples(rows => %d, inputs => 35, classes => 7, first_id => 1))""".formatted(name, rows));
+    }
+
     Statement append(long batch, int round) {
         long first = Rows.firstId(batch);
         return new Statement(

@@ -74,6 +74,9 @@ public final class Workload {
             client.demand(table.create());
             client.demand(table.append(0, 0));
         }
+        if (shape.bulkRows() > 0) {
+            client.demand(reference.bulk().createInBulk(shape.bulkRows()));
+        }
         client.demand(hotKeys.create());
         nightShift.runWithoutFaults(client);
         model = reference;
@@ -283,7 +286,14 @@ public final class Workload {
             Stream.of(model.placement(), reference.placement(), model.jobs()).forEach(client::insist);
             tableReads.forEach(client::insist);
         }
-        Stream.of(model.drop(), reference.drop(), source.drop(), ledger.drop(), archive.drop(), hotKeys.drop())
+        Stream.of(
+                        model.drop(),
+                        reference.drop(),
+                        reference.bulk().drop(),
+                        source.drop(),
+                        ledger.drop(),
+                        archive.drop(),
+                        hotKeys.drop())
                 .forEach(operator::insist);
         backups.ifPresent(made -> made.restore(tableReads, model));
     }
