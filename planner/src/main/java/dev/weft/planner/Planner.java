@@ -2,6 +2,8 @@ package dev.weft.planner;
 
 import dev.weft.algebra.Operator;
 import dev.weft.algebra.Program;
+import dev.weft.algebra.Shape;
+import dev.weft.algebra.Step;
 import dev.weft.planner.frame.Frame;
 import dev.weft.planner.frame.Frames;
 import dev.weft.planner.layout.Costs;
@@ -18,8 +20,11 @@ import java.util.Optional;
 
 /** Lays a program out over machines. It is a pure function, and nothing it decides changes a bit of the result. */
 public final class Planner {
-    /** A matrix of this size can still be scheduled in little memory, to find out how much it lacks. */
+    /** A state or a batch of this size is still planned for, to find out how much memory it lacks. */
     private static final long ALWAYS_PLANNED_BYTES = 256L << 30;
+
+    /** The same, for any other matrix. */
+    private static final long QUICKLY_PLANNED_BYTES = 4L << 30;
 
     private Planner() {}
 
@@ -111,10 +116,20 @@ public final class Planner {
     /** The bytes of such a matrix can overflow a long, and its tasks would fill the heap before it was found not to fit. */
     private static void refuseAbsurdSizes(Program program, List<Machine> machines) {
         long offered = machines.stream().mapToLong(Machine::memoryBytes).sum();
+        long anyMax = Math.max(offered, ALWAYS_PLANNED_BYTES) / Float.BYTES;
         for (long iteration : List.of(0L, program.steadyFrom())) {
-            for (Operator operator : program.step(iteration).operators()) {
-                if (operator.shape().whole().elements() > Math.max(offered, ALWAYS_PLANNED_BYTES) / Float.BYTES) {
-                    throw new ModelTooLargeException(operator.shape(), machines.size(), offered);
+            Step step = program.step(iteration);
+            long largestState = step.state().values().stream()
+                    .mapToLong(id -> step.operators().get(id).shape().whole().elements())
+                    .max()
+                    .orElse(0);
+            // A state that is too large is found out without a schedule, and a batch can pass through a window.
+            long unbatchedMax = Math.min(
+                    anyMax, Math.max(largestState, Math.max(2 * offered, QUICKLY_PLANNED_BYTES) / Float.BYTES));
+            for (Operator operator : step.operators()) {
+                Shape shape = operator.shape();
+                if (shape.whole().elements() > (shape.batched() ? anyMax : unbatchedMax)) {
+                    throw new ModelTooLargeException(shape, machines.size(), offered);
                 }
             }
         }

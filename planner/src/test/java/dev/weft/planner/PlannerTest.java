@@ -149,6 +149,19 @@ final class PlannerTest {
     }
 
     @Test
+    void refusesAHugeOuterProductOfASmallStateWithoutSchedulingIt() {
+        Program program = Programs.bind("""
+                        w[0] AS (SELECT r, c, m FROM TABLE(random_blocks(250000, 1))),
+                        p[i:1...] AS (SELECT a.r, b.r AS c, sum(matmul(a.m, transpose(b.m))) AS m
+                            FROM w[i-1] a JOIN w[i-1] b ON a.c = b.c GROUP BY a.r, b.r),
+                        w[i:1...] AS (SELECT r, 0 AS c, sum(row_sums(tanh(m))) AS m FROM p[i] GROUP BY r)
+                        """, new Signature(256, 1, 1, 7, Map.of()));
+        assertThatThrownBy(() -> plan(program, workers(3)))
+                .isInstanceOf(ModelTooLargeException.class)
+                .hasMessageContaining("a matrix of 250,000 x 250,000");
+    }
+
+    @Test
     void adamOnTheRackGivesNothingUp() {
         Program program = network(Collections.nCopies(11, 6110), 8192, Activation.RELU, Optimizer.ADAM);
         assertThat(plan(program, workers(25)).layout().thrift()).isEqualTo(Thrift.NONE);
