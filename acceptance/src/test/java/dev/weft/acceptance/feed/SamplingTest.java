@@ -1,6 +1,7 @@
 package dev.weft.acceptance.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.harness.Await;
 import dev.weft.harness.LocalCluster;
@@ -150,6 +151,16 @@ final class SamplingTest {
         sql.execute("TRAIN MODEL timed FOR 2 ITERATIONS");
         String time = "SELECT DISTINCT id FROM TABLE(training_batch('timed', %d))";
         assertThat(sql.longValue(time.formatted(2))).isEqualTo(sql.longValue(time.formatted(1)));
+    }
+
+    @Test
+    void aSourceThatAlwaysFailsInsideTheEngineFailsItsJob() {
+        sql.execute(
+                "CREATE TABLE sketches AS SELECT id, label, CAST(approx_set(id) AS varbinary) AS sketch FROM events WHERE id < 100 GROUP BY id, label");
+        create("sketched", "SELECT id, cardinality(CAST(sketch AS HyperLogLog)) AS x, id % 2 AS label FROM sketches");
+        sql.execute("INSERT INTO sketches VALUES (100, 0, to_utf8('1'))");
+        assertThatThrownBy(() -> sql.execute("TRAIN MODEL sketched FOR 1 ITERATIONS"))
+                .hasMessageContaining("Cannot deserialize HyperLogLog");
     }
 
     private static String insertEvents(int from, int to) {

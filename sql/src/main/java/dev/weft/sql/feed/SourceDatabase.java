@@ -1,5 +1,6 @@
 package dev.weft.sql.feed;
 
+import com.google.common.base.Throwables;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Snapshot;
@@ -10,6 +11,7 @@ import dev.weft.sql.extension.TableFunction;
 import dev.weft.trainer.feed.FeedException;
 import dev.weft.trainer.feed.Source;
 import dev.weft.trainer.feed.SourceQuery;
+import dev.weft.trainer.feed.UnexplainedFailure;
 import dev.weft.trainer.feed.encoding.Column;
 import dev.weft.trainer.feed.encoding.Roles;
 import dev.weft.trainer.feed.scan.Database;
@@ -23,7 +25,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Runs a model's query for the feed, always at its frozen tables and its recorded time. */
 final class SourceDatabase implements Database {
@@ -32,6 +36,10 @@ final class SourceDatabase implements Database {
 
     /** Their tables are generated, and the same every time. */
     private static final List<String> GENERATED_CATALOGS = List.of("tpch", "tpcds");
+
+    /** Another node's exception arrives as a stand-in, whose text begins with the name of its class. */
+    private static final Pattern FAULTS_OF_THE_CLUSTER =
+            Pattern.compile("^dev\\.weft\\.|^java\\.(io|nio|net|util\\.concurrent)\\.|Interrupted|OutOfMemory");
 
     private final Map<String, Scan> running = new ConcurrentHashMap<>();
     private volatile Queries queries;
@@ -167,8 +175,17 @@ final class SourceDatabase implements Database {
             if (e.getErrorCode().getType() == ErrorType.USER_ERROR && !cancelled) {
                 throw new FeedException("The model's query failed: " + e.getRawMessage(), e);
             }
-            throw new ClusterException("Cannot read the model's source: " + e.getRawMessage(), e);
+            String message = "Cannot read the model's source: " + e.getRawMessage();
+            throw isUnexplained(e) ? new UnexplainedFailure(message, e) : new ClusterException(message, e);
         }
+    }
+
+    private static boolean isUnexplained(TrinoException failure) {
+        return Stream.of(StandardErrorCode.GENERIC_INTERNAL_ERROR, StandardErrorCode.COMPILER_ERROR)
+                        .anyMatch(code -> code.toErrorCode().equals(failure.getErrorCode()))
+                && Throwables.getCausalChain(failure).stream()
+                        .map(Throwable::toString)
+                        .noneMatch(FAULTS_OF_THE_CLUSTER.asPredicate());
     }
 
     private static String quoted(String name) {

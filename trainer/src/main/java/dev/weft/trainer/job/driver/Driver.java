@@ -88,7 +88,7 @@ final class Driver implements AutoCloseable {
         this.job = job;
         this.speeds = new Speeds(cluster);
         this.epoch = job.epoch();
-        this.sampler = new Sampler(feeds, store);
+        this.sampler = new Sampler(cluster.membership(), feeds, store);
         // The wall clock is consulted this once, so its later jumps do not matter.
         long deadline = job.terms()
                 .deadline()
@@ -241,7 +241,7 @@ final class Driver implements AutoCloseable {
         long until = goal.lastReachable(from, 1e3 * iterationFlops(model) / flops, now());
         errands.execute(() -> {
             try {
-                sampler.feedOf(footing.recipe()).spool(from, until);
+                sampler.spool(footing.recipe(), from, until);
             } catch (RuntimeException _) {
                 // The epoch's request will meet the same failure, and has someone to tell.
             }
@@ -249,8 +249,7 @@ final class Driver implements AutoCloseable {
     }
 
     private Event sample(Attempt current, Command.Sample sample) {
-        return new Event.Fed(
-                sample.epoch(), sampler.feedOf(current.footing.recipe()).spool(sample.from(), sample.until()));
+        return new Event.Fed(sample.epoch(), sampler.spool(current.footing.recipe(), sample.from(), sample.until()));
     }
 
     private Event commit(Attempt current, Command.Commit commit) {

@@ -1,8 +1,12 @@
 package dev.weft.trainer.job.driver;
 
+import dev.weft.cluster.membership.Membership;
 import dev.weft.store.Store;
 import dev.weft.trainer.feed.Feed;
+import dev.weft.trainer.feed.FeedException;
 import dev.weft.trainer.feed.Feeds;
+import dev.weft.trainer.feed.Spool;
+import dev.weft.trainer.feed.UnexplainedFailure;
 import dev.weft.trainer.version.Recipe;
 import java.util.HashMap;
 import java.util.List;
@@ -12,17 +16,45 @@ import java.util.function.Consumer;
 
 /** A job's feeds, which outlast its epochs. It has more than one only if it has to restore an earlier job's version. */
 final class Sampler implements AutoCloseable {
+    private static final int ALIKE_FAILURES_MAX = 5;
+
+    private final Membership membership;
     private final Feeds feeds;
     private final Store store;
     private final Map<Long, Feed> byStart = new HashMap<>();
+    private String lastFailure = "";
+    private int alikeFailures;
     private boolean closed;
 
-    Sampler(Feeds feeds, Store store) {
+    Sampler(Membership membership, Feeds feeds, Store store) {
+        this.membership = membership;
         this.feeds = feeds;
         this.store = store;
     }
 
-    Feed feedOf(Recipe recipe) {
+    /** @throws FeedException also if the source keeps failing in one way, though all nodes are up */
+    Spool spool(Recipe recipe, long from, long until) {
+        try {
+            Spool spool = feedOf(recipe).spool(from, until);
+            forgetFailures();
+            return spool;
+        } catch (UnexplainedFailure e) {
+            throw isHopeless(e) ? new FeedException(e.getMessage(), e) : e;
+        }
+    }
+
+    private synchronized void forgetFailures() {
+        alikeFailures = 0;
+    }
+
+    private synchronized boolean isHopeless(UnexplainedFailure failure) {
+        boolean allUp = membership.alive().size() == membership.members().size();
+        alikeFailures = allUp && failure.getMessage().equals(lastFailure) ? alikeFailures + 1 : 1;
+        lastFailure = failure.getMessage();
+        return alikeFailures >= ALIKE_FAILURES_MAX;
+    }
+
+    private Feed feedOf(Recipe recipe) {
         var spec = recipe.feedSpec(store);
         synchronized (this) {
             if (closed) {
