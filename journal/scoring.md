@@ -36,6 +36,9 @@ seconds. So long scoring also waits between panels, on threads of its own, where
 prediction. Each request says whether it is such work, and the holder then does the same. Hundreds of nodes may all come to the first layer's holders,
 each with megabytes of activations, so a holder refuses more than eight waiting requests, and their senders back off. That has not been tried on many machines.
 
+Two endless queries with a model of 69 MB, on two nodes that each train with one thread, one run each: the scoring threads took 1.9 cores in all without the ration, and 0.20 with it.
+The first version of that test passed without the ration too, as it counted the queries' start as time in which they had been held back.
+
 ## evaluate
 
 A table function that sees all rows runs on one node. We split it in the plan: a partial step where the rows are, and a

@@ -141,17 +141,19 @@ final class HungryQueriesTest {
         sql.execute("TRAIN MODEL wide FOR 1 ITERATIONS");
         String billion = "TABLE(SELECT sin(n) AS x, cos(n) AS z FROM TABLE(sequence(1, 1000000000)) t(n))";
         whileTraining(() -> {
-            long start = System.nanoTime();
-            double before = scoringSeconds();
+            double idle = scoringSeconds();
             List<CompletableFuture<Long>> hogs = List.of(
                     ask("SELECT row_count FROM TABLE(evaluate('wide', %s))".formatted(billion)),
                     ask("SELECT count(prediction) FROM TABLE(predict('wide', %s))".formatted(billion)));
 
+            double before = Await.value(
+                    "they are under way", Await.PATIENCE, HungryQueriesTest::scoringSeconds, cpu -> cpu > idle + 2);
+            long start = System.nanoTime();
             double used = Await.value(
                     "they have run a while", Await.PATIENCE, () -> scoringSeconds() - before, cpu -> cpu > 4);
 
             // At most a quarter of a core on each of the two nodes, and what they had saved up.
-            assertThat(used).isLessThan(2 * (0.25 * (System.nanoTime() - start) / 1e9 + 1));
+            assertThat(used).isLessThan(2 * (0.25 * (System.nanoTime() - start) / 1e9 + 0.5));
             assertThat(sql.rows("SELECT * FROM TABLE(predict('parity', TABLE(SELECT 7 AS n)))"))
                     .hasSize(1);
             sql.column(
