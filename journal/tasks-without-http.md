@@ -57,6 +57,10 @@ The same for 60 s, with a worker and then a gateway killed and started again:
 
 We could not bring about the 48 s here, so that it is cured is a guess.
 
+`--find-rate --seconds 10 --seed 12`, with one gateway on four cores and no training: the lookups' p99 held at 80 queries a second and not at 100
+before (load 85), and at 120 and not at 140 after (load 69). At 40 and 80 the old build's p99 was the lower, 165 and 408 ms against 242 and 834, while its
+scans took about two to four times as long. A first heap of 1 GB on the gateway did nothing for bursts: 2 pauses of 203 ms in all, against 17 of 185 ms.
+
 `count(*)` and `sum(id)` over 24 million rows on 60 workers that do not train, in 20 tasks; the second ten of 21 runs on fresh nodes:
 
 | | Before, load 175 | After, load 157 |
@@ -80,3 +84,12 @@ things were worse, and we changed both:
 - 11.4 s under packet loss. Probably one connection was stuck in TCP's back-off while pings got through, so a call is now made again after 5 s.
 - Up to 11 s **with no fault at all**, whenever a crowd sent 150 lookups a second to a gateway that trained. By our reading, its requests kept that node's
   ration in debt, and every task there waited 5 s for each turn. A task that has used under 30 ms now waits 2 s in all.
+
+With both changes (9187190, seed 7103, small queries spread out, 16 faults, a load of about 40) every rule held, and the longest wait for a read was
+5.8 s, in a broken link. It was 5.0 s after six pauses, four of them of the leader, 4.9 s under packet loss and 3.0 s in three jumps of a clock.
+
+## Not done
+
+- A gateway whose own clock jumps forward still drops a running statement as abandoned by its client, and that error gives no advice.
+- Gateways still ask for a node's memory over HTTP, with a token that a node with a far-off clock refuses. Its memory is then not watched.
+- The scans that feed training are restarted after the same five seconds of silence as any other, however far they have come.

@@ -27,6 +27,8 @@ final class NodeLog {
         System.setErr(new PrintStream(OutputStream.nullOutputStream()));
         Logging logging = Logging.initialize();
         TALKATIVE.forEach(name -> logging.setLevel(name, Level.WARN));
+        // It repeats, for every task, what membership says once: that a node is down.
+        logging.setLevel("io.trino.operator.HttpPageBufferClient", Level.OFF);
         levels.forEach(logging::setLevel);
         logging.configure(new LoggingConfiguration()
                 .setConsoleEnabled(false)
