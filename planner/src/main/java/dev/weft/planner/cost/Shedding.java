@@ -1,5 +1,6 @@
 package dev.weft.planner.cost;
 
+import java.util.Optional;
 import dev.weft.algebra.Slot;
 import dev.weft.planner.cost.Footprint.Holding;
 import dev.weft.planner.cost.Footprint.Stay;
@@ -169,7 +170,7 @@ final class Shedding {
         Value value = holding.value();
         Task writer = value.firstWriter();
         boolean packed = writer.work() instanceof Work.Pack;
-        Relief relief = new Relief(kind, node, writer.origin(), packed, value.bytes(), flops, seconds);
+        Relief relief = new Relief(kind, node, writer.origin(), packed, Optional.ofNullable(holding.slot()), value.bytes(), flops, seconds);
         long saved = holding.bytes(layout) - (value.sliced() ? bytesInUse(holding, kind) : 0);
         return new Option(holding, relief, reads, seconds / saved, value.isUsedByTheBatch());
     }

@@ -1,5 +1,6 @@
 package dev.weft.planner.explain;
 
+import dev.weft.algebra.Slot;
 import dev.weft.algebra.Operator;
 import dev.weft.planner.Plan;
 import dev.weft.planner.cost.NodeLoad;
