@@ -1,5 +1,6 @@
 package dev.weft.planner.cost;
 
+import dev.weft.tensor.Packed;
 import dev.weft.algebra.Slot;
 import dev.weft.planner.layout.Layout;
 import dev.weft.planner.layout.Machine;
@@ -49,13 +50,13 @@ final class Footprint {
     record Holding(Value value, Stay stay, int first, int last, Slot slot) {
         long bytes(Layout layout) {
             long rows = Math.min(value.rows(), (long) layout.groupsInFlight() * layout.groupRows());
-            return switch (stay) {
-                case WHOLE, UNSAVED -> value.bytes();
-                case IN_FLIGHT -> bytesOf(value, rows);
-                case SECOND_COPY -> bytesOf(value, Math.max(rows / 2, layout.groupRows()));
-                case BACKLOG ->
-                    bytesOf(value, Math.max((long) (BACKLOG_SHARE * rows), Math.min(rows, 2L * layout.groupRows())));
+            long held = switch (stay) {
+                case WHOLE, UNSAVED -> value.rows();
+                case IN_FLIGHT -> rows;
+                case SECOND_COPY -> Math.max(rows / 2, layout.groupRows());
+                case BACKLOG -> Math.max((long) (BACKLOG_SHARE * rows), Math.min(rows, 2L * layout.groupRows()));
             };
+            return bytesOf(value, held, layout);
         }
     }
 
@@ -66,11 +67,13 @@ final class Footprint {
     /** Rows then flow one way, and no window holds back a sender that is faster than this node. */
     private final boolean waitsForWholeBatch;
 
+    /** Values whose rows are used as soon as they are made. */
+    private final List<Value> passing = new ArrayList<>();
+
     private final int[] moments;
     private final int end;
     private Map<Integer, Optional<Recipe>> recipes;
     private long stateBytes;
-    private long passingBytesPerRow;
 
     Footprint(List<Task> tasksOfOneNode) {
         tasks = tasksOfOneNode;
@@ -88,8 +91,19 @@ final class Footprint {
         values.values().forEach(value -> survey(value, imported));
     }
 
-    static long bytesOf(Value value, long rows) {
-        return value.bytes() / value.rows() * Math.min(rows, value.rows());
+    static long bytesOf(Value value, long rows, Layout layout) {
+        long held = Math.min(rows, value.rows());
+        Task writer = value.firstWriter();
+        if (!(writer.work() instanceof Work.Pack pack)) {
+            return value.bytes() / value.rows() * held;
+        }
+        // Each slice is padded to the kernel's panels, which can make a thin one many times as large.
+        int slice = Math.min(value.rows(), writer.pace().rows(layout));
+        int cols = writer.write().orElseThrow().rect().cols().length();
+        int height = pack.transpose() ? cols : slice;
+        int width = pack.transpose() ? slice : cols;
+        return Math.ceilDiv(held, slice)
+                * (pack.left() ? Packed.bytesAtMost(Packed.Side.LEFT, height, width) : Packed.bytesAtMost(Packed.Side.RIGHT, width, height));
     }
 
     static long withWaste(long bytes) {
@@ -99,8 +113,11 @@ final class Footprint {
     /** For each moment. */
     long[] bytes(Layout layout, Machine machine) {
         long[] bytes = new long[end + 2];
-        bytes[0] = (layout.thrift().waitsForSaves() ? 0 : stateBytes)
-                + passingBytesPerRow * layout.groupRows() * SLICES_PER_CORE * machine.cores();
+        long passingBytes = 0;
+        for (Value value : passing) {
+            passingBytes = Math.max(passingBytes, bytesOf(value, layout.groupRows(), layout));
+        }
+        bytes[0] = (layout.thrift().waitsForSaves() ? 0 : stateBytes) + passingBytes * SLICES_PER_CORE * machine.cores();
         for (Holding holding : holdings) {
             long held = holding.bytes(layout);
             bytes[holding.first()] += held;
@@ -177,7 +194,7 @@ final class Footprint {
         } else if (writer.work() instanceof Work.Receive) {
             holdings.add(new Holding(value, Stay.BACKLOG, first, last, null));
         } else {
-            passingBytesPerRow = Math.max(passingBytesPerRow, bytesOf(value, 1));
+            passing.add(value);
         }
         if (writer.work() instanceof Work.Fetch) {
             // The next iteration's rows are read meanwhile.

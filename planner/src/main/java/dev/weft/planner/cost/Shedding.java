@@ -126,7 +126,7 @@ final class Shedding {
         }
         // A copy for a later phase waits there for the gradients, as any value does.
         long groups = kind == Relief.Kind.RECOMPUTE && holding.stay() == Stay.WHOLE ? layout.groupsInFlight() : 1;
-        return Math.min(holding.bytes(layout), Footprint.bytesOf(holding.value(), groups * layout.groupRows()));
+        return Math.min(holding.bytes(layout), Footprint.bytesOf(holding.value(), groups * layout.groupRows(), layout));
     }
 
     private List<Option> options(Set<Relief.Kind> allowed) {
@@ -153,7 +153,7 @@ final class Shedding {
         if (holding.stay() == Stay.UNSAVED) {
             return option(holding, Relief.Kind.SPILL_IF_UNSAVED, 0, 0, Set.of());
         }
-        return option(holding, Relief.Kind.SPILL, 0, 2 * holding.value().bytes() / DISK_BYTES_PER_SECOND, Set.of());
+        return option(holding, Relief.Kind.SPILL, 0, 2 * wholeBytes(holding.value()) / DISK_BYTES_PER_SECOND, Set.of());
     }
 
     private Option recompute(Holding holding, Recomputation.Recipe recipe) {
@@ -166,11 +166,15 @@ final class Shedding {
         return option(holding, Relief.Kind.RECOMPUTE, flops, seconds, recipe.sources());
     }
 
+    private long wholeBytes(Value value) {
+        return Footprint.bytesOf(value, value.rows(), layout);
+    }
+
     private Option option(Holding holding, Relief.Kind kind, double flops, double seconds, Set<Integer> reads) {
         Value value = holding.value();
         Task writer = value.firstWriter();
         boolean packed = writer.work() instanceof Work.Pack;
-        Relief relief = new Relief(kind, node, writer.origin(), packed, Optional.ofNullable(holding.slot()), value.bytes(), flops, seconds);
+        Relief relief = new Relief(kind, node, writer.origin(), packed, Optional.ofNullable(holding.slot()), wholeBytes(value), flops, seconds);
         long saved = holding.bytes(layout) - (value.sliced() ? bytesInUse(holding, kind) : 0);
         return new Option(holding, relief, reads, seconds / saved, value.isUsedByTheBatch());
     }

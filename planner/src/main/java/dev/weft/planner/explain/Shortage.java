@@ -124,8 +124,9 @@ public record Shortage(Plan plan, Frame iteration, int batchRows) {
             case Operator.Product _ -> "the result of product " + depth;
             default -> depth == 0 ? "operator " + relief.origin().operator() : "a value after product " + depth;
         };
-        return format(
-                "%s, %,d x %,d", what, operator.shape().rows(), operator.shape().cols());
+        // Slots of the planner's own making have no name that a user would know.
+        what = relief.slot().map(Slot::toString).filter(name -> !name.startsWith("$")).orElse(what);
+        return format("%s, %,d x %,d", what, operator.shape().rows(), operator.shape().cols());
     }
 
     private static String format(String format, Object... arguments) {

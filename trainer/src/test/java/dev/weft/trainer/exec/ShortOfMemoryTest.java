@@ -69,8 +69,9 @@ final class ShortOfMemoryTest {
     @TempDir
     Path scratch;
 
+    /** Seed 64 has slices so thin that their packed copies are mostly padding. */
     static IntStream seeds() {
-        return IntStream.range(0, Integer.getInteger("executor.seeds", 22));
+        return IntStream.concat(IntStream.range(0, Integer.getInteger("executor.seeds", 22)), IntStream.of(64));
     }
 
     @ParameterizedTest(name = "seed {0}")
