@@ -64,20 +64,21 @@ Adam on `rack`, as planned (not run) for smaller and smaller budgets:
 | Budget, MB | 1,500 | 1,200 | 900 | 600 | 400 | 300 | 200 | 150 |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|
 | Seconds, before | 8.42 | | | refused | refused | | | |
-| Seconds, now | 7.11 | 7.14 | 7.26 | 7.85 | 8.50 | 9.73 | 23.3 | refused |
-| Window, rows | | 6,144 | 6,144 | 1,536 | 1,536 | 1,024 | 512 | |
-| Spilled, GB | | | | | 3.3 | 4.5 | 7.7 | |
+| Seconds, now | 7.11 | 7.14 | 7.37 | 7.85 | 8.52 | 9.98 | 23.3 | refused |
+| Window, rows | | 6,144 | 6,144 | 1,536 | 1,536 | 768 | 512 | |
+| Spilled, GB | | | | | 3.8 | 4.5 | 7.7 | |
 
 It was the estimate that was too careful, and the budget is unchanged. The new state and the whole batch's activations were
-added up, though one appears as the other goes. The estimate is now 1,325 MB. It still allows for a slow save and for every
+added up, though one appears as the other goes. The estimate is now 1,343 MB. It still allows for a slow save and for every
 gradient put off: at half the width and half the batch, 25 executors held at most 270 MB where 413 were expected.
 
 ## Wrong guesses
 
 - That only matrices need be spilled. A random test at the smallest accepted budget failed: a sender never waits, so
   messages filled the pool and left no room to decode them. They can now be spilled too, last of all.
-- That 3% would do for padding and holes. Plans that promised no spilling spilled 24 to 45 MB an iteration. With 10%, one of them
-  still did: 43 MB over four nodes of 70.
+- That holes between blocks were why plans that promised no spilling spilled 24 to 45 MB an iteration. Allowing 10% for them
+  instead of 3% did not cure it. Seed 64 of the random test then could not run at all, and showed a larger cause: a packed operand
+  is padded to 512 rows, so in a narrow window it is mostly padding. With that counted, one such plan says 74 MB and spills 43.
 - That the standard network would need recomputing. A window is nearly always cheaper.
 
 ## Planning time
@@ -96,12 +97,14 @@ Milliseconds, for 6 billion parameters on 400 and on 1,000 nodes, in turn, at a 
 | One node's own schedule, cold | 278 to 297; 516 to 576 | 136 to 216; 202 to 218 |
 | The cases of `./weft bench plan` (three runs) | 2,037 to 2,769; 2,332 to 3,249 | 1,510 to 1,871; 1,947 to 2,073 |
 
-At such a load, 0.8 to 1.0 s of the last row is a new JVM loading the SQL parser and binding the text.
+At such a load, 0.8 to 1.0 s of the last row is a new JVM loading the SQL parser and binding the text. The target of 2 s is
+missed by a little on 1,000 nodes, on a machine that has more than twice as much work as cores; we had no quiet one.
 
 ## Limits
 
-- Weights and their gradients are used by every micro-batch, and must fit. Close to that floor the executor evicts them
-  too: one run wrote 317 MB an iteration where 37 were planned.
+- Weights and their gradients are used by every micro-batch, and must fit. Close to that floor the executor may evict them
+  too, and then spills far more than was planned.
+- The estimate can be 10% too low, so a plan that just fits may spill a little. `EXPLAIN ANALYZE` shows it.
 - A copy is never made from another copy, so at most every other layer is recomputed; the rest is spilled.
 - Hoisted invariants are spilled, never recomputed. So is everything in a layout with replicas, or in an iteration of more
   than 20,000 operators, since those get no window.

@@ -17,7 +17,8 @@ public record Packed(MemorySegment data, int outer, int inner, Side side) {
     /** For planning: it holds on any processor, and loads no kernel. */
     public static long bytesAtMost(Side side, int outer, int inner) {
         return switch (side) {
-            case LEFT -> (long) Math.ceilDiv(inner, Packing.DEPTH) * (outer + Products.ROW_ALIGN) * Packing.LEFT_ROW_BYTES;
+            case LEFT ->
+                (long) Math.ceilDiv(inner, Packing.DEPTH) * (outer + Products.ROW_ALIGN) * Packing.LEFT_ROW_BYTES;
             case RIGHT -> (long) Math.ceilDiv(outer, Products.COL_ALIGN) * Products.COL_ALIGN * inner * Float.BYTES;
         };
     }

@@ -1,6 +1,5 @@
 package dev.weft.planner.cost;
 
-import dev.weft.tensor.Packed;
 import dev.weft.algebra.Slot;
 import dev.weft.planner.layout.Layout;
 import dev.weft.planner.layout.Machine;
@@ -10,6 +9,7 @@ import dev.weft.planner.schedule.Recomputation.Recipe;
 import dev.weft.planner.schedule.Task;
 import dev.weft.planner.schedule.Value;
 import dev.weft.planner.schedule.Work;
+import dev.weft.tensor.Packed;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -103,7 +103,9 @@ final class Footprint {
         int height = pack.transpose() ? cols : slice;
         int width = pack.transpose() ? slice : cols;
         return Math.ceilDiv(held, slice)
-                * (pack.left() ? Packed.bytesAtMost(Packed.Side.LEFT, height, width) : Packed.bytesAtMost(Packed.Side.RIGHT, width, height));
+                * (pack.left()
+                        ? Packed.bytesAtMost(Packed.Side.LEFT, height, width)
+                        : Packed.bytesAtMost(Packed.Side.RIGHT, width, height));
     }
 
     static long withWaste(long bytes) {
@@ -117,7 +119,8 @@ final class Footprint {
         for (Value value : passing) {
             passingBytes = Math.max(passingBytes, bytesOf(value, layout.groupRows(), layout));
         }
-        bytes[0] = (layout.thrift().waitsForSaves() ? 0 : stateBytes) + passingBytes * SLICES_PER_CORE * machine.cores();
+        bytes[0] =
+                (layout.thrift().waitsForSaves() ? 0 : stateBytes) + passingBytes * SLICES_PER_CORE * machine.cores();
         for (Holding holding : holdings) {
             long held = holding.bytes(layout);
             bytes[holding.first()] += held;

@@ -1,8 +1,8 @@
 package dev.weft.planner.cost;
 
 import dev.weft.algebra.Slot;
-import java.util.Optional;
 import dev.weft.planner.schedule.Origin;
+import java.util.Optional;
 
 /**
  * A value that a node does not hold while it is not needed, and what that costs in each iteration.
@@ -11,7 +11,15 @@ import dev.weft.planner.schedule.Origin;
  * @param slot that it comes from or goes to
  * @param packed whether it is a packed operand of that operator, rather than its result
  */
-public record Relief(Kind kind, int node, Origin origin, boolean packed, Optional<Slot> slot, long bytes, double flops, double seconds) {
+public record Relief(
+        Kind kind,
+        int node,
+        Origin origin,
+        boolean packed,
+        Optional<Slot> slot,
+        long bytes,
+        double flops,
+        double seconds) {
     public enum Kind {
         RECOMPUTE,
         SPILL,

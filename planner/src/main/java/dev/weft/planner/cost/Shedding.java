@@ -1,6 +1,5 @@
 package dev.weft.planner.cost;
 
-import java.util.Optional;
 import dev.weft.algebra.Slot;
 import dev.weft.planner.cost.Footprint.Holding;
 import dev.weft.planner.cost.Footprint.Stay;
@@ -20,6 +19,7 @@ import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -174,7 +174,15 @@ final class Shedding {
         Value value = holding.value();
         Task writer = value.firstWriter();
         boolean packed = writer.work() instanceof Work.Pack;
-        Relief relief = new Relief(kind, node, writer.origin(), packed, Optional.ofNullable(holding.slot()), wholeBytes(value), flops, seconds);
+        Relief relief = new Relief(
+                kind,
+                node,
+                writer.origin(),
+                packed,
+                Optional.ofNullable(holding.slot()),
+                wholeBytes(value),
+                flops,
+                seconds);
         long saved = holding.bytes(layout) - (value.sliced() ? bytesInUse(holding, kind) : 0);
         return new Option(holding, relief, reads, seconds / saved, value.isUsedByTheBatch());
     }

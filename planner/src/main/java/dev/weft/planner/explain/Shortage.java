@@ -1,7 +1,7 @@
 package dev.weft.planner.explain;
 
-import dev.weft.algebra.Slot;
 import dev.weft.algebra.Operator;
+import dev.weft.algebra.Slot;
 import dev.weft.planner.Plan;
 import dev.weft.planner.cost.NodeLoad;
 import dev.weft.planner.cost.Relief;
@@ -125,8 +125,12 @@ public record Shortage(Plan plan, Frame iteration, int batchRows) {
             default -> depth == 0 ? "operator " + relief.origin().operator() : "a value after product " + depth;
         };
         // Slots of the planner's own making have no name that a user would know.
-        what = relief.slot().map(Slot::toString).filter(name -> !name.startsWith("$")).orElse(what);
-        return format("%s, %,d x %,d", what, operator.shape().rows(), operator.shape().cols());
+        what = relief.slot()
+                .map(Slot::toString)
+                .filter(name -> !name.startsWith("$"))
+                .orElse(what);
+        return format(
+                "%s, %,d x %,d", what, operator.shape().rows(), operator.shape().cols());
     }
 
     private static String format(String format, Object... arguments) {
