@@ -1,5 +1,6 @@
 package dev.weft.trainer.job.ledger;
 
+import com.google.common.collect.Comparators;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
@@ -14,7 +15,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /** When a version is due for a third copy, and how that is recorded. */
 public final class Safekeeping {
@@ -28,25 +28,30 @@ public final class Safekeeping {
 
     /** @param delay for how long a model must have been left alone */
     public static Optional<Version> due(Snapshot snapshot, Model model, Instant now, Duration delay) {
-        Optional<Job> job = Jobs.activeOn(snapshot, model);
-        return Versions.latest(snapshot, model).filter(latest -> {
-            if (latest.isSafe()) {
-                return false;
-            }
-            if (job.isEmpty()) {
-                return latest.committedAt().plus(delay).isBefore(now);
-            }
-            Instant since = Stream.concat(
-                            Stream.of(job.get().terms().startedAt()),
-                            Versions.all(snapshot, model).stream()
-                                    .filter(Version::isSafe)
-                                    .map(Version::committedAt))
-                    .max(Comparator.naturalOrder())
-                    .orElseThrow();
-            // With one version kept, the job's next commit would drop it.
-            return model.options().keepVersions() > 1
-                    && since.plus(delay.multipliedBy(DELAYS_WHILE_TRAINING)).isBefore(now);
-        });
+        boolean idle = Jobs.activeOn(snapshot, model).isEmpty();
+        // With one version kept, a job's next commit would drop it.
+        boolean overdue = model.options().keepVersions() > 1
+                && unsafeSince(snapshot, model)
+                        .filter(since -> since.plus(delay.multipliedBy(DELAYS_WHILE_TRAINING))
+                                .isBefore(now))
+                        .isPresent();
+        return Versions.latest(snapshot, model)
+                .filter(latest -> !latest.isSafe())
+                .filter(latest ->
+                        overdue || idle && latest.committedAt().plus(delay).isBefore(now));
+    }
+
+    /** When the work began that no safe version holds, be it one job's or that of many short ones. */
+    private static Optional<Instant> unsafeSince(Snapshot snapshot, Model model) {
+        Optional<Version> safe = Versions.all(snapshot, model).reversed().stream()
+                .filter(Version::isSafe)
+                .findFirst();
+        Instant safeUntil = safe.map(Version::committedAt).orElse(model.createdAt());
+        return Jobs.all(snapshot).stream()
+                .filter(job -> job.terms().model().equals(model.name()))
+                .filter(job -> job.isActive() || !job.terms().startedAt().isBefore(safeUntil))
+                .map(job -> Comparators.max(job.terms().startedAt(), safeUntil))
+                .min(Comparator.naturalOrder());
     }
 
     /** A spare copy must never be what fills a disk. */
@@ -57,9 +62,17 @@ public final class Safekeeping {
         }
     }
 
-    /** @param manifest names the same bits as the version's own, in files that have three copies */
+    /**
+     * A job that commits often has dropped the version by now. It comes back, as long as that job, and so its recipe, is there.
+     *
+     * @param manifest names the same bits as the version's own, in files that have three copies
+     */
     public static Transaction record(Snapshot snapshot, Model model, Version version, FileRef manifest, Lease lease) {
-        if (!Versions.find(snapshot, model, version.number()).equals(Optional.of(version))) {
+        boolean stillWanted = Versions.find(snapshot, model, version.number())
+                .map(version::equals)
+                .orElseGet(() ->
+                        Jobs.find(snapshot, version.job()).filter(Job::isActive).isPresent());
+        if (!stillWanted) {
             throw new ClusterException("Version %d was dropped or changed meanwhile".formatted(version.number()));
         }
         Transaction.Builder transaction = lease.guardAndEnd(Transaction.on(snapshot));
