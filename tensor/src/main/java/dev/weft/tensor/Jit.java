@@ -9,7 +9,7 @@ import javax.management.JMException;
 import javax.management.ObjectName;
 
 /**
- * Steers HotSpot's two compilers around four traps, with compiler directives (JEP 165).
+ * Steers HotSpot's two compilers around three traps, with compiler directives (JEP 165).
  *
  * <p>While C2 is busy, C1 compiles a hot method without profiling, and later once more with it. A large vector kernel
  * fits C1's limits the first time but not the second, and then never reaches C2: it runs a hundred times slower for the
@@ -19,24 +19,20 @@ import javax.management.ObjectName;
  * spend seconds on them first. They are only ever of use inlined, which they still are.
  *
  * <p>A kernel that is inlined into its callers is compiled over and over, and may exceed C2's limits on inlining there.
- *
- * <p>A segment reaches memory through two small methods that C2 inlines only if their profile looks hot. Once in a while
- * it does not, and a single call left in a kernel spills all its sums.
  */
 final class Jit {
-    private static final String INLINING = """
+    private static final String NEVER_INLINED = """
             ["-dev/weft/tensor/Generated*.*", "-dev/weft/tensor/Strips.*", "-dev/weft/tensor/Curves.*",
              "-dev/weft/tensor/RandomStrips.*", "-dev/weft/tensor/Bitmaps.*Row", "-dev/weft/tensor/Exponents.*",
              "-dev/weft/tensor/TightRows.*", "-dev/weft/tensor/Packing.copy*",
-             "-dev/weft/tensor/Folds.foldRow", "-dev/weft/tensor/Raw.fillVectors",
-             "+jdk/internal/misc/Unsafe.*Unaligned", "+jdk/internal/misc/Unsafe.convEndian"]""";
+             "-dev/weft/tensor/Folds.foldRow", "-dev/weft/tensor/Raw.fillVectors"]""";
     private static final String DIRECTIVE = """
             [{match: ["dev/weft/tensor/Generated*.*", "dev/weft/tensor/Curves.*", "dev/weft/tensor/RandomStrips.*",
                       "dev/weft/tensor/Fingerprint.ofRow", "dev/weft/tensor/TightRows.gatherTopBytes"],
               c1: {Exclude: true}, c2: {inline: %1$s}},
              {match: ["dev/weft/*.*"], c2: {inline: %1$s}},
              {match: ["jdk/incubator/vector/*.*", "jdk/internal/vm/vector/*.*"], c2: {Exclude: true}}]
-            """.formatted(INLINING);
+            """.formatted(NEVER_INLINED);
 
     private Jit() {}
 

@@ -15,7 +15,6 @@ import java.lang.classfile.TypeKind;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.invoke.VarHandle;
@@ -45,7 +44,7 @@ final class KernelWriter {
     private static final ClassDesc SPECIES = describe(VectorSpecies.class);
     private static final ClassDesc SEGMENT = describe(MemorySegment.class);
     private static final ClassDesc ORDER = describe(ByteOrder.class);
-    private static final ClassDesc INT_LAYOUT = describe(ValueLayout.OfInt.class);
+    private static final ClassDesc VAR_HANDLE = describe(VarHandle.class);
 
     final CodeBuilder code;
 
@@ -100,6 +99,12 @@ final class KernelWriter {
     /** A copy of a long variable, made in such a way that accesses near that address need no bounds check. */
     int address(int variable) {
         code.lload(variable);
+        return keepAddress();
+    }
+
+    /** A copy of an {@link #address}, rounded down to a multiple of four in such a way that the JIT knows it. */
+    int alignedAddress(int address) {
+        code.lload(address).loadConstant((long) -Integer.BYTES).land();
         return keepAddress();
     }
 
@@ -164,12 +169,15 @@ final class KernelWriter {
         code.invokevirtual(INT_VECTOR, "reinterpretAsFloats", MethodTypeDesc.of(FLOAT_VECTOR));
     }
 
+    /**
+     * Reads at an {@link #alignedAddress}. A plain read would go through a method that C2 does not have to inline,
+     * and it leaves out the one that it meets just as the kernel outgrows its first budget. That single call spills all
+     * the sums. An opaque read is the same instruction, and every method on its way must be inlined.
+     */
     void pushInt(int address, long offset) {
-        memory().getstatic(RAW, "INT", INT_LAYOUT)
-                .lload(address)
-                .loadConstant(offset)
-                .ladd();
-        code.invokeinterface(SEGMENT, "get", MethodTypeDesc.of(CD_int, INT_LAYOUT, CD_long));
+        code.getstatic(RAW, "ALIGNED_INT", VAR_HANDLE);
+        memory().lload(address).loadConstant(offset).ladd();
+        code.invokevirtual(VAR_HANDLE, "getOpaque", MethodTypeDesc.of(CD_int, SEGMENT, CD_long));
     }
 
     /** Loads consecutive vectors of ints, from a fixed address, into new variables. */
@@ -204,7 +212,7 @@ final class KernelWriter {
 
     /** Stops the JIT from moving later loads ahead of earlier ones. On x86 this takes no instruction. */
     void keepLoadsInOrder() {
-        code.invokestatic(describe(VarHandle.class), "acquireFence", MTD_void);
+        code.invokestatic(VAR_HANDLE, "acquireFence", MTD_void);
     }
 
     /** Replaces a, b and c on the stack with {@code a * b + c}. */

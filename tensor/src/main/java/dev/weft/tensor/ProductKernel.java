@@ -48,14 +48,16 @@ interface ProductKernel {
         }
         writer.repeatUntil(right, code.parameterSlot(2), () -> {
             if (readsAhead) {
-                writer.pushInt(ahead, 0);
-                writer.pushInt(ahead, Matrix.ALIGNMENT);
+                int touched = writer.alignedAddress(ahead);
+                writer.pushInt(touched, 0);
+                writer.pushInt(touched, Matrix.ALIGNMENT);
                 code.ixor().iload(rubbish).ixor().istore(rubbish);
                 code.lload(code.parameterSlot(8));
                 writer.advance(ahead);
             }
+            int factors = writer.alignedAddress(left);
             for (int step = 0; step < steps; step++) {
-                writeStep(writer, sums, left, right, step);
+                writeStep(writer, sums, factors, right, step);
             }
             writer.advance(left, (long) steps * Float.BYTES);
             writer.advance(right, (long) steps * Packing.PANEL_ROW_BYTES);

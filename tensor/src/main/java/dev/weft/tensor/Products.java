@@ -67,7 +67,9 @@ public final class Products {
         requireAligned(rows, ROW_ALIGN, left.outer());
         requireAligned(cols, COL_ALIGN, right.outer());
         Raw.requireShape(c, rows.length(), cols.length());
-        Raw.address(left.data(), leftBytes(left.outer(), left.inner()));
+        if (Raw.address(left.data(), leftBytes(left.outer(), left.inner())) % Float.BYTES != 0) {
+            throw new IllegalArgumentException("the left operand was packed into memory that is not aligned");
+        }
         Raw.address(right.data(), rightBytes(right.inner(), right.outer()));
         if (left.inner() > 0) {
             new Tiling(left, right, accumulate).multiply(rows, cols, Raw.address(c), Raw.strideBytes(c));
