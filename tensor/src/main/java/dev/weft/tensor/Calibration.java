@@ -81,7 +81,6 @@ final class Calibration {
     /** The shapes are ragged, because a branch that was never taken is left out of compiled code, and undoes it later. */
     private static List<Runnable> exercises() {
         Matrix x = apply(NORMAL, 17, 150);
-        Matrix gate = apply(new Formula.Unary(UnaryFunction.RELU, NORMAL), 17, 150);
         Matrix out = Matrix.zeros(17, 150);
         MemorySegment buffer = bytes(Products.leftBytes(150, 150));
         // 23 rows take tiles of every height, and each must go round its loop.
@@ -98,12 +97,9 @@ final class Calibration {
         exercises.add(() -> Fingerprint.of(x, 0, 0, 0));
         Matrix line = Matrix.zeros(1, 150);
         exercises.add(() -> Folds.rows(Fold.SUM, x, line, false));
-        exercises.add(() -> {
-            Wire.encode(x, gate, Wire.Effort.TIGHT, buffer);
-            Wire.decode(buffer, out);
-            Wire.encode(x, null, Wire.Effort.TIGHT, buffer);
-            Wire.decode(buffer, out);
-        });
+        // Rows of whole vectors, and rows that end in a few vectors and a few values.
+        List<Runnable> messages = List.of(messages(128), messages(150), messages(188));
+        exercises.add(() -> messages.forEach(Runnable::run));
         Formula formula = NORMAL;
         for (BinaryFunction function : List.of(
                 BinaryFunction.MULTIPLY,
@@ -118,6 +114,23 @@ final class Calibration {
         exercises.add(() -> layer.apply(new Matrix[] {x}, KEY, out, 0, 0));
         exercises.add(x::allFinite);
         return exercises;
+    }
+
+    private static Runnable messages(int cols) {
+        Matrix dense = apply(NORMAL, 5, cols);
+        Matrix sparse = apply(new Formula.Unary(UnaryFunction.RELU, NORMAL), 5, cols);
+        Matrix out = Matrix.zeros(5, cols);
+        MemorySegment buffer = bytes(Wire.maxBytes(5, cols));
+        return () -> {
+            for (Wire.Effort effort : List.of(Wire.Effort.SPARSE, Wire.Effort.TIGHT)) {
+                Wire.encode(dense, sparse, effort, buffer);
+                Wire.decode(buffer, out);
+                for (Matrix values : List.of(dense, sparse)) {
+                    Wire.encode(values, null, effort, buffer);
+                    Wire.decode(buffer, out);
+                }
+            }
+        };
     }
 
     private static Runnable product(int m, int k, int n, boolean accumulate) {

@@ -31,7 +31,9 @@ final class WarmUpTest {
     private static final Elementwise GATE =
             Elementwise.compile(new Binary(BinaryFunction.GATE, new Input(0), new Input(1)));
     private static final Elementwise DESCENT = Elementwise.compile(new Binary(
-            BinaryFunction.SUBTRACT, new Input(0), new Binary(BinaryFunction.MULTIPLY, new Parameter(0), new Input(1))));
+            BinaryFunction.SUBTRACT,
+            new Input(0),
+            new Binary(BinaryFunction.MULTIPLY, new Parameter(0), new Input(1))));
 
     @Test
     void realShapesNeedNoMoreCompiling() throws IOException, InterruptedException {
