@@ -38,6 +38,18 @@ lineage of the file's lease; and a job's next epoch leaps too.
 A second recovery could lose the first, and choose the same lineage again. So the lineage is also at least the number of
 minutes since 2026.
 
+## Moves that were lost
+
+A reader saw later that a lost change may have moved a copy group. The recovered catalog then names holders that have
+deleted their copies, and the real holders delete theirs as strays. Three cases in `StoreNodeTest` put a group's entry back
+and begin a lineage; in each the file could no longer be read.
+
+Sparing every stray from an earlier lineage would leak disk for ever, and still not make the files readable. Having readers ask
+all nodes would be a second way to find a file, for every miss. We built neither. Instead a node spares such a stray only
+while the group's holders have not shown that they have every live file, and reports it. The steward adds the node to the
+group as a holder that is leaving, and from there on it is an ordinary move. It needs no record of the recovery, so it also
+works for a node that comes back much later. A cluster that was never recovered behaves as before.
+
 ## Tested, and not
 
 All five cases of `RecoveryTest` failed before the change. Once, by hand, we also recovered five real processes while a job

@@ -4,9 +4,11 @@ import dev.weft.cluster.base.Listeners;
 import dev.weft.cluster.base.Registration;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.CatalogState;
+import dev.weft.cluster.catalog.Lineage;
 import dev.weft.cluster.catalog.Outcome;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
+import java.time.Instant;
 import java.util.function.Consumer;
 
 /** The real state machine in one process, for tests and simulation. Listeners run on the committing thread. */
@@ -48,6 +50,14 @@ public final class MemoryCatalog implements Catalog {
     @Override
     public boolean isLeader() {
         return leader;
+    }
+
+    /** Begins the next lineage, as a forced recovery does, but loses nothing by itself. */
+    public void beginLineage() {
+        synchronized (state) {
+            state.enter(Lineage.after(state.snapshot().revision(), Instant.EPOCH));
+        }
+        changes.tell(state.snapshot());
     }
 
     public void setLeader(boolean leads) {

@@ -44,7 +44,7 @@ public final class MemoryCluster {
         this.clock = clock;
     }
 
-    public Catalog catalog() {
+    public MemoryCatalog catalog() {
         return catalog;
     }
 

@@ -46,7 +46,10 @@ public record CopyGroup(int id, int copies, List<Holder> holders) {
         return snapshot.get(key(id), CopyGroup.class);
     }
 
-    /** Whether the node may leave. It stays so while its entry does, since no group takes in a node that is draining. */
+    /**
+     * Whether the node may leave. It stays so while its entry does, since no group takes in a node that is draining,
+     * except to fetch copies that a recovery had lost track of.
+     */
     public static boolean hasDrained(Snapshot snapshot, String node) {
         return Member.in(snapshot, node)
                         .filter(member -> member.state() == Member.State.DRAINING)

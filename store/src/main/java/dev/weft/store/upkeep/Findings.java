@@ -52,7 +52,27 @@ record Findings(Map<String, Member> members, Reachability live, Map<String, Repo
     }
 
     boolean isEmpty(CopyGroup group) {
-        return live.files(group.id()).isEmpty() && holdings(group).allMatch(holding -> holding.kept() == 0);
+        return live.files(group.id()).isEmpty()
+                && holdings(group).allMatch(holding -> holding.kept() == 0)
+                && finders(group).isEmpty();
+    }
+
+    /** Whether all who stay in the group have shown that they have every file on our list. */
+    boolean isWhole(CopyGroup group) {
+        return live.files(group.id()).isEmpty()
+                || (group.staying().findAny().isPresent()
+                        && group.staying()
+                                .map(holder -> reports.get(holder.node()))
+                                .allMatch(report -> report != null && report.of(group.id()).missing() == 0));
+    }
+
+    /** Nodes outside the group that have some of its files, perhaps from a move that a recovery has lost. */
+    List<Member> finders(CopyGroup group) {
+        return reports.entrySet().stream()
+                .filter(report -> report.getValue().oldGroups().contains(group.id()))
+                .filter(report -> !group.nodes().contains(report.getKey()))
+                .map(report -> members.get(report.getKey()))
+                .toList();
     }
 
     Set<FileRef> unlisted(CopyGroup group) {

@@ -1,5 +1,7 @@
 package dev.weft.store.upkeep;
 
+import java.util.ArrayList;
+import dev.weft.store.group.CopyGroup.Holder;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
@@ -38,7 +40,7 @@ final class GroupMover {
                 groups.stream().filter(findings::isEmpty).map(CopyGroup::id).toList());
         var regrouping = new Regrouping(members, answered, givenUp, groups);
         for (CopyGroup group : groups) {
-            CopyGroup next = idle.contains(group.id()) ? retiring(group) : regrouping.plan(group);
+            CopyGroup next = idle.contains(group.id()) ? retiring(group) : regrouping.plan(withFinders(group, findings));
             // A moving group has taken no file since its entry was written.
             long changedAt =
                     snapshot.get(CopyGroup.key(group.id())).orElseThrow().revision();
@@ -52,6 +54,16 @@ final class GroupMover {
                 // A gateway stays: it still has a vote.
                 .filter(member -> !member.gateway() && CopyGroup.hasDrained(snapshot, member.id()))
                 .forEach(this::remove);
+    }
+
+    /** They come in as holders who are leaving, so they are read from until those who stay have every file. */
+    private static CopyGroup withFinders(CopyGroup group, Findings findings) {
+        if (findings.isWhole(group)) {
+            return group;
+        }
+        List<Holder> holders = new ArrayList<>(group.holders());
+        findings.finders(group).forEach(finder -> holders.add(Holder.newcomer(finder).leaving(true)));
+        return group.with(holders);
     }
 
     private static CopyGroup retiring(CopyGroup group) {
@@ -74,7 +86,7 @@ final class GroupMover {
                     "Copy group %d %s %s",
                     group.id(),
                     next.moving() ? "is moving to" : "is now on",
-                    next.staying().map(CopyGroup.Holder::machine).toList());
+                    next.staying().map(Holder::machine).toList());
         }
     }
 

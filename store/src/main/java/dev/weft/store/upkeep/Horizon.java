@@ -1,5 +1,6 @@
 package dev.weft.store.upkeep;
 
+import dev.weft.cluster.catalog.Lineage;
 import dev.weft.store.FileRef;
 import java.util.Set;
 
@@ -15,6 +16,11 @@ record Horizon(long revision, Set<Long> openLeases, long uncertainUpTo) {
     /** Whether it covers the files of all leases that had begun by an earlier revision. */
     boolean coversAllUpTo(long earlier) {
         return uncertainUpTo == 0 && openLeases.stream().allMatch(lease -> lease > earlier);
+    }
+
+    /** Whether the file is from before a recovery, so that the catalog may have lost track of where its copies went. */
+    boolean predatesRecovery(FileRef file) {
+        return file.id().lease() < Lineage.startOf(revision);
     }
 
     boolean covers(FileRef file) {

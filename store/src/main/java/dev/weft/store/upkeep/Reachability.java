@@ -63,6 +63,11 @@ final class Reachability {
         return unread.values().stream().mapToLong(Long::longValue).max().orElse(0);
     }
 
+    /** Those that have live files. */
+    Set<Integer> groups() {
+        return Collections.unmodifiableSet(shelves.keySet());
+    }
+
     Set<FileRef> files(int group) {
         Shelf shelf = shelves.get(group);
         return shelf == null ? Set.of() : Collections.unmodifiableSet(shelf.references.keySet());

@@ -1,9 +1,13 @@
 package dev.weft.store.upkeep;
 
 import static java.util.stream.Collectors.toMap;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import java.util.Set;
+import com.google.common.collect.Sets;
+import dev.weft.cluster.catalog.Lineage;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.catalog.Entry;
@@ -40,6 +44,11 @@ public final class Steward {
     private final GroupMover mover;
     private Findings lastFindings = new Findings(Map.of(), live, Map.of());
 
+    /** The groups that had every live file in the last round, and that round's lineage. */
+    private Set<Integer> wholeGroups = Set.of();
+
+    private long lineage;
+
     /** @param grace how long a node may be silent before its leases are ended and its copies made elsewhere */
     public Steward(
             ClusterNode cluster,
@@ -66,6 +75,11 @@ public final class Steward {
         List<CopyGroup> groups = snapshot.scan(CopyGroup.PREFIX, CopyGroup.class);
         Map<String, Member> members = Member.allIn(snapshot).stream().collect(toMap(Member::id, member -> member));
         lastFindings = new Findings(members, live, sweep(snapshot, groups, horizon));
+        lineage = Lineage.startOf(snapshot.revision());
+        wholeGroups = groups.stream()
+                .filter(group -> uncertainUpTo == 0 && lastFindings.isWhole(group))
+                .map(CopyGroup::id)
+                .collect(toSet());
         StoreStatus status = lastFindings.status(groups);
         mover.act(snapshot, groups, horizon, lastFindings);
         return status;
@@ -82,16 +96,27 @@ public final class Steward {
                 .filter(member -> member.computes() || groupsByNode.containsKey(member.id()))
                 .filter(member -> cluster.membership().isAlive(member.id()))
                 .toList();
-        return fanout.ask(nodes, node -> sweep(node, groupsByNode.get(node.id()), groupsRevision, horizon));
+        Set<Integer> doubted = doubtedGroups(snapshot);
+        return fanout.ask(nodes, node -> sweep(node, groupsByNode.get(node.id()), groupsRevision, horizon, doubted));
     }
 
-    private Report sweep(Member node, List<CopyGroup> groups, long groupsRevision, Horizon horizon) {
+    /**
+     * A recovery may lose a group's move, so that its files are only on nodes which the catalog does not name. The last
+     * round's word is good enough to let those go, since no file from before a recovery can come alive after it.
+     */
+    private Set<Integer> doubtedGroups(Snapshot snapshot) {
+        long current = Lineage.startOf(snapshot.revision());
+        return current == 0 ? Set.of() : Sets.difference(live.groups(), current == lineage ? wholeGroups : Set.of());
+    }
+
+    private Report sweep(Member node, List<CopyGroup> groups, long groupsRevision, Horizon horizon, Set<Integer> doubted) {
+        Set<Integer> doubtedElsewhere = Sets.difference(doubted, Set.copyOf(ids(groups))).immutableCopy();
         List<CopyGroup> moving = groups.stream().filter(CopyGroup::moving).toList();
         List<FileRef> unlisted = moving.stream()
                 .flatMap(group -> lastFindings.unlisted(group).stream())
                 .toList();
         return lists.sendThen(node, ids(groups), stamp -> {
-            var sweep = new Sweep(stamp, horizon, groupsRevision, ids(moving), unlisted);
+            var sweep = new Sweep(stamp, horizon, groupsRevision, ids(moving), unlisted, doubtedElsewhere);
             return cluster.rpc().call(node, Sweep.RUN, sweep, SWEEP_TIMEOUT);
         });
     }

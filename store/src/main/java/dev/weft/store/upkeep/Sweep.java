@@ -1,5 +1,6 @@
 package dev.weft.store.upkeep;
 
+import java.util.Set;
 import dev.weft.cluster.rpc.Endpoint;
 import dev.weft.store.FileRef;
 import java.util.List;
@@ -12,8 +13,9 @@ import java.util.Map;
  * @param groupsRevision when a group last changed
  * @param movingGroups those of the node's groups that are moving
  * @param unlisted files of those groups that another holder has and that may yet turn out to be alive
+ * @param doubtedGroups groups of other nodes, who are not known to have all their files
  */
-record Sweep(long listStamp, Horizon horizon, long groupsRevision, List<Integer> movingGroups, List<FileRef> unlisted) {
+record Sweep(long listStamp, Horizon horizon, long groupsRevision, List<Integer> movingGroups, List<FileRef> unlisted, Set<Integer> doubtedGroups) {
     static final Endpoint<Edit, Void> EDIT = new Endpoint<>("store.list", Edit.class, Void.class);
     static final Endpoint<Sweep, Report> RUN = new Endpoint<>("store.sweep", Sweep.class, Report.class);
 
@@ -23,8 +25,11 @@ record Sweep(long listStamp, Horizon horizon, long groupsRevision, List<Integer>
     /** Turns one list of live files into another. It travels with the files to add, and then those to remove. */
     record Edit(long fromStamp, long toStamp) {}
 
-    /** @param groups those in which the node has or lacks anything */
-    record Report(long files, long bytes, long freeBytes, Map<Integer, Holding> groups) {
+    /**
+     * @param groups those in which the node has or lacks anything
+     * @param oldGroups those in which it keeps copies from before a recovery
+     */
+    record Report(long files, long bytes, long freeBytes, Map<Integer, Holding> groups, Set<Integer> oldGroups) {
         Holding of(int group) {
             return groups.getOrDefault(group, new Holding(0, 0, List.of()));
         }

@@ -79,29 +79,31 @@ public final class Sweeper {
                 throw new ClusterException("The order to sweep is out of date");
             }
             sweptRevision = sweep.horizon().revision();
-            deleteGarbage(sweep.horizon());
+            deleteGarbage(sweep);
             List<FileRef> missing =
                     listed.stream().filter(file -> !copies.has(file)).toList();
             List<FileRef> toFetch = new ArrayList<>(missing);
             sweep.unlisted().stream()
-                    .filter(file -> !isGarbage(file, sweep.horizon()))
+                    .filter(file -> !isGarbage(file, sweep))
                     .forEach(toFetch::add);
             repairer.assign(toFetch);
             return report(sweep, missing);
         }
     }
 
-    private void deleteGarbage(Horizon horizon) {
+    private void deleteGarbage(Sweep sweep) {
         int deleted = 0;
         for (FileRef file : Iterables.concat(copies.good(), copies.damaged())) {
-            if (isGarbage(file, horizon) && deleted++ < DELETIONS_PER_SWEEP_MAX) {
+            if (isGarbage(file, sweep) && deleted++ < DELETIONS_PER_SWEEP_MAX) {
                 copies.delete(file);
             }
         }
     }
 
-    private boolean isGarbage(FileRef file, Horizon horizon) {
-        return horizon.covers(file) && !listed.contains(file);
+    private boolean isGarbage(FileRef file, Sweep sweep) {
+        boolean mayBeLastCopy =
+                sweep.horizon().predatesRecovery(file) && sweep.doubtedGroups().contains(file.group());
+        return sweep.horizon().covers(file) && !listed.contains(file) && !mayBeLastCopy;
     }
 
     private Report report(Sweep sweep, List<FileRef> missingFiles) {
@@ -109,13 +111,17 @@ public final class Sweeper {
         missingFiles.forEach(file -> missing.add(file.group()));
         Multiset<Integer> kept = HashMultiset.create();
         ListMultimap<Integer, FileRef> unlisted = ArrayListMultimap.create();
+        Set<Integer> oldGroups = new HashSet<>();
         long files = 0;
         long bytes = 0;
         for (FileRef file : copies.good()) {
             files++;
             bytes += file.size();
-            if (!isGarbage(file, sweep.horizon())) {
+            if (!isGarbage(file, sweep)) {
                 kept.add(file.group());
+                if (sweep.horizon().predatesRecovery(file)) {
+                    oldGroups.add(file.group());
+                }
                 if (sweep.movingGroups().contains(file.group()) && !listed.contains(file)) {
                     unlisted.put(file.group(), file);
                 }
@@ -125,7 +131,7 @@ public final class Sweeper {
         for (int group : Sets.union(kept.elementSet(), missing.elementSet())) {
             groups.put(group, new Holding(kept.count(group), missing.count(group), unlisted.get(group)));
         }
-        return new Report(files, bytes, copies.freeBytes(), groups);
+        return new Report(files, bytes, copies.freeBytes(), groups, oldGroups);
     }
 
     private void requireList(long stamp) {

@@ -1,5 +1,7 @@
 package dev.weft.store.node;
 
+import java.util.stream.Stream;
+import dev.weft.store.group.CopyGroup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -304,6 +306,98 @@ final class StoreNodeTest {
         drop("t");
         upkeep();
         assertThat(nodes.getFirst().directory()).isEmptyDirectory();
+    }
+
+    @Test
+    void copiesWhoseMoveARecoveryHasLostAreFoundAgain() throws IOException {
+        start(4);
+        FileRef file = commit("t", Placement.modelVersion());
+        loseAMoveOf(file);
+
+        upkeep();
+        assertThat(store(0).readAll(file)).isEqualTo(bytes);
+        assertThat(copiesOf(file)).containsExactly(0, 1);
+        assertThat(groupOf(file).nodes()).containsExactlyInAnyOrder(id(0), id(1));
+    }
+
+    @Test
+    void copiesWhoseMoveARecoveryHasLostAreKeptWhileTheirFormerHoldersAreDown() throws IOException {
+        start(4);
+        FileRef file = commit("t", Placement.modelVersion());
+        loseAMoveOf(file);
+        nodes.get(1).cluster().close();
+        nodes.remove(1);
+
+        upkeep();
+        assertThat(store(0).readAll(file)).isEqualTo(bytes);
+        assertThat(copiesOf(file)).hasSize(3);
+
+        drop("t");
+        upkeep();
+        assertThat(copiesOf(file)).isEmpty();
+    }
+
+    /** Until the manifest has been found, nobody knows that the file is alive. */
+    @Test
+    void aManifestWhoseMoveARecoveryHasLostIsFoundThoughItsFindersAreDraining() throws IOException {
+        start(4);
+        FileRef file;
+        try (OpenLease open = store(0).openLease("test")) {
+            file = store(0).write(open.lease(), Placement.modelVersion(), ByteBuffer.wrap(bytes))
+                    .ref();
+            var manifest = new Manifest(List.of(file), new byte[0]);
+            publish(
+                    open.lease(),
+                    "t",
+                    store(0).writeManifest(open.lease(), Placement.modelVersion(), manifest)
+                            .ref());
+        }
+        loseAMoveOf(file);
+        nodes.set(0, open(cluster.start(nodes.getFirst().cluster().self())));
+        setState(Member.State.DRAINING, id(2), id(3));
+
+        upkeep();
+        assertThat(store(0).readAll(file)).isEqualTo(bytes);
+        assertThat(copiesOf(file)).contains(0, 1);
+        assertThat(nodes.getFirst().cluster().membership().members()).hasSize(2);
+    }
+
+    /** Moves the file's group from nodes 0 and 1 to nodes 2 and 3, and then has the catalog forget that. */
+    private void loseAMoveOf(FileRef file) throws IOException {
+        CopyGroup before = groupOf(file);
+        assertThat(copiesOf(file)).containsExactly(0, 1);
+        Member second = nodes.get(1).cluster().self();
+        setState(Member.State.DRAINING, id(0), id(1));
+        upkeep();
+        // A node that has left is swept no more, but its disk need not come back as it was.
+        try (Stream<Path> left = Files.list(nodes.get(1).directory())) {
+            for (Path copy : left.toList()) {
+                Files.delete(copy);
+            }
+        }
+        assertThat(copiesOf(file)).containsExactly(2, 3);
+
+        nodes.set(1, open(cluster.start(second)));
+        setState(Member.State.ACTIVE, id(0));
+        put(before);
+        cluster.catalog().beginLineage();
+    }
+
+    private void setState(Member.State state, String... ids) {
+        for (String id : ids) {
+            nodes.getFirst().cluster().membership().setState(id, state);
+        }
+    }
+
+    private void put(CopyGroup group) {
+        cluster.catalog()
+                .update(snapshot -> Transaction.on(snapshot)
+                        .put(CopyGroup.key(group.id()), group)
+                        .build());
+    }
+
+    private CopyGroup groupOf(FileRef file) {
+        return CopyGroup.in(cluster.catalog().snapshot(), file.group()).orElseThrow();
     }
 
     private void start(int count) throws IOException {
