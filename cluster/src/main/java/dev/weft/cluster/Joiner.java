@@ -23,19 +23,23 @@ import java.util.List;
 final class Joiner {
     private static final String CLUSTER_KEY = "cluster/id";
     private static final Endpoint<Void, String> CLUSTER_ID = new Endpoint<>("cluster.id", Void.class, String.class);
+    private static final Endpoint<Void, String> BOOT_ID = new Endpoint<>("cluster.boot", Void.class, String.class);
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
     private final Identity identity;
+    private final String bootId;
     private final Member self;
     private final List<Address> gateways;
     private final Rpc rpc;
 
-    Joiner(Identity identity, Member self, List<Address> gateways, Rpc rpc) {
+    Joiner(Identity identity, String bootId, Member self, List<Address> gateways, Rpc rpc) {
         this.identity = identity;
+        this.bootId = bootId;
         this.self = self;
         this.gateways = gateways;
         this.rpc = rpc;
         rpc.handle(CLUSTER_ID, _ -> identity.clusterId());
+        rpc.handle(BOOT_ID, _ -> bootId);
     }
 
     /** @param prepare runs before each attempt */
@@ -71,9 +75,26 @@ final class Joiner {
         Transaction joining;
         do {
             snapshot = catalog.snapshot(Member.key(self.id()), Roster.seatKey(self.address()));
+            Member.in(snapshot, self.id())
+                    .filter(known -> !known.address().equals(self.address()))
+                    .ifPresent(this::checkGone);
             joining = Roster.join(snapshot, self);
         } while (!joining.writesNothing() && !catalog.commit(joining).committed());
         catalog.follow(Member.PREFIX);
+    }
+
+    /** A disk may move to another address. A copy of it must not take the place of a node that still runs. */
+    private void checkGone(Member known) {
+        try {
+            // The old address may be another name for this very process.
+            if (!rpc.call(known, BOOT_ID, null, TIMEOUT).equals(bootId)) {
+                throw new ClusterException(
+                        "Node %s is already running at %s, and this directory is a copy of its own. Stop that node, or start this one with an empty directory"
+                                .formatted(known.id(), known.address()));
+            }
+        } catch (Unreachable _) {
+            // Silence proves nothing, but a dead machine must not keep its disk from being used elsewhere.
+        }
     }
 
     /** The first gateway to find the catalog empty names the cluster. */

@@ -60,7 +60,7 @@ final class NetworkNode implements ClusterNode {
                     location.listenOn(location.address().rpcPort()),
                     Thread.ofVirtual().name("rpc-", 0).factory());
             Member self = describeSelf();
-            Joiner joiner = new Joiner(identity, self, settings.gateways(), rpc);
+            Joiner joiner = new Joiner(identity, bootId, self, settings.gateways(), rpc);
             Liveness liveness;
             Optional<Hearsay> hearsay = Optional.empty();
             if (location.gateway()) {

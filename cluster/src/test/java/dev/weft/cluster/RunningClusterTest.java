@@ -1,9 +1,11 @@
 package dev.weft.cluster;
 
 import static dev.weft.cluster.TestCluster.await;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.Files;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.Outcome;
 import dev.weft.cluster.catalog.Transaction;
@@ -137,6 +139,27 @@ final class RunningClusterTest {
                 .hasSize(NODES)
                 .doesNotContain(old)
                 .contains(cluster.node(6).self().id());
+    }
+
+    @Test
+    void refusesACloneOfARunningNodeButNotItsMove() throws IOException {
+        Files.createDirectories(cluster.directory(7).resolve("cluster"));
+        Path identity = Path.of("cluster", "identity.json");
+        for (int original : new int[] {0, 6}) {
+            Member before = cluster.node(original).self();
+            Files.copy(cluster.directory(original).resolve(identity), cluster.directory(7).resolve(identity), REPLACE_EXISTING);
+            assertThatThrownBy(() -> ClusterNode.start(cluster.settings(7).build()).close())
+                    .hasMessageContaining("is already running at " + before.address());
+            assertThat(Member.in(cluster.catalog(0).snapshot(), before.id())).contains(before);
+        }
+
+        String id = cluster.node(6).self().id();
+        cluster.stop(6);
+        cluster.start(7);
+        assertThat(Member.in(cluster.catalog(0).snapshot(), id).map(Member::address)).contains(cluster.address(7));
+        cluster.stop(7);
+        cluster.wipe(7);
+        cluster.start(6);
     }
 
     @Test
