@@ -50,6 +50,10 @@ while the group's holders have not shown that they have every live file, and rep
 group as a holder that is leaving, and from there on it is an ordinary move. It needs no record of the recovery, so it also
 works for a node that comes back much later. A cluster that was never recovered behaves as before.
 
+Once, by hand, we began lineages at random in 600 schedules of the store's simulation, losing no changes. All but one lost
+nothing and left no stray. That one fails without this change too: both staying copies of a file rotted unnoticed while the
+third holder drained. It is a [known limit](../docs/cluster.md#limits).
+
 ## Tested, and not
 
 All five cases of `RecoveryTest` failed before the change. Once, by hand, we also recovered five real processes while a job

@@ -5,7 +5,6 @@ import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.nio.file.Files;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.Outcome;
 import dev.weft.cluster.catalog.Transaction;
@@ -15,6 +14,7 @@ import dev.weft.cluster.membership.Membership.Change;
 import dev.weft.cluster.membership.NoMajority;
 import dev.weft.cluster.rpc.Secret;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -147,8 +147,12 @@ final class RunningClusterTest {
         Path identity = Path.of("cluster", "identity.json");
         for (int original : new int[] {0, 6}) {
             Member before = cluster.node(original).self();
-            Files.copy(cluster.directory(original).resolve(identity), cluster.directory(7).resolve(identity), REPLACE_EXISTING);
-            assertThatThrownBy(() -> ClusterNode.start(cluster.settings(7).build()).close())
+            Files.copy(
+                    cluster.directory(original).resolve(identity),
+                    cluster.directory(7).resolve(identity),
+                    REPLACE_EXISTING);
+            assertThatThrownBy(
+                            () -> ClusterNode.start(cluster.settings(7).build()).close())
                     .hasMessageContaining("is already running at " + before.address());
             assertThat(Member.in(cluster.catalog(0).snapshot(), before.id())).contains(before);
         }
@@ -156,7 +160,8 @@ final class RunningClusterTest {
         String id = cluster.node(6).self().id();
         cluster.stop(6);
         cluster.start(7);
-        assertThat(Member.in(cluster.catalog(0).snapshot(), id).map(Member::address)).contains(cluster.address(7));
+        assertThat(Member.in(cluster.catalog(0).snapshot(), id).map(Member::address))
+                .contains(cluster.address(7));
         cluster.stop(7);
         cluster.wipe(7);
         cluster.start(6);

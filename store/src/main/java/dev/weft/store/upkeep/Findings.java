@@ -63,7 +63,8 @@ record Findings(Map<String, Member> members, Reachability live, Map<String, Repo
                 || (group.staying().findAny().isPresent()
                         && group.staying()
                                 .map(holder -> reports.get(holder.node()))
-                                .allMatch(report -> report != null && report.of(group.id()).missing() == 0));
+                                .allMatch(report ->
+                                        report != null && report.of(group.id()).missing() == 0));
     }
 
     /** Nodes outside the group that have some of its files, perhaps from a move that a recovery has lost. */

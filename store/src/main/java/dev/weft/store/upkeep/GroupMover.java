@@ -1,16 +1,16 @@
 package dev.weft.store.upkeep;
 
-import java.util.ArrayList;
-import dev.weft.store.group.CopyGroup.Holder;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.NoMajority;
 import dev.weft.store.group.CopyGroup;
+import dev.weft.store.group.CopyGroup.Holder;
 import dev.weft.store.group.Regrouping;
 import io.airlift.log.Logger;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 
@@ -40,7 +40,8 @@ final class GroupMover {
                 groups.stream().filter(findings::isEmpty).map(CopyGroup::id).toList());
         var regrouping = new Regrouping(members, answered, givenUp, groups);
         for (CopyGroup group : groups) {
-            CopyGroup next = idle.contains(group.id()) ? retiring(group) : regrouping.plan(withFinders(group, findings));
+            CopyGroup next =
+                    idle.contains(group.id()) ? retiring(group) : regrouping.plan(withFinders(group, findings));
             // A moving group has taken no file since its entry was written.
             long changedAt =
                     snapshot.get(CopyGroup.key(group.id())).orElseThrow().revision();
@@ -62,7 +63,8 @@ final class GroupMover {
             return group;
         }
         List<Holder> holders = new ArrayList<>(group.holders());
-        findings.finders(group).forEach(finder -> holders.add(Holder.newcomer(finder).leaving(true)));
+        findings.finders(group)
+                .forEach(finder -> holders.add(Holder.newcomer(finder).leaving(true)));
         return group.with(holders);
     }
 

@@ -5,12 +5,11 @@ import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
-import java.util.Set;
 import com.google.common.collect.Sets;
-import dev.weft.cluster.catalog.Lineage;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.catalog.Entry;
+import dev.weft.cluster.catalog.Lineage;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.membership.Member;
 import dev.weft.store.FileRef;
@@ -24,6 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
@@ -109,8 +109,10 @@ public final class Steward {
         return current == 0 ? Set.of() : Sets.difference(live.groups(), current == lineage ? wholeGroups : Set.of());
     }
 
-    private Report sweep(Member node, List<CopyGroup> groups, long groupsRevision, Horizon horizon, Set<Integer> doubted) {
-        Set<Integer> doubtedElsewhere = Sets.difference(doubted, Set.copyOf(ids(groups))).immutableCopy();
+    private Report sweep(
+            Member node, List<CopyGroup> groups, long groupsRevision, Horizon horizon, Set<Integer> doubted) {
+        Set<Integer> doubtedElsewhere =
+                Sets.difference(doubted, Set.copyOf(ids(groups))).immutableCopy();
         List<CopyGroup> moving = groups.stream().filter(CopyGroup::moving).toList();
         List<FileRef> unlisted = moving.stream()
                 .flatMap(group -> lastFindings.unlisted(group).stream())

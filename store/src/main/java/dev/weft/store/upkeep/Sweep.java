@@ -1,10 +1,10 @@
 package dev.weft.store.upkeep;
 
-import java.util.Set;
 import dev.weft.cluster.rpc.Endpoint;
 import dev.weft.store.FileRef;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The steward's order to one node.
@@ -15,7 +15,13 @@ import java.util.Map;
  * @param unlisted files of those groups that another holder has and that may yet turn out to be alive
  * @param doubtedGroups groups of other nodes, who are not known to have all their files
  */
-record Sweep(long listStamp, Horizon horizon, long groupsRevision, List<Integer> movingGroups, List<FileRef> unlisted, Set<Integer> doubtedGroups) {
+record Sweep(
+        long listStamp,
+        Horizon horizon,
+        long groupsRevision,
+        List<Integer> movingGroups,
+        List<FileRef> unlisted,
+        Set<Integer> doubtedGroups) {
     static final Endpoint<Edit, Void> EDIT = new Endpoint<>("store.list", Edit.class, Void.class);
     static final Endpoint<Sweep, Report> RUN = new Endpoint<>("store.sweep", Sweep.class, Report.class);
 

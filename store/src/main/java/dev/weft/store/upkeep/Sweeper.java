@@ -83,9 +83,7 @@ public final class Sweeper {
             List<FileRef> missing =
                     listed.stream().filter(file -> !copies.has(file)).toList();
             List<FileRef> toFetch = new ArrayList<>(missing);
-            sweep.unlisted().stream()
-                    .filter(file -> !isGarbage(file, sweep))
-                    .forEach(toFetch::add);
+            sweep.unlisted().stream().filter(file -> !isGarbage(file, sweep)).forEach(toFetch::add);
             repairer.assign(toFetch);
             return report(sweep, missing);
         }

@@ -1,7 +1,5 @@
 package dev.weft.store.node;
 
-import java.util.stream.Stream;
-import dev.weft.store.group.CopyGroup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,6 +19,7 @@ import dev.weft.store.StoreException.Reason;
 import dev.weft.store.StoredFile;
 import dev.weft.store.UnreadableFileException;
 import dev.weft.store.disk.DirectoryDisk;
+import dev.weft.store.group.CopyGroup;
 import dev.weft.testkit.MemoryCluster;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -32,6 +31,7 @@ import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

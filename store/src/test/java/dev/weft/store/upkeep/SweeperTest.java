@@ -82,7 +82,8 @@ final class SweeperTest {
 
     /** An order that lists no file as alive. */
     private void sweep(long revision, Set<Long> openLeases) {
-        var sweep = new Sweep(Sweep.EMPTY_LIST, new Horizon(revision, openLeases, 0), 0, List.of(), List.of(), Set.of());
+        var sweep =
+                new Sweep(Sweep.EMPTY_LIST, new Horizon(revision, openLeases, 0), 0, List.of(), List.of(), Set.of());
         node.rpc().call(node.self(), Sweep.RUN, sweep, Duration.ofMinutes(1));
     }
 }
