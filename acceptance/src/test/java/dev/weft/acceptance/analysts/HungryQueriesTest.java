@@ -108,25 +108,20 @@ final class HungryQueriesTest {
     void largeResultsThatNobodyReadsTakeTurnsWhileSmallOnesGoAhead() throws SQLException {
         sql.execute("CREATE TABLE seeds AS SELECT CAST(n AS varchar) AS seed FROM UNNEST(sequence(1, 400)) t(n)");
         String large = "SELECT rpad(seed, 2500, 'x') FROM seeds";
-        List<Statement> unread = new ArrayList<>();
-        String endless =
-                "SELECT rpad(seed || CAST(n AS varchar), 2500, 'x') FROM seeds, UNNEST(sequence(1, 1000)) t(n)";
-        for (int slot = 0; slot < 16; slot++) {
-            unread.add(sql.connection().createStatement());
-            assertThat(unread.getLast().executeQuery(endless).next()).isTrue();
-        }
+        try (Sql other = Sql.connect(cluster.jdbcUrl(0), "other")) {
+            List<Statement> unread = new ArrayList<>(leaveUnread(sql, 12));
+            CompletableFuture<Integer> overOwnShare = waitingForRows("test", large);
+            assertThat(other.rows(large)).hasSize(400);
 
-        CompletableFuture<Integer> waiting =
-                CompletableFuture.supplyAsync(() -> sql.rows(large).size());
-        Await.until("it has waited a while", () -> sql.longValue("""
-                SELECT count(*) FROM system.runtime.queries
-                WHERE ends_with(query, 'FROM seeds') AND "end" IS NULL AND created < now() - INTERVAL '2' SECOND""") == 1);
-        assertThat(sql.column("SELECT seed FROM seeds")).hasSize(400);
+            unread.addAll(leaveUnread(other, 4));
+            CompletableFuture<Integer> overAll = waitingForRows("third", large);
+            assertThat(sql.column("SELECT seed FROM seeds")).hasSize(400);
 
-        for (Statement statement : unread) {
-            statement.close();
+            for (Statement statement : unread) {
+                statement.close();
+            }
+            assertThat(List.of(overOwnShare.join(), overAll.join())).containsOnly(400);
         }
-        assertThat(waiting.join()).isEqualTo(400);
         // Each gives its slot back.
         IntStream.range(0, 20).forEach(_ -> assertThat(sql.rows(large)).hasSize(400));
     }
@@ -190,6 +185,34 @@ final class HungryQueriesTest {
         } finally {
             sql.execute("STOP TRAINING parity");
         }
+    }
+
+    private static List<Statement> leaveUnread(Sql client, int count) throws SQLException {
+        List<Statement> statements = new ArrayList<>();
+        while (statements.size() < count) {
+            statements.add(client.connection().createStatement());
+            statements
+                    .getLast()
+                    .executeQuery(
+                            "SELECT rpad(seed || CAST(n AS varchar), 2500, 'x') FROM seeds, UNNEST(sequence(1, 1000)) t(n)")
+                    .next();
+        }
+        return statements;
+    }
+
+    /** Returns once the query has been held up for a while. */
+    private static CompletableFuture<Integer> waitingForRows(String user, String query) {
+        CompletableFuture<Integer> rows = CompletableFuture.supplyAsync(
+                () -> {
+                    try (Sql own = Sql.connect(cluster.jdbcUrl(0), user)) {
+                        return own.rows(query).size();
+                    }
+                },
+                Thread.ofVirtual()::start);
+        Await.until(user + " has waited a while", () -> sql.longValue("""
+                SELECT count(*) FROM system.runtime.queries WHERE user = '%s' AND ends_with(query, 'FROM seeds')
+                    AND "end" IS NULL AND created < now() - INTERVAL '2' SECOND""".formatted(user)) == 1);
+        return rows;
     }
 
     private static double scoringSeconds() {

@@ -17,6 +17,7 @@ import io.trino.operator.RetryPolicy;
 import io.trino.operator.StreamingDirectExchangeBuffer;
 import io.trino.spi.QueryId;
 import io.trino.spi.exchange.ExchangeId;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -31,6 +32,7 @@ final class Exchanges implements DirectExchangeClientSupplier {
     private final Hosts hosts;
     private final HeapGuard heap;
     private final ResultSlots slots;
+    private final ResultSlots.Owners owners;
     private final ScheduledExecutorService scheduler;
     private final Executor callbacks;
 
@@ -39,12 +41,14 @@ final class Exchanges implements DirectExchangeClientSupplier {
             ClusterNode node,
             Hosts hosts,
             HeapGuard heap,
+            ResultSlots.Owners owners,
             DirectExchangeClientConfig config,
             @ForExchange ScheduledExecutorService scheduler) {
         this.self = node.self().address().toString();
         this.config = config;
         this.hosts = hosts;
         this.heap = heap;
+        this.owners = owners;
         this.slots = new ResultSlots(config.getMaxBufferSize().toBytes());
         this.scheduler = scheduler;
         this.callbacks = Executors.newFixedThreadPool(
@@ -64,7 +68,7 @@ final class Exchanges implements DirectExchangeClientSupplier {
         DirectExchangeBuffer buffer = outlivesRestarts
                 ? new ResultBuffer(scheduler, config.getMaxBufferSize().toBytes())
                 : new StreamingDirectExchangeBuffer(scheduler, config.getMaxBufferSize());
-        ResultSlots.Claim claim = slots.claim(outlivesRestarts);
+        ResultSlots.Claim claim = slots.claim(outlivesRestarts ? Optional.of(owners.of(query)) : Optional.empty());
         var calls =
                 new PageCalls(hosts, heap, claim, config.getMaxResponseSize().toBytes() / 2);
         // Wire checks the pages, and each read acknowledges the one before.

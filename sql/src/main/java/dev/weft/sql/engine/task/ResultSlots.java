@@ -1,9 +1,14 @@
 package dev.weft.sql.engine.task;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.trino.spi.QueryId;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Lets only so many large results wait on a gateway for their clients at once. A plan does not tell which will be large,
@@ -13,63 +18,83 @@ final class ResultSlots {
     private static final long SMALL_RESULT_BYTES = 256 << 10;
     private static final int SLOTS_MIN = 16;
 
-    private final Semaphore free;
+    /** Who sent a query. Only a gateway knows, and only a gateway holds results. */
+    interface Owners {
+        String of(QueryId query);
+    }
+
+    private final Multiset<String> held = HashMultiset.create();
+    private final int slots;
 
     /** @param bufferBytes a result holds up to twice that, and about as much again while it is sent */
     ResultSlots(long bufferBytes) {
-        free = new Semaphore((int) Math.max(SLOTS_MIN, Runtime.getRuntime().maxMemory() / 3 / (3 * bufferBytes)), true);
+        slots = (int) Math.max(SLOTS_MIN, Runtime.getRuntime().maxMemory() / 3 / (3 * bufferBytes));
     }
 
-    /** @param needsSlot false for the exchanges between tasks, which Trino counts */
-    Claim claim(boolean needsSlot) {
-        return new Claim(needsSlot);
+    /** @param user empty for the exchanges between tasks, which Trino counts, and which need no slot */
+    Claim claim(Optional<String> user) {
+        return new Claim(user);
+    }
+
+    /** A quarter is left for others, however slowly one user reads. */
+    private boolean hasRoomFor(String user) {
+        return held.size() < slots && held.count(user) < slots * 3 / 4;
     }
 
     /** One result's. Many reads use it at once. */
     final class Claim implements AutoCloseable {
-        private final boolean needsSlot;
-        private long receivedBytes;
-        private boolean holding;
+        private final Optional<String> user;
+        private final AtomicLong receivedBytes = new AtomicLong();
+        private volatile boolean holding;
         private boolean closed;
 
-        private Claim(boolean needsSlot) {
-            this.needsSlot = needsSlot;
+        private Claim(Optional<String> user) {
+            this.user = user;
         }
 
         /** The most that the next read may bring. */
-        synchronized long allowedBytes() {
-            return holding || !needsSlot ? Long.MAX_VALUE : Math.max(0, SMALL_RESULT_BYTES - receivedBytes);
+        long allowedBytes() {
+            return holding || user.isEmpty() ? Long.MAX_VALUE : Math.max(0, SMALL_RESULT_BYTES - receivedBytes.get());
         }
 
-        synchronized void received(long bytes) {
-            receivedBytes += bytes;
+        void received(long bytes) {
+            receivedBytes.addAndGet(bytes);
         }
 
         /** Gives up after a second, as a read does. */
         void awaitSlot() {
-            try {
-                if (allowedBytes() < Long.MAX_VALUE && free.tryAcquire(1, SECONDS) && !take()) {
-                    free.release();
+            long deadline = System.nanoTime() + SECONDS.toNanos(1);
+            synchronized (held) {
+                while (!holding && !closed && System.nanoTime() < deadline) {
+                    if (hasRoomFor(user.orElseThrow())) {
+                        holding = held.add(user.get());
+                        held.notifyAll();
+                    } else {
+                        pauseUntil(deadline);
+                    }
                 }
+            }
+        }
+
+        private void pauseUntil(long deadlineNanos) {
+            try {
+                NANOSECONDS.timedWait(held, deadlineNanos - System.nanoTime());
             } catch (InterruptedException _) {
                 Thread.currentThread().interrupt();
                 throw new CancellationException("The node is stopping");
             }
         }
 
-        private synchronized boolean take() {
-            boolean wanted = !holding && !closed;
-            holding |= wanted;
-            return wanted;
-        }
-
         @Override
-        public synchronized void close() {
-            if (holding) {
-                free.release();
+        public void close() {
+            synchronized (held) {
+                if (holding) {
+                    held.remove(user.orElseThrow());
+                    held.notifyAll();
+                }
+                holding = false;
+                closed = true;
             }
-            holding = false;
-            closed = true;
         }
     }
 }

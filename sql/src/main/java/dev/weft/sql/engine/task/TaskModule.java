@@ -2,7 +2,9 @@ package dev.weft.sql.engine.task;
 
 import com.google.inject.Binder;
 import com.google.inject.Module;
+import com.google.inject.Provider;
 import com.google.inject.Singleton;
+import io.trino.dispatcher.DispatchManager;
 import io.trino.execution.LocationFactory;
 import io.trino.execution.RemoteTaskFactory;
 import io.trino.operator.DirectExchangeClientSupplier;
@@ -22,6 +24,15 @@ public record TaskModule(boolean gateway) implements Module {
         if (gateway) {
             binder.bind(RunningTasks.class);
             binder.bind(RemoteTaskFactory.class).to(RunningTasks.class);
+            Provider<DispatchManager> queries = binder.getProvider(DispatchManager.class);
+            binder.bind(ResultSlots.Owners.class)
+                    .toInstance(id -> queries.get()
+                            .getQueryTracker()
+                            .tryGetQuery(id)
+                            .map(query -> query.getSession().getUser())
+                            .orElse(""));
+        } else {
+            binder.bind(ResultSlots.Owners.class).toInstance(_ -> "");
         }
     }
 }
