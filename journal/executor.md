@@ -12,7 +12,7 @@ fixed timetable cannot survive nodes whose speed changes by the minute.
   nodes. The alternative was a wire format for every kind of task, and 400 different messages an epoch.
 - **Order comes from memory, not from a timetable.** An operation follows each earlier one that touches the same
   elements, unless both only read. That one rule covers chains, updates in place and sums over the batch.
-- **Urgency.** Messages first, then the oldest micro-batch, then gradients. That is the "zero bubble" pipeline, without
+- **Urgency.** Messages first, then micro-batches ([in what order](shifting-tiles.md#the-order-of-work-matters-as-much)), then gradients. That is the "zero bubble" pipeline, without
   anyone having written it down, and it bends when a node is late.
 - **No barrier** between iterations or frames. A tile that crosses a cut is a promise that the next frame waits on.
 - **State is written once.** The new weights take the gradient's memory, so a version to be saved is only a hold on

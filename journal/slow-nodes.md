@@ -19,37 +19,30 @@ All on the same 25 machines, one run each, in seconds an iteration. The mean nod
 | A reading of all nodes at the same moment | 14.8 | Lucky nodes get too much |
 | Then the speed shown in two iterations | 14.4 | One node had a bad moment, and was left a third busy |
 | Then arithmetic and links judged apart | 14.2 | A node at 195 GFLOP/s got twice the typical share, and was the slowest whenever its luck ended |
-| Then no node counted as better than the median, and each judged by its bad iterations (the upper quartile) | 13.4 | Kept. This run also had the [executor's changes](executor.md) |
-| Then a slow first reading believed in full, and a new layout priced at its measured cost | 12.2 | Kept. The compiler's thresholds were raised in the same build |
+| Then no node counted as better than the median, and each judged by its bad iterations (the upper quartile) | 13.4 | This run also had the [executor's changes](executor.md) |
+| Then a slow first reading believed in full, and a new layout priced at its measured cost | 12.2 | The compiler's thresholds were raised in the same build |
 
 The errors are not symmetric. Too little work for one node costs its share, a few percent of one part in 25. Too much costs
-everyone the whole excess. So a node counts as faster than typical only after twelve windows in one epoch.
+everyone the whole excess. So a node counted as faster than typical only after twelve windows in one epoch.
 
-## How it works
+All of those changed shares by a commit and a new epoch, which cost about 6 s. That design is in 5096d4a.
 
-- A large job on several machines begins by measuring all of them at once, for 0.6 s.
-- Each node reports where its time went. `Observations` turns that into the machine for which the cost model would have
-  been right, and the planner evens out the shares with every node keeping its place.
-- If the gain will pay for the change twice over, the job commits and opens a new epoch. That cost about 6 s on 25 and on
-  100 machines. Each further change must pay better, so that noise is not chased.
-- A node below 0.3 of the median is left out altogether, unless `nodes = n` needs it. That exception came from a failed
-  fault test: a node was taken for a laggard just after two had been restarted, and a job that had asked for 8 nodes stayed
-  on 7. Without `nodes`, a node that is left out is still not measured again until the next job or the next leader.
-- The slowest nodes below 0.75 of the median are spares too, up to 2% of the cluster's speed. On 400 machines one node still
-  needed 16 s with a tile of half the size, since traffic shrinks only with a tile's edges. The one run of 400 that had
-  these spares was no faster, so their worth is unproven.
+## How it works now
+
+- A large job on several machines begins by measuring all of them at once, for 0.6 s. The reading is a poor guide, and
+  counts for the first two iterations only.
+- From then on [tiles shift between iterations](shifting-tiles.md).
+- A node that stays below 0.3 of the median is left out altogether, unless `nodes = n` needs it. That exception came from a
+  failed fault test: a node was taken for a laggard just after two had been restarted, and a job that had asked for 8 nodes
+  stayed on 7. Without `nodes`, a node that is left out is not measured again until the next job or the next leader.
 
 ## What is left
 
-The first reading is a poor guide on 400 machines. In all three runs the first layout took 21 to 28 s an iteration, and 17 to
-24 s once the shares had been evened out. Remembering speeds from the previous job should help, and is not built.
-
-Bursts. In a trace of 100 machines, one node needs 18 s in one iteration and 14 s in the next, against a mean of 9.4, and
-it is busy the whole time. Among 100 or 400 nodes there is always such a one, and it is a different one a minute later, so
-no choice of shares removes it. That is why the share of peak falls with the size of the cluster although the mean node's
-time does not. It would take moving work within an iteration:
+Bursts. In a trace of 100 machines, one node needs 18 s in one iteration after 8 s in the one before, and it is busy the
+whole time. Among 100 or 400 nodes there is always such a one, and no choice of shares foresees it. That is why the share of
+peak falls with the size of the cluster although the mean node's time does not. It would take moving work within an iteration:
 
 - A late node could stop passing messages on for others: about 5% of its time.
-- An idle neighbour could compute its gradient: about a quarter of its time, of which half is hidden already.
+- An idle neighbour could compute its gradient: about a quarter of its time, of which half or more is hidden already.
 
 Neither is built.
