@@ -54,14 +54,14 @@ abstract class DefiningMetadata extends ReadMetadata {
     @Override
     public void dropSchema(ConnectorSession session, String schema, boolean cascade) {
         names.checkWritable(schema);
-        committer.apply(change -> TableRules.dropSchema(change, schema, cascade));
+        changeAsJudged(Tables.schemaKey(schema), change -> TableRules.dropSchema(change, schema, cascade));
     }
 
     @Override
     public void renameSchema(ConnectorSession session, String from, String to) {
         names.checkWritable(from);
         names.checkWritable(to);
-        committer.apply(change -> TableRules.renameSchema(change, from, to, session.getUser()));
+        changeAsJudged(Tables.schemaKey(from), change -> TableRules.renameSchema(change, from, to, session.getUser()));
     }
 
     @Override
@@ -90,12 +90,12 @@ abstract class DefiningMetadata extends ReadMetadata {
     @Override
     public void renameView(ConnectorSession session, SchemaTableName from, SchemaTableName to) {
         names.checkWritable(to.getSchemaName());
-        committer.apply(change -> TableRules.rename(stillAView(change, from), from, to));
+        changeAsJudged(Tables.key(from), change -> TableRules.rename(stillAView(change, from), from, to));
     }
 
     @Override
     public void dropView(ConnectorSession session, SchemaTableName name) {
-        committer.apply(change -> TableRules.drop(stillAView(change, name), name));
+        changeAsJudged(Tables.key(name), change -> TableRules.drop(stillAView(change, name), name));
     }
 
     @Override
@@ -198,6 +198,14 @@ abstract class DefiningMetadata extends ReadMetadata {
         committer.apply(change -> {
             Relation.Table now = TableRules.stillThere(change.snapshot(), seen.name(), seen.table());
             rule.accept(change, new Source.Stored(seen.name(), now, now.current()));
+        });
+    }
+
+    /** Schemas and views have no ids. The rule comes first, so that it can say that the object is gone. */
+    private void changeAsJudged(String object, Consumer<Transaction.Builder> rule) {
+        committer.apply(change -> {
+            rule.accept(change);
+            Rights.requireSameObject(change, object, scope.snapshot());
         });
     }
 

@@ -72,6 +72,17 @@ public record Rights(int format, Optional<String> owner, long since, Map<String,
         begin(change, object, maker, seen);
     }
 
+    /** A statement's right to drop or rename was judged on the snapshot that it saw, and holds only for that object. */
+    public static void requireSameObject(Transaction.Builder change, String object, Snapshot seen) {
+        Rights now = of(change.snapshot(), object);
+        Rights judged = of(seen, object);
+        if (now.since != judged.since || !now.owner.equals(judged.owner)) {
+            throw new TrinoException(
+                    StandardErrorCode.TRANSACTION_CONFLICT,
+                    "Something else took the name meanwhile; nothing was changed");
+        }
+    }
+
     public static void begin(Transaction.Builder change, String object, String owner, Snapshot since) {
         change.put(PREFIX + object, new Rights(FORMAT, Optional.of(owner), since.revision(), Map.of()));
     }
