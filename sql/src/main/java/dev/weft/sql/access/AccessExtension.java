@@ -3,6 +3,7 @@ package dev.weft.sql.access;
 import static io.trino.spi.type.VarcharType.VARCHAR;
 
 import dev.weft.cluster.catalog.Catalog;
+import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.sql.access.ledger.Account;
 import dev.weft.sql.access.ledger.Accounts;
@@ -23,6 +24,8 @@ import dev.weft.sql.extension.Extension;
 import dev.weft.sql.extension.Queries;
 import dev.weft.sql.extension.StatementScope;
 import dev.weft.sql.table.Tables;
+import dev.weft.sql.table.WeftError;
+import dev.weft.trainer.job.ledger.Decisions;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ColumnMetadata;
@@ -154,10 +157,14 @@ public record AccessExtension(Catalog catalog, Access access) implements Extensi
     }
 
     private void update(StatementScope scope, BiConsumer<Viewer, Transaction.Builder> rule) {
-        catalog.update(snapshot -> {
-            Transaction.Builder change = Transaction.on(snapshot);
-            rule.accept(access.viewer(scope.user(), snapshot), change);
-            return change.build();
-        });
+        try {
+            Decisions.decide(catalog, snapshot -> {
+                Transaction.Builder change = Transaction.on(snapshot);
+                rule.accept(access.viewer(scope.user(), snapshot), change);
+                return change.build();
+            });
+        } catch (CatalogUnavailable e) {
+            throw WeftError.ofCommand(e);
+        }
     }
 }

@@ -1,5 +1,6 @@
 package dev.weft.sql.table;
 
+import dev.weft.cluster.catalog.CatalogUnavailable;
 import io.trino.spi.ErrorCode;
 import io.trino.spi.ErrorCodeSupplier;
 import io.trino.spi.ErrorType;
@@ -19,6 +20,14 @@ public enum WeftError implements ErrorCodeSupplier {
     @Override
     public ErrorCode toErrorCode() {
         return new ErrorCode(FIRST_CODE + ordinal(), name(), ErrorType.EXTERNAL);
+    }
+
+    /** For a statement of our own that makes its one commit through {@code Decisions}. */
+    public static TrinoException ofCommand(CatalogUnavailable outage) {
+        return outage instanceof CatalogUnavailable.DuringCommit
+                ? OUTCOME_UNKNOWN.withoutRestart(outage.getMessage() + "; look before repeating it", outage)
+                : CATALOG_UNAVAILABLE.withoutRestart(
+                        outage.getMessage() + "; nothing was changed, and the statement can be retried", outage);
     }
 
     /** The engine restarts a statement after any other of these errors, if it can. */

@@ -14,7 +14,11 @@ public final class Decisions {
 
     private Decisions() {}
 
-    /** Returns the snapshot to which the rule was applied. */
+    /**
+     * Returns the snapshot to which the rule was applied.
+     *
+     * @throws CatalogUnavailable nothing was changed, unless it is a {@link CatalogUnavailable.DuringCommit}
+     */
     public static Snapshot decide(Catalog catalog, Function<Snapshot, Transaction> rule) {
         for (int conflicts = 0; conflicts < CONFLICTS_MAX; conflicts++) {
             Snapshot snapshot = catalog.snapshot();
@@ -23,7 +27,7 @@ public final class Decisions {
                 return snapshot;
             }
         }
-        throw new ClusterException("Too many others are changing the same model; nothing was changed, try again");
+        throw new ClusterException("Too many others are changing the same object; nothing was changed, try again");
     }
 
     /** The catalog decides a transaction once, however often it is sent, so sending it again is how to learn its fate. */
@@ -33,7 +37,7 @@ public final class Decisions {
                 return catalog.commit(transaction).committed();
             } catch (CatalogUnavailable e) {
                 if (resends == RESENDS_MAX || Thread.currentThread().isInterrupted()) {
-                    throw new CatalogUnavailable(
+                    throw new CatalogUnavailable.DuringCommit(
                             "The statement may or may not have taken effect: " + e.getMessage(), e);
                 }
             }
