@@ -126,6 +126,23 @@ final class HungryQueriesTest {
         IntStream.range(0, 20).forEach(_ -> assertThat(sql.rows(large)).hasSize(400));
     }
 
+    /** A few lines, whose schedule has millions of tasks. */
+    @Test
+    void planningThatWouldFillTheGatewayIsStopped() {
+        sql.execute("""
+                CREATE MODEL chain AS SELECT CAST(n AS double) AS x FROM UNNEST(sequence(1, 10)) t(n)
+                USING RECURSIVE
+                w[0] AS (SELECT r, c, m FROM TABLE(random_blocks(4000, 4000))),
+                p[i:1...][0] AS (SELECT r, c, m FROM w[i-1]),
+                p[i:1...][k:1...10000] AS (SELECT a.r, b.c, sum(matmul(a.m, b.m)) AS m
+                    FROM p[i][k-1] a JOIN w[i-1] b ON a.c = b.r GROUP BY a.r, b.c),
+                w[i:1...] AS (SELECT r, c, m FROM p[i][10000])""");
+
+        assertThatThrownBy(() -> sql.rows("EXPLAIN TRAIN MODEL chain FOR 10 ITERATIONS WITH (nodes = 100)"))
+                .hasMessageContaining("Planning the program reached the gateway's memory limit");
+        sql.execute("DROP MODEL chain");
+    }
+
     /** The model's 69 MB are more than a node caches, so each node computes for the other. */
     @Test
     void scoringABillionRowsWithAModelThatNoNodeHoldsKeepsToTheRation() {

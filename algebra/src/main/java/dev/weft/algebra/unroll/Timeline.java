@@ -1,5 +1,6 @@
 package dev.weft.algebra.unroll;
 
+import dev.weft.algebra.Checkpoint;
 import dev.weft.algebra.Slot;
 import dev.weft.algebra.syntax.Position;
 import dev.weft.algebra.template.BlockQuery;
@@ -96,6 +97,10 @@ final class Timeline {
                 if (earliest < 0) {
                     throw position.error(reader.undefined(target.member(), earliest));
                 }
+                if (target instanceof Target.Lagged(var _, int lag)) {
+                    // Each further iteration of lag is one more table in every version.
+                    budget.spend(position, lag - 1);
+                }
                 for (Era writer : writers(reader, target)) {
                     budget.spend(position, 1);
                     demands.add(new Demand(writer, target.member(), Math.max(earliest, writer.first()), position));
@@ -153,6 +158,7 @@ final class Timeline {
         Map<Slot, Kept> state = new HashMap<>();
         for (Era reader : eras.tailMap(eraOf(version + 1).first()).values()) {
             for (Target target : reader.past().keySet()) {
+                Checkpoint.pass();
                 if (target instanceof Target.Pinned(var member, long iteration) && iteration <= version) {
                     state.put(slotOf(target), new Kept(member, iteration, slotOf(target)));
                 } else if (target instanceof Target.Lagged(var member, int lag)) {

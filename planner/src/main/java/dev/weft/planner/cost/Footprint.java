@@ -1,5 +1,6 @@
 package dev.weft.planner.cost;
 
+import dev.weft.algebra.Checkpoint;
 import dev.weft.algebra.Slot;
 import dev.weft.planner.layout.Layout;
 import dev.weft.planner.layout.Machine;
@@ -82,6 +83,7 @@ final class Footprint {
         end = Arrays.stream(moments).max().orElse(0);
         Set<Slot> imported = new HashSet<>();
         for (Task task : tasks) {
+            Checkpoint.pass();
             if (task.work() instanceof Work.Import(Slot slot)) {
                 imported.add(slot);
             }
@@ -122,6 +124,7 @@ final class Footprint {
         bytes[0] =
                 (layout.thrift().waitsForSaves() ? 0 : stateBytes) + passingBytes * SLICES_PER_CORE * machine.cores();
         for (Holding holding : holdings) {
+            Checkpoint.pass();
             long held = holding.bytes(layout);
             bytes[holding.first()] += held;
             bytes[holding.last() + 1] -= held;

@@ -1,5 +1,6 @@
 package dev.weft.planner.cost;
 
+import dev.weft.algebra.Checkpoint;
 import dev.weft.planner.schedule.Pace;
 import dev.weft.planner.schedule.Task;
 import dev.weft.planner.schedule.View;
@@ -46,6 +47,7 @@ final class RoundTrip {
     private double readyAt(Task task) {
         double ready = task.write().isPresent() ? writtenAt(task, task.write().get()) : 0;
         for (int index = 0; index < task.reads().size(); index++) {
+            Checkpoint.pass();
             ready = Math.max(ready, writtenAt(task, task.reads().get(index)));
         }
         return ready;

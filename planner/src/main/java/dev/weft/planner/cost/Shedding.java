@@ -1,5 +1,6 @@
 package dev.weft.planner.cost;
 
+import dev.weft.algebra.Checkpoint;
 import dev.weft.algebra.Slot;
 import dev.weft.planner.cost.Footprint.Holding;
 import dev.weft.planner.cost.Footprint.Stay;
@@ -71,6 +72,7 @@ final class Shedding {
                 .sorted(Comparator.comparingLong(moment -> -bytes[moment]))
                 .toList();
         for (int moment : fullestFirst) {
+            Checkpoint.pass();
             for (Option option : cheapestFirst) {
                 if (Footprint.withWaste(bytes[moment]) <= machine.memoryBytes()) {
                     break;

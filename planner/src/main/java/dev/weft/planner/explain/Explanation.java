@@ -1,5 +1,6 @@
 package dev.weft.planner.explain;
 
+import dev.weft.algebra.Checkpoint;
 import dev.weft.algebra.Operator;
 import dev.weft.algebra.Program;
 import dev.weft.planner.Plan;
@@ -120,15 +121,17 @@ public record Explanation(
     /** As the nodes will, each for itself. What is explained is thus known to be what they can run. */
     private static void scheduleAllNodes(
             Layout layout, Program program, List<Frame> steady, long firstIteration, List<Frame> frames) {
+        Runnable check = Checkpoint.current();
         IntStream.range(0, Math.ceilDiv(layout.nodeCount(), NODES_AT_A_TIME))
                 .parallel()
-                .forEach(group -> {
+                .forEach(group -> Checkpoint.during(check, () -> {
                     Scheduler scheduler = new Scheduler(layout, steady, node -> node / NODES_AT_A_TIME == group);
                     if (firstIteration > 0) {
                         scheduler.resume(program, firstIteration - 1);
                     }
                     frames.forEach(scheduler::next);
-                });
+                    return scheduler;
+                }));
     }
 
     /** The figures by name, for JSON. */

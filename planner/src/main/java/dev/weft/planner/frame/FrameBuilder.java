@@ -1,5 +1,6 @@
 package dev.weft.planner.frame;
 
+import dev.weft.algebra.Checkpoint;
 import dev.weft.algebra.Graph;
 import dev.weft.algebra.Operator;
 import dev.weft.algebra.Slot;
@@ -32,6 +33,7 @@ final class FrameBuilder {
         FrameBuilder builder = new FrameBuilder();
         int[] ids = new int[frame.operators().size()];
         for (int id = 0; id < ids.length; id++) {
+            Checkpoint.pass();
             ids[id] =
                     replacement.of(builder, id, Graph.rewired(frame.operators().get(id), input -> ids[input]));
         }

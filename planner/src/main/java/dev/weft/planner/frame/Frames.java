@@ -1,5 +1,6 @@
 package dev.weft.planner.frame;
 
+import dev.weft.algebra.Checkpoint;
 import dev.weft.algebra.Program;
 import dev.weft.algebra.Slot;
 import dev.weft.algebra.Step;
@@ -113,6 +114,7 @@ public final class Frames implements Iterator<Frame> {
 
     /** @param iterationsMax for a frame that is to be shorter than the cutter would have it */
     public Frame next(int iterationsMax) {
+        Checkpoint.pass();
         if (!pending.hasNext()) {
             List<Turn> turns = nextWindow(iterationsMax);
             Step before = nextIteration == 0 ? null : program.step(nextIteration - 1);

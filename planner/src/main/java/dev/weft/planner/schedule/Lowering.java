@@ -1,5 +1,6 @@
 package dev.weft.planner.schedule;
 
+import dev.weft.algebra.Checkpoint;
 import dev.weft.algebra.Operator;
 import dev.weft.algebra.Shape;
 import dev.weft.algebra.Slot;
@@ -74,6 +75,7 @@ final class Lowering {
             outlet.tiles().forEach(tile -> demands.add(outlet.operator(), tile.rect(), tile.node()));
         }
         for (int id = operators.size() - 1; id >= 0; id--) {
+            Checkpoint.pass();
             Operator operator = operators.get(id);
             boxes.put(id, placement.isFree(id) ? demands.asBoxes(id) : placement.boxes(id));
             List<Integer> inputs = operator.inputs();
@@ -94,6 +96,7 @@ final class Lowering {
     }
 
     private void lower(int id) {
+        Checkpoint.pass();
         tasks.enter(origins.of(id));
         overwritable(id).ifPresent(input -> values[id] = values[input]);
         if (!concerns(id)) {
@@ -105,6 +108,7 @@ final class Lowering {
         int end = chained.stream().mapToInt(box -> box.inner().to()).max().orElse(0);
         Map<Integer, List<Link>> linksByEnd = new HashMap<>();
         for (Box box : chained) {
+            Checkpoint.pass();
             Link link = new Link(box, box.inner().to() == end ? values[id] : tasks.newValue(), pieces(id, box));
             linksByEnd.getOrDefault(box.inner().from(), List.of()).forEach(before -> passOn(id, before, link));
             linksByEnd.computeIfAbsent(box.inner().to(), _ -> new ArrayList<>()).add(link);

@@ -1,5 +1,6 @@
 package dev.weft.planner.schedule;
 
+import dev.weft.algebra.Checkpoint;
 import dev.weft.algebra.Operator;
 import dev.weft.algebra.Shape;
 import dev.weft.algebra.Slot;
@@ -48,11 +49,13 @@ final class Placement {
         }
         this.kinship = new Kinship(operators, writes);
         for (int id = 0; id < operators.size(); id++) {
+            Checkpoint.pass();
             survey(id);
         }
         writes.forEach(write ->
                 homes.find(write.getKey(), shape(write.getValue())).ifPresent(home -> adopt(write.getValue(), home)));
         for (int id = 0; id < operators.size(); id++) {
+            Checkpoint.pass();
             if (!free[id]) {
                 place(id);
             }

@@ -45,7 +45,8 @@ public final class Scheduler {
             Placement placement = new Placement(frame, layout, homes, slots);
             advance(frame, outlets(frame, placement));
         }
-        this.steadySlots = Map.copyOf(slots);
+        // Map.copyOf probes linearly, which takes quadratic time for slots that are numbered in a row.
+        this.steadySlots = new HashMap<>(slots);
         slots.clear();
     }
 

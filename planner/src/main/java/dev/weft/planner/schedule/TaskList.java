@@ -1,5 +1,6 @@
 package dev.weft.planner.schedule;
 
+import dev.weft.algebra.Checkpoint;
 import dev.weft.planner.layout.Tile;
 import dev.weft.tensor.Rect;
 import dev.weft.tensor.Span;
@@ -72,6 +73,7 @@ final class TaskList {
     }
 
     void add(Work work, int node, Pace pace, List<View> reads, View write) {
+        Checkpoint.pass();
         if (wants(node)) {
             tasks.add(new Task(work, node, origin, pace, reads, Optional.of(write)));
         }

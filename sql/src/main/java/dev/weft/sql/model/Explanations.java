@@ -30,10 +30,12 @@ final class Explanations {
 
     private final Training training;
     private final TrainingStatements statements;
+    private final PlanningLimits limits;
 
-    Explanations(Training training, TrainingStatements statements) {
+    Explanations(Training training, TrainingStatements statements, PlanningLimits limits) {
         this.training = training;
         this.statements = statements;
+        this.limits = limits;
     }
 
     List<List<Object>> explain(Statement.Explain explain, Context context) throws InterruptedException {
@@ -46,7 +48,8 @@ final class Explanations {
         }
         Stopwatch planning = Stopwatch.createStarted();
         double flopsPerByte = training.layouts().costs().flopsPerByte();
-        Explanation explanation = plan(model, Math.max(0, Versions.latestNumber(snapshot, model)), order, explain);
+        Explanation explanation = limits.plan(
+                order.user(), () -> plan(model, Math.max(0, Versions.latestNumber(snapshot, model)), order, explain));
         long planningMillis = planning.elapsed().toMillis();
         List<NodeProfile> profiles = explain.analyze() ? run(model, order) : List.of();
         if (explain.json()) {
@@ -81,7 +84,7 @@ final class Explanations {
     }
 
     private List<NodeProfile> run(Model model, Order order) throws InterruptedException {
-        return training.submit(ModelRef.to(model), order) instanceof Training.Accepted(var job)
+        return statements.submit(ModelRef.to(model), order) instanceof Training.Accepted(var job)
                 ? training.profiles(statements.awaitSuccess(job).id())
                 : List.of();
     }

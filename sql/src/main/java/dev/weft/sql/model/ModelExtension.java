@@ -1,6 +1,7 @@
 package dev.weft.sql.model;
 
 import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.sql.access.Access;
 import dev.weft.sql.extension.Command;
 import dev.weft.sql.extension.Extension;
@@ -10,6 +11,7 @@ import dev.weft.sql.model.syntax.Statement;
 import dev.weft.sql.model.tables.JobTables;
 import dev.weft.sql.model.tables.ModelTables;
 import dev.weft.sql.model.tables.Refusals;
+import dev.weft.sql.table.WeftError;
 import dev.weft.store.Store;
 import dev.weft.trainer.feed.Feeds;
 import dev.weft.trainer.job.Training;
@@ -28,6 +30,8 @@ public final class ModelExtension implements Extension {
         public List<List<Object>> run(Context context) throws InterruptedException {
             try {
                 return body.run(context);
+            } catch (CatalogUnavailable e) {
+                throw WeftError.ofCommand(e);
             } catch (RuntimeException e) {
                 throw Refusals.forClient(e);
             }
@@ -44,9 +48,10 @@ public final class ModelExtension implements Extension {
     public ModelExtension(ClusterNode cluster, Store store, Feeds feeds, Training training, Access access) {
         this.guard = new ModelGuard(access);
         this.defining = new DefiningStatements(cluster.catalog(), store, feeds, access);
-        this.training = new TrainingStatements(training);
+        PlanningLimits limits = new PlanningLimits();
+        this.training = new TrainingStatements(training, limits);
         this.schedules = new ScheduleStatements(cluster.catalog(), access);
-        this.explanations = new Explanations(training, this.training);
+        this.explanations = new Explanations(training, this.training, limits);
         this.tables = List.of(new ModelTables(store), new JobTables(cluster.catalog(), store, training, access));
     }
 

@@ -39,8 +39,10 @@ final class TrainingStatements {
     private static final int NODES_MAX = 10_000;
 
     private final Training training;
+    private final PlanningLimits limits;
 
-    TrainingStatements(Training training) {
+    TrainingStatements(Training training, PlanningLimits limits) {
+        this.limits = limits;
         this.training = training;
     }
 
@@ -53,9 +55,11 @@ final class TrainingStatements {
                 });
     }
 
-    private Training.Receipt submit(ModelRef model, Order order) {
+    Training.Receipt submit(ModelRef model, Order order) {
         try {
-            return training.submit(model, order);
+            return limits.plan(order.user(), () -> training.submit(model, order));
+        } catch (PlanningLimits.Exceeded e) {
+            throw e;
         } catch (TrinoException e) {
             // Its position, if it has one, is not in the statement that the user is looking at.
             throw new TrinoException(

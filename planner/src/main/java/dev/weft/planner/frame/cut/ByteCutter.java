@@ -1,5 +1,6 @@
 package dev.weft.planner.frame.cut;
 
+import dev.weft.algebra.Checkpoint;
 import java.util.Arrays;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -72,6 +73,7 @@ public record ByteCutter(int operatorsMax, int iterationsMax) implements Cutter 
         long[] cheapest = new long[size + 1];
         int[] starts = new int[size + 1];
         for (int end = 1; end <= size; end++) {
+            Checkpoint.pass();
             long least = Long.MAX_VALUE;
             long leaving = 0;
             for (int start = end - 1; start >= Math.max(0, end - operatorsMax); start--) {

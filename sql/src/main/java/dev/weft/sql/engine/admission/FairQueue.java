@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
  * A few slots, and a line for them. A free slot goes to the user who holds fewest, and among those to the one who was
  * served longest ago. No user can hold more than half, so one user alone never makes another wait.
  */
-final class FairQueue {
+public final class FairQueue {
     private final int slots;
     private final int waitingMax;
     private final int waitingEachMax;
@@ -24,16 +24,16 @@ final class FairQueue {
 
     private long served;
 
-    record Ticket(String user, CompletableFuture<Void> turn) {}
+    public record Ticket(String user, CompletableFuture<Void> turn) {}
 
-    FairQueue(int slots, int waitingMax, int waitingEachMax) {
+    public FairQueue(int slots, int waitingMax, int waitingEachMax) {
         this.slots = slots;
         this.waitingMax = waitingMax;
         this.waitingEachMax = waitingEachMax;
     }
 
     /** Empty if the line is full, or the user's share of it. */
-    synchronized Optional<Ticket> join(String user) {
+    public synchronized Optional<Ticket> join(String user) {
         if (waiting.size() >= waitingMax || count(waiting, user) >= waitingEachMax) {
             return Optional.empty();
         }
@@ -44,7 +44,7 @@ final class FairQueue {
     }
 
     /** Gives up a slot or a place in the line. */
-    synchronized void leave(Ticket ticket) {
+    public synchronized void leave(Ticket ticket) {
         waiting.remove(ticket);
         running.remove(ticket);
         if (count(waiting, ticket.user()) + count(running, ticket.user()) == 0) {

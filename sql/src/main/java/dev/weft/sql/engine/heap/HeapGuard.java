@@ -81,6 +81,11 @@ public final class HeapGuard {
         check(Appetite.CURRENT.isBound() ? Optional.of(Appetite.CURRENT.get()) : Optional.empty());
     }
 
+    /** For work that belongs to no task, and must stop by itself. */
+    public static boolean isHeapFull() {
+        return Heap.isCrowded() && Heap.liveBytes() > LIVE_BYTES_MAX;
+    }
+
     /** @param caller empty while a statement is being planned, or its pages fetched */
     private void check(Optional<Appetite> caller) {
         caller.ifPresent(Appetite::throwIfStopped);
