@@ -270,7 +270,8 @@ final class Driver implements AutoCloseable {
                 current.footing.recipe().model(),
                 current.observations.seating(),
                 reconsider.trusted(),
-                speedsFor(current.footing.recipe().model()))) {
+                speedsFor(current.footing.recipe().model()),
+                secondsLeft())) {
             handle(new Event.LayoutOutdated("more nodes are up"));
         }
     }
@@ -284,9 +285,10 @@ final class Driver implements AutoCloseable {
         }
         Attempt current = running.get();
         Seating present = current.observations.seating();
-        double secondsLeft = status().millisLeft().orElse(Long.MAX_VALUE) / 1e3;
+
         long started = now();
-        return balancer.propose(present, forecast.get(), layouts.bytesFree(job, present.workers()), secondsLeft, now())
+        return balancer.propose(
+                        present, forecast.get(), layouts.bytesFree(job, present.workers()), secondsLeft(), now())
                 .flatMap(proposal -> {
                     if (!proposal.live()) {
                         replace(current, Optional.of(proposal.seating()), proposal.reason());
@@ -298,6 +300,10 @@ final class Driver implements AutoCloseable {
                     current.observations.retiled(proposal.seating());
                     return Optional.of(proposal.seating().plan());
                 });
+    }
+
+    private double secondsLeft() {
+        return status().millisLeft().orElse(Long.MAX_VALUE) / 1e3;
     }
 
     private synchronized Optional<Attempt> running(RunId run) {

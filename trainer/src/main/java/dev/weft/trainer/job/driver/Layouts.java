@@ -35,6 +35,8 @@ public final class Layouts {
 
     private static final double GAIN_WORTH_A_CHANGE = 1.05;
 
+    private static final double EPOCH_SECONDS = 5;
+    private static final double TIMES_THE_COST = 3;
     private static final double LAGGARD = 0.3;
 
     private record Candidate(Worker worker, Member member, Capacity capacity) {}
@@ -115,14 +117,28 @@ public final class Layouts {
                                 .formatted(up.size())));
     }
 
-    boolean isWorthChanging(Job job, Model model, Seating present, List<Worker> trusted, Map<String, Double> speeds) {
+    boolean isWorthChanging(
+            Job job,
+            Model model,
+            Seating present,
+            List<Worker> trusted,
+            Map<String, Double> speeds,
+            double secondsLeft) {
         int asked = geometryOf(model, job.terms().nodes()).nodes();
         return seat(job, model, withoutLaggards(job, model, trusted, speeds), speeds)
                 .filter(other -> other.workers().size() > present.workers().size())
                 .filter(other -> asked > 0
                         || other.plan().seconds() * GAIN_WORTH_A_CHANGE
-                                < present.plan().seconds())
+                                < present.plan().seconds()
+                        || paysBack(present, other.workers().size(), secondsLeft))
                 .isPresent();
+    }
+
+    /** One node in hundreds is lost in the error of a plan's price, but over a night it is worth a new epoch. */
+    private static boolean paysBack(Seating present, int nodes, double secondsLeft) {
+        double gain = 1 - (double) present.workers().size() / nodes;
+        return gain * secondsLeft
+                > TIMES_THE_COST * (EPOCH_SECONDS + present.plan().seconds());
     }
 
     /** What each of a job's nodes can spare for it now, in the order of their places. */

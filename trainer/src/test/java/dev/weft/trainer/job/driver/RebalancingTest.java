@@ -117,6 +117,19 @@ final class RebalancingTest {
     }
 
     @Test
+    void oneMoreNodeAmongManyIsTakenBackOnlyByALongJob() {
+        IntStream.range(0, 34).forEach(_ -> offer(cluster.addNode(), AMPLE_BYTES));
+        nodes.forEach(node -> offer(node, AMPLE_BYTES));
+        List<Worker> all = layouts.workers();
+        Seating present = layouts.seat(JOB, MODEL, all.subList(1, all.size()), List.of(), Map.of());
+
+        assertThat(layouts.isWorthChanging(JOB, MODEL, present, all, Map.of(), 60))
+                .isFalse();
+        assertThat(layouts.isWorthChanging(JOB, MODEL, present, all, Map.of(), HOUR))
+                .isTrue();
+    }
+
+    @Test
     void aBurstMakesNoLaggard() {
         Run run = new Run();
         run.iterate(3, 1);
