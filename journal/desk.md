@@ -1,7 +1,6 @@
 # Speed on one machine
 
-The aim was to match PyTorch DDP's steady rate with our whole statement. We about do on an AVX-512 Xeon, and are 10 to 33% short on an AVX2
-EPYC. All runs are in [docs/benchmarks.md](../docs/benchmarks.md).
+The aim is to match PyTorch DDP's steady rate with our whole statement. All runs are in [docs/benchmarks.md](../docs/benchmarks.md).
 
 **The baseline** is the tag `baseline`, c2c5b87. Its generator was not registered, so edbdd82 stands in: **1,088 samples a second**
 (1,070 to 1,138; 39% of peak) on the EPYC, against 1,483 (1,404 to 1,500) for ea40592 running beside it.
@@ -36,5 +35,51 @@ its pace promises. We found this by reading, and did not time it apart.
 **What did nothing.** Blocks of 32 instead of 128 gave 1,240 samples a second against 1,238, and micro-batches of 128 gave 1,215.
 Running three variants at once is no way to measure: with 24 cores busy, products fell to 54 GFLOP/s.
 
-**What is left.** Nodes wait 8 to 18% of an iteration, mostly for whichever core is slow just then. Rebalancing cannot follow that,
+**What was left.** Nodes waited 8 to 18% of an iteration, mostly for whichever core is slow just then. Rebalancing cannot follow that,
 and once froze a passing slowness into the layout (run EPYC 2). The first sampling takes 5 to 9 s. The gateways lose up to 7% more than the workers.
+
+## Is the waiting ours?
+
+Nodes wait for 5% of an iteration when the host is quiet, and for 15 to 20% when it is not. We took each iteration's busiest node from the trace.
+Its busy time was 0.99 to 1.02 of the iteration in all 11 runs, on both machines. So the pipeline has no bubble at batch 4,096: an
+iteration takes what its slowest core takes, and only less work helps. That went into the [kernels](matrix-kernels.md#the-second-pass).
+
+- We guessed that the host places a virtual core worse when it has slept. Keeping the cores awake gave 2,166, 2,043 and 2,077 samples a second, in turn
+  with 2,396, 1,796 and 2,112: no.
+- We feared that shifting shares chases this noise. Two clusters side by side, one with it and one without, swapped every 50 s, gave ratios
+  of 1.05, 1.00, 0.97 and 0.95. It neither helps nor clearly hurts here.
+- Sending plain values took as long as leaving out the zeros, and displaced more.
+- Wider pieces mean fewer messages. By the cost model, 2,048 columns instead of 1,024 give `rack` 2%, `quarter` nothing, and cost `full` 3%. We left it.
+
+When the host is quiet, the gateway that drives the job sets the pace. In a run's first minutes its compilers take 4 to 7% of its core, and other threads
+about 5%, against 1 to 2% and 2% on a worker.
+
+## A small batch
+
+Gradients waited for groups of 512 rows. At batch 512 that is the whole batch, so the first node could not begin its gradient until
+everything was back, and all others waited for it. The cost model had counted that gradient as filling the wait. It now leaves out the
+last group's, and tries groups of half the size. The share of an iteration that went to products, on the Xeon, in three rounds:
+
+| Layout | Micro-batch | Group | | | |
+|---|--:|--:|--:|--:|--:|
+| Pipeline, as it was | 64 | 512 | 47% | 41% | 47% |
+| **Pipeline** | 64 | 256 | 52% | 53% | 53% |
+| Four stages of two nodes | 64 | 256 | 52% | 55% | 54% |
+| Two stages of four nodes | 64 | 256 | 48% | 54% | 52% |
+| Grid | 128 | 256 | 47% | 48% | 42% |
+
+Stages of several nodes gained too little for a new kind of layout. On the EPYC, in single runs, groups of 512, 256 and 128 gave 1,486, 1,531 and 1,412 samples
+a second. Micro-batches of 32 and 16 are bound by memory: products fell from 105 to 72 and 51 GFLOP/s.
+
+Our first version of that price added the last group to the allowance for queueing, and moved `desk` to micro-batches of 128 to avoid a bubble that
+the trace says it does not have. The two are now priced apart.
+
+## What a commit costs
+
+Two runs differ by far more than 3%, so we measured in two ways that do not compare runs' speeds. Within one job, `--commit-every` now compares the iterations just
+after each commit with those before and after them. And the processor time of all threads but training's and the compilers' does not depend on who waits for whom.
+Both gave about 1.2%, so saving stays as it is. The figures are in [the benchmarks](../docs/benchmarks.md#commits).
+
+## The trace
+
+It has still not been opened in Perfetto. We tried to install Perfetto's trace processor, and had no source for it. Our own scripts read the file as JSON.
