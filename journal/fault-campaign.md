@@ -1,8 +1,8 @@
 # The fault campaign
 
-`weft faults` ([guarantees](../docs/guarantees.md)) has judged 517 faults on real processes: 421 on one machine and 96 in two
+`weft faults` ([guarantees](../docs/guarantees.md)) first judged 517 faults on real processes: 421 on one machine and 96 in two
 runs on 13 real ones. No data was lost, no bit differed, no version went backwards and no minority committed. It
-found one wrong answer and one unexplained stall.
+found one wrong answer and one unexplained stall. It was then [extended](#the-second-extension), and run again.
 
 ## Design
 
@@ -45,15 +45,15 @@ rule on minorities barely judges.
    Fixed by admitting statements last. No run since has shown it.
 2. **A job that crawled gave no reason.** On real machines iterations took over 30 s while `system.jobs` said `running`. Jobs now
    leave far slower nodes out and say why they crawl. A second run on real machines did not show it.
-3. **A clock that is far off stalls SQL** (not fixed). Trino's nodes authenticate each other with tokens that expire. The node
-   still counts as up, so statements with a task there wait until its clock is back: 14 and 24 s here. A gateway whose clock
-   jumps forward also drops running statements as abandoned. No answer was wrong.
-4. **One broken link stalls reads** while it lasts (not fixed): 13 s twice. Probably because both ends still look well to a
-   third gateway, which keeps planning exchanges between them.
+3. **A clock that was far off stalled SQL**, for 14 and 24 s: Trino's nodes authenticate each other with tokens that expire.
+4. **One broken link stalled reads** while it lasted: 13 s twice.
+
+The last two were mended by [running tasks over our own links](tasks-without-http.md). A gateway whose own clock jumps forward
+still drops running statements as abandoned.
 
 ## Planted bugs
 
-`faults/planted/run` catches all five. Two were missed at first, and both misses were the faults' doing, not the rules'.
+`faults/planted/run` catches one for each of the five promises. Two were missed at first, and both misses were the faults' doing, not the rules'.
 
 | Bug | Caught by | |
 |---|---|---|
@@ -120,7 +120,7 @@ The long waits follow restarts, on a machine where a node took a minute or more 
 26 passed between the storm's end and its joining; we did not find out why. No fault on one node came alone,
 so these runs say nothing about the targets for speed.
 
-No rule checks that a write whose error says "nothing was changed" really changed nothing. We looked in 14 records by hand: none
+No rule then checked that a write whose error says "nothing was changed" really changed nothing. We looked in 14 records by hand: none
 of 68 such `INSERT`s was ever read.
 
 ### A false alarm about a minority
@@ -160,11 +160,62 @@ The rationing of SQL and the handling of a lost manifest changed after that buil
 failing-disk 1, flipped-catalog 1, flipped-files 1, full-disk 1, kill-gateway 1, kill-leader 1, one-way 2, packet-loss 1, pause 2,
 pause-long 1, power-loss 1, power-loss-all 2, slow-node 1.
 
+## The second extension
+
+A third reader, who had written neither the system nor the checker, listed the promises once more and added six rules, four kinds of
+fault, backups and exports. [Guarantees](../docs/guarantees.md#what-the-other-documents-promise) has the list.
+
+- **Marks.** Writers add numbers to the end of one row with `MERGE`, so each lookup shows the whole order of the updates. A counter
+  would let a doubled update hide behind one whose outcome is unknown. Crowds send the very same lookup meanwhile.
+- **A nightly model** is trained by a schedule, 27 iterations at a time, is stopped now and then, and must end like one that was
+  trained in a single run. It needs a source of its own, since an append rightly starts the count of checks afresh.
+- **A backup is a read.** What a restore shows goes into the record with the backup's start and end, so it needs no rule of its own.
+- **A recovery that loses changes.** What was confirmed while the surviving gateway was down counts as unanswered, and all else binds.
+
+Each seed ran once, on one machine with a load average of 15 to 130, while the system was being changed.
+
+| Commit | Seed | What was special | Statements | Faults | Outcome |
+|---|---|---|--:|--:|---|
+| 5096d4a | 410001 | The old eleven rules | 3,798 | 63 | All kept |
+| 5096d4a | 410002 | Recoveries, drains, backups | 4,855 | 13 | `FAILURES_SAY_RETRY` broken 147 times |
+| 26a566c | 410003 | Backups | 13,166 | 47 | The same, 109 times |
+| fbf7196 | 410004 | Short of memory | 4,611 | 27 | All kept |
+| 8411bf8 | 410005 | Spills 99 MB an iteration | 3,781 | 17 | All kept |
+| 8411bf8 | 410006 | Backups | 12,165 | 39 | All kept |
+| 9596a17 | 410007 | Backups, third copies every second, and jobs long enough to shift their shares | 12,604 | 40 | All kept |
+| 2d52bcd | 410008 | A sampled source of 2.5 million rows | 6,700 | 32 | All kept |
+| a0b1420 | 410009 | Backups | 5,811 | 27 | All kept |
+
+The broken rule was the system's fault: a starting gateway said only "still initializing". The records also showed no advice in
+"cannot be reached now", a bare HTTP 500 for exports and backups at a starting gateway, and `system.nodes` taking 54 s to fail without a
+majority. All four were mended in 0ec489b. Seed 410009 reports 68 s without a commit during one long pause, but that is the checker's doing: the
+job ended 6 s into the pause, and the client that starts the next was waiting on the paused gateway.
+
+All eight planted bugs are caught. Our first one for early stopping was missed, because it forgot only setbacks that this model never has at the end of a
+run, and so changed nothing. Two older patches no longer fitted the code, and one of them was applied in the wrong place. `UPDATES_IN_ORDER` and `LOOKUPS_FRESH` have
+failed only on doctored records.
+
+### The operations tests
+
+We broke the code under each test, to see whether it noticed.
+
+| Broken | Test | |
+|---|---|---|
+| A drained node leaves before its files have | `DurabilityTest` | Failed |
+| A recovery begins no new lineage | `RecoveryTest` | All five cases failed |
+| A folder's format, and a peer's, are not checked | `StartingTest` | Both cases failed |
+| A backup does not keep its files from being collected | `BackupTest` | **Passed.** `UpkeepTest` has a new case, which fails |
+
+Nothing tested that a restore brings back users and grants, or that a drain waits for a lost file. Both are tested now, and held.
+`BackupTest`'s check of "one moment" is weak: two snapshots taken in quick succession would mostly pass it. No test signs in with a restored password.
+
+We upgraded four nodes from 5096d4a to ad96468 by hand. A new node beside old ones refused to start, and named both protocols. With all nodes restarted,
+tables, weights, predictions and a schedule were unchanged, a job that had been running went on to the right bits, and so did a model from the old release's backup.
+
 ## Not covered
 
-- `kill-all` was drawn once, and a pause of over a minute three times.
 - The promises that [other tests cover](../docs/guarantees.md#what-weft-faults-does-not-check).
-- Losing both copies, draining, `weft recover`, five or dedicated gateways, encryption and passwords.
-- `UPDATE`, `DELETE`, `STOP TRAINING`, and several jobs at once.
+- Losing both copies, five or dedicated gateways, encryption and passwords.
+- `UPDATE`, `DELETE`, recomputed activations, and queries that fill the heap.
 - A single failed sync: `failing-disk` fails every call. Logs are kept off the disk that fills.
 - Faults are timed at random, not aimed at each stage of a commit.
