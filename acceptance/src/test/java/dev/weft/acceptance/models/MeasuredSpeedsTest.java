@@ -5,13 +5,13 @@ import static dev.weft.acceptance.models.Models.number;
 import static dev.weft.acceptance.models.Models.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Optional;
 import dev.weft.harness.Await;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.LocalNode;
 import dev.weft.harness.Sql;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -52,12 +52,18 @@ final class MeasuredSpeedsTest {
         sql.run("TRAIN MODEL shifted FOR 1000000 ITERATIONS WITH (wait = false)");
         awaitJob(sql, "shifted", "under way", job -> job.get("iteration") != null && number(job, "iteration") > 0);
 
-        long from = Await.value("new shares", Await.PATIENCE, () -> {
-            stutter(cluster.node(2));
-            return SHIFT.matcher(cluster.node(0).log())
-                    .results()
-                    .map(shift -> Long.parseLong(shift.group(1)))
-                    .findFirst(); }, Optional::isPresent).orElseThrow();
+        long from = Await.value(
+                        "new shares",
+                        Await.PATIENCE,
+                        () -> {
+                            stutter(cluster.node(2));
+                            return SHIFT.matcher(cluster.node(0).log())
+                                    .results()
+                                    .map(shift -> Long.parseLong(shift.group(1)))
+                                    .findFirst();
+                        },
+                        Optional::isPresent)
+                .orElseThrow();
         awaitJob(sql, "shifted", "past the shift", job -> number(job, "iteration") > from + ITERATIONS_IN_A_FRAME);
         long version = number(row(sql, "STOP TRAINING shifted"), "version");
 

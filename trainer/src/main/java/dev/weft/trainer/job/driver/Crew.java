@@ -70,10 +70,15 @@ final class Crew implements AutoCloseable {
             for (Peer node : assignment.nodes()) {
                 Route route = new Route(new Mailbox<>(), new ConcurrentLinkedQueue<>());
                 routes.add(route);
-                threads.add(Thread.ofVirtual().name("courier-" + assignment.run()).start(untilClosed(() -> deliver(node, route))));
+                threads.add(Thread.ofVirtual()
+                        .name("courier-" + assignment.run())
+                        .start(untilClosed(() -> deliver(node, route))));
             }
             // Planning would keep a small gateway's only carrier from the heartbeats.
-            threads.add(Thread.ofPlatform().daemon().name("permits-" + assignment.run()).start(untilClosed(() -> issuePermits(routes))));
+            threads.add(Thread.ofPlatform()
+                    .daemon()
+                    .name("permits-" + assignment.run())
+                    .start(untilClosed(() -> issuePermits(routes))));
         }
     }
 
@@ -133,10 +138,15 @@ final class Crew implements AutoCloseable {
         }
     }
 
-private static Runnable untilClosed(Errand errand) {
-return () -> { try { errand.run(); } catch (InterruptedException _) {
-// The epoch is closed.
-} }; }
+    private static Runnable untilClosed(Errand errand) {
+        return () -> {
+            try {
+                errand.run();
+            } catch (InterruptedException _) {
+                // The epoch is closed.
+            }
+        };
+    }
 
     /** Never blocks. */
     @Override

@@ -51,10 +51,6 @@ public final class Jdk {
         return startVirtualThread(body);
     }
 
-    public static Thread start(Thread.Builder unused, Runnable body) {
-        return startVirtualThread(body);
-    }
-
     public static Thread start(Thread.Builder.OfPlatform unused, Runnable body) {
         return startVirtualThread(body);
     }
