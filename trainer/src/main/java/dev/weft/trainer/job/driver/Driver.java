@@ -28,8 +28,10 @@ import dev.weft.trainer.job.steering.Worker;
 import dev.weft.trainer.model.Model;
 import dev.weft.trainer.model.ModelException;
 import dev.weft.trainer.score.Validator;
+import dev.weft.trainer.version.Recipe;
 import dev.weft.trainer.version.Trend;
 import dev.weft.trainer.version.Version;
+import dev.weft.trainer.version.Versions;
 import io.airlift.log.Logger;
 import java.time.Duration;
 import java.time.Instant;
@@ -181,7 +183,7 @@ final class Driver implements AutoCloseable {
                 .filter(Job::isActive)
                 .orElseThrow(() -> new ClusterException("The job has ended"));
         cluster.membership().probeMajority(snapshot);
-        Footing footing = Footing.find(snapshot, recorded.recipe().orElseThrow(), store);
+        Footing footing = footing(snapshot, recorded.recipe().orElseThrow());
         Optional<Trend> trend = footing.trend(snapshot);
         if (trend.filter(Trend::stopped).isPresent()) {
             return new Event.Converged();
@@ -225,6 +227,22 @@ final class Driver implements AutoCloseable {
                 seating.stateBytesPerNode(),
                 seating.iterationMillis(),
                 model.program().step(model.program().steadyFrom()).result().isPresent()));
+    }
+
+    /**
+     * Nothing pins the snapshot, and until our epoch is open an earlier one may still commit. The versions that it replaces
+     * are then collected, which must not be taken for their loss.
+     */
+    private Footing footing(Snapshot snapshot, Recipe recipe) {
+        try {
+            return Footing.find(snapshot, recipe, store);
+        } catch (ModelException loss) {
+            Model model = recipe.model();
+            if (Versions.all(cluster.catalog().snapshot(), model).equals(Versions.all(snapshot, model))) {
+                throw loss;
+            }
+            throw new ClusterException("The model's versions changed while an epoch was being opened");
+        }
     }
 
     /**
