@@ -84,7 +84,7 @@ Eight cores at once, at 7c5fead, in GFLOP/s over all calls. OpenBLAS is 0.3.21, 
   In the slowest tenth, OpenBLAS is still 3 to 15% ahead on the Milan.
 - **A tile of four rows** finishes 64, 128 and 256 rows. Two rows have too few chains to keep the multipliers busy.
 - **Reading ahead** gave the Milan 4 to 7% at 64 and 128 rows once it was only two reads in four steps. On four Zen 5 machines, against the
-  same kernel without, it gave +3 to +5% at 256 rows, -1 to +7% on gradients, -4 to +3% at 128 rows and -1 to -8% at 64. There it is used from 192 rows.
+  same kernel without, it gave +3 to +4% at 256 rows, -1 to +7% on gradients, -4 to +3% at 128 rows and -1 to -8% at 64. There it is used from 192 rows.
 - **Transposing in registers,** by a generated kernel, is 1.2 to 1.6 times as fast as through L1, and at least 1.1 times with AVX2.
   **Reading a right operand along its rows,** eight at a time, is 1.3 times as fast as down each panel, and twice with AVX2. Packing fell from 0.065 to 0.046 s of
   a `desk` iteration.
