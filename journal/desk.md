@@ -1,6 +1,7 @@
 # Speed on one machine
 
-The aim is to match PyTorch DDP's steady rate with our whole statement. All runs are in [docs/benchmarks.md](../docs/benchmarks.md).
+The aim is to match PyTorch DDP's steady rate with our whole statement. We about do on an AVX-512 Xeon, and are 6 to 16% short on an AVX2
+EPYC, at 1.54 times the baseline. All runs are in [docs/benchmarks.md](../docs/benchmarks.md).
 
 **The baseline** is the tag `baseline`, c2c5b87. Its generator was not registered, so edbdd82 stands in: **1,088 samples a second**
 (1,070 to 1,138; 39% of peak) on the EPYC, against 1,483 (1,404 to 1,500) for ea40592 running beside it.
@@ -68,6 +69,7 @@ last group's, and tries groups of half the size. The share of an iteration that 
 | Two stages of four nodes | 64 | 256 | 48% | 54% | 52% |
 | Grid | 128 | 256 | 47% | 48% | 42% |
 
+Two later runs with the planner's own choice had only 48 and 46%, with nothing to compare them with at that hour. So the gain may be smaller than this.
 Stages of several nodes gained too little for a new kind of layout. On the EPYC, in single runs, groups of 512, 256 and 128 gave 1,486, 1,531 and 1,412 samples
 a second. Micro-batches of 32 and 16 are bound by memory: products fell from 105 to 72 and 51 GFLOP/s.
 
