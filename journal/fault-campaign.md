@@ -2,7 +2,7 @@
 
 `weft faults` ([guarantees](../docs/guarantees.md)) first judged 517 faults on real processes: 421 on one machine and 96 in two
 runs on 13 real ones. No data was lost, no bit differed, no version went backwards and no minority committed. It
-found one wrong answer and one unexplained stall. It was then [extended](#the-second-extension), and run again.
+found one wrong answer and one unexplained stall. It was then [extended](#the-second-extension), and run again on [the final code](#the-check-of-the-final-code).
 
 ## Design
 
@@ -211,6 +211,45 @@ Nothing tested that a restore brings back users and grants, or that a drain wait
 
 We upgraded four nodes from 5096d4a to ad96468 by hand. A new node beside old ones refused to start, and named both protocols. With all nodes restarted,
 tables, weights, predictions and a schedule were unchanged, a job that had been running went on to the right bits, and so did a model from the old release's backup.
+
+## The check of the final code
+
+Each seed was new and ran once, with `--backups`. The local runs had seven nodes on 12 busy cores. The real machines were 13 of two cores
+and a client, with `--server ... --width 512 --iterations 200`, and their fault logs hold the times at which each fault really took hold and ended.
+9540b5a differs from d71ed1c only by the fix below.
+
+| Commit | Where | Seed | Statements | Faults | Outcome |
+|---|---|---|--:|---|---|
+| d71ed1c | One machine | 720101 | 11,279 | 46, of 21 kinds | All 17 rules kept |
+| d71ed1c | 13 machines | 720102 | 6,431 | 26: 4 kills, 6 pauses, 6 power losses, 8 partitions, 2 wiped disks | 16 kept; **`RECOVERS` broken once** |
+| 9540b5a | One machine, third copies every second | 720103 | 9,305 | 54, of 21 kinds | All 17 kept |
+| 9540b5a | 13 machines | 720104 | 4,478 | 19: 3 kills, 4 pauses, 4 power losses, 6 partitions, 2 wiped disks | All 17 kept |
+
+In each run on real machines one power loss took all 13 at once. Five partitions in all left no majority, for 28 to 30 s each.
+
+**The broken rule is not mended.** An export was sent just as its gateway lost power, and had no answer after 180 s. A machine without power closes no
+connection, and the checker's HTTP client has no timeout for reading, so it waited on a process that no longer existed. That is a flaw of the checker, which was
+left as it is: the later run passed only because it did not meet the case. By reading, `weft export` would wait in the same way, and `weft backup` for up to 30 minutes.
+
+| Seconds, at 9540b5a on 13 machines: median / worst | Times | Commit | Read |
+|---|---|---|---|
+| Kill | 3 | 5.3 / 6.3 | 3.0 / 3.1 |
+| Power loss | 3 | 6.5 / 11.6 | 3.1 / 8.4 |
+| Wiped disk | 2 | worst 9.4 | worst 3.0 |
+| Pause | 4 | 6.7 / 16.1 | **11.6 / 15.0** |
+| One-way | 1 | 16.7 | 5.4 |
+| Partition, from its end | 5 | 2.5 / 3.9 | 2.1 / 2.9 |
+| Power loss everywhere, from its end | 1 | 29.6 | 28.1 |
+
+Reads still miss their 10 s during pauses: in two of these four, and in one of six at d71ed1c (14.7 s). We did not isolate the cause. On one machine
+a killed leader once cost 16.8 s without a commit.
+
+### The simulation found a bug
+
+At d71ed1c, seed 601064 of the [simulation](simulation.md) failed, alone among 600,000 to 604,999: **a job failed, naming a lost version, though nothing was lost.** A new leader
+read the catalog, and spent three seconds on its majority. Meanwhile the deposed leader's epoch, which nothing had fenced yet, committed again, and the version before was
+collected. The new leader then looked for that version's files. It now believes a loss only if the model's versions are still the ones that it read. The same schedule then finishes, and **seeds 600,000 to
+609,999 all pass at 9540b5a**, with 835,785 commits. A seed holds for one build only, and no other test pins this case.
 
 ## Not covered
 
