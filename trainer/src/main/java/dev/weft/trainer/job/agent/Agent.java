@@ -85,7 +85,7 @@ final class Agent implements Host, AutoCloseable {
                 lastKept = version;
             }
         });
-        permit.changes().forEach(change -> run.retile(change.retiling()));
+        permit.changes().forEach(change -> run.retile(change.unpack()));
         permit.grant().spools().forEach(batches::add);
         permitted = permit.grant().upTo();
         run.allow(permit.grant().upTo(), permit.grant().keep());

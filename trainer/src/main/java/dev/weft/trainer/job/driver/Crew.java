@@ -1,5 +1,6 @@
 package dev.weft.trainer.job.driver;
 
+import dev.weft.cluster.base.Json;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.rpc.Endpoint;
 import dev.weft.cluster.rpc.Peer;
@@ -101,7 +102,7 @@ final class Crew implements AutoCloseable {
     }
 
     private static void announce(long from, Plan plan, List<Route> routes) {
-        Retiling retiling = new Retiling(from, plan.layout());
+        byte[] retiling = Json.pack(new Retiling(from, plan.layout()));
         for (int place = 0; place < routes.size(); place++) {
             routes.get(place)
                     .changes

@@ -1,5 +1,6 @@
 package dev.weft.trainer.job.protocol;
 
+import dev.weft.cluster.base.Json;
 import dev.weft.store.Lease;
 import dev.weft.trainer.exec.Retiling;
 import java.util.List;
@@ -11,6 +12,10 @@ import java.util.Map;
  * @param changes those that the node has not acknowledged yet
  */
 public record Permit(RunId run, Grant grant, Map<Long, Lease> leases, List<Change> changes) {
-    /** @param memoryBytes what the planner expects this node to need from then on */
-    public record Change(Retiling retiling, long memoryBytes) {}
+    /**
+ * @param packed a retiling. Like an assignment, it names every node and goes to every node, so it is encoded only once
+ * @param memoryBytes what the planner expects this node to need from then on
+ */
+public record Change(byte[] packed, long memoryBytes) {
+public Retiling unpack() { return Json.unpack(packed, Retiling.class); } }
 }
