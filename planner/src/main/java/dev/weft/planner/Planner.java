@@ -68,7 +68,7 @@ public final class Planner {
 
     /** What a layout would cost that gives up nothing for the sake of memory. */
     public static Plan price(Program program, Layout layout, List<Machine> machines, Costs costs) {
-        int batchRows = Workload.of(program.step(program.steadyFrom())).batchRows();
+        int batchRows = Workload.of(program).batchRows();
         return new Pricing(layout, Pricing.Means.NONE, steadyIteration(program), batchRows, machines, costs)
                 .at(layout.microBatch());
     }
@@ -103,7 +103,7 @@ public final class Planner {
     private static Arrangements arrangements(
             Program program, Geometry geometry, List<Machine> machines, Optional<Lineup> previous) {
         refuseAbsurdSizes(program, machines);
-        return Arrangements.of(Workload.of(program.step(program.steadyFrom())), geometry, machines, previous);
+        return Arrangements.of(Workload.of(program), geometry, machines, previous);
     }
 
     /** The frames of a run. A window lets rows through a whole iteration, so then no iteration is cut. */

@@ -102,7 +102,7 @@ public record Explanation(
         }
         scheduleAllNodes(plan.layout(), program, steady, firstIteration, shapes);
         double peak = machines.stream().mapToDouble(Machine::totalFlops).sum();
-        Workload workload = Workload.of(program.step(program.steadyFrom()));
+        Workload workload = Workload.of(program);
         return new Explanation(
                 plan,
                 workload,

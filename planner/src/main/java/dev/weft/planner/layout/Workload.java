@@ -1,6 +1,7 @@
 package dev.weft.planner.layout;
 
 import dev.weft.algebra.Operator;
+import dev.weft.algebra.Program;
 import dev.weft.algebra.Shape;
 import dev.weft.algebra.Slot;
 import dev.weft.algebra.Step;
@@ -26,6 +27,11 @@ public record Workload(List<Load> heavy, double flops, long stateBytes, int batc
     private static final double LIGHT_SHARE_OF_HEAVIEST = 1.0 / 8;
 
     public record Load(Slot slot, Shape shape, double flops) {}
+
+    /** Of a typical iteration. */
+    public static Workload of(Program program) {
+        return of(program.step(program.steadyFrom()));
+    }
 
     public static Workload of(Step step) {
         List<Operator> operators = step.operators();

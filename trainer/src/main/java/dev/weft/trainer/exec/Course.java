@@ -3,7 +3,6 @@ package dev.weft.trainer.exec;
 import dev.weft.planner.Planner;
 import dev.weft.planner.frame.Frame;
 import dev.weft.planner.frame.Frames;
-import dev.weft.planner.frame.cut.ByteCutter;
 import dev.weft.planner.layout.Layout;
 import dev.weft.planner.layout.Workload;
 import dev.weft.planner.schedule.Schedule;
@@ -18,7 +17,7 @@ import java.util.Optional;
  * the shares keep changing, and grow to their full length once the nodes' speeds have settled.
  */
 final class Course {
-    /** Seconds of arithmetic, on one core. */
+    /** As much as keeps one core busy for a few seconds. */
     private static final double LONG_ITERATION_FLOPS_PER_NODE = 3e11;
 
     private static final int ITERATIONS_TO_SETTLE = 8;
@@ -40,8 +39,7 @@ final class Course {
         this.frames = Planner.frames(spec.program(), iteration, spec.layout());
         this.layout = spec.layout();
         this.scheduler = newScheduler();
-        double flops =
-                Workload.of(spec.program().step(spec.program().steadyFrom())).flops();
+        double flops = Workload.of(spec.program()).flops();
         this.longIterations = flops / layout.nodeCount() > LONG_ITERATION_FLOPS_PER_NODE;
     }
 
@@ -72,7 +70,7 @@ final class Course {
 
     Schedule next() {
         boolean unsettled = longIterations && iteration - retiledAt < ITERATIONS_TO_SETTLE;
-        Schedule schedule = scheduler.next(frames.next(unsettled ? 1 : ByteCutter.DEFAULT.iterationsMax()));
+        Schedule schedule = scheduler.next(unsettled ? frames.next(1) : frames.next());
         iteration += schedule.frame().completes();
         return schedule;
     }

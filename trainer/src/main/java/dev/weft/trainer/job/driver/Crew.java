@@ -1,7 +1,7 @@
 package dev.weft.trainer.job.driver;
 
-import dev.weft.cluster.base.Json;
 import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.Json;
 import dev.weft.cluster.rpc.Endpoint;
 import dev.weft.cluster.rpc.Peer;
 import dev.weft.cluster.rpc.RemoteFailure;

@@ -73,7 +73,7 @@ final class Driver implements AutoCloseable {
     private final ExecutorService errands = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("job-driver").factory());
 
-    private Optional<Attempt> latest = Optional.empty();
+    private volatile Optional<Observations> latest = Optional.empty();
     private Optional<Seating> rebalanced = Optional.empty();
     private volatile int evictions;
     private Attempt outdated;
@@ -127,11 +127,7 @@ final class Driver implements AutoCloseable {
     }
 
     List<NodeProfile> profiles() {
-        return latestObservations().map(Observations::steady).orElse(List.of());
-    }
-
-    private synchronized Optional<Observations> latestObservations() {
-        return latest.map(Attempt::observations);
+        return latest.map(Observations::steady).orElse(List.of());
     }
 
     private void carryOut(Command command) {
@@ -209,7 +205,7 @@ final class Driver implements AutoCloseable {
         synchronized (this) {
             epoch = run.epoch();
             attempt = new Attempt(run, footing, observations, leases, crew, committer);
-            latest = Optional.of(attempt);
+            latest = Optional.of(observations);
         }
         LOG.info(
                 "Job %d of model '%s' opens epoch %d from version %d, as a %s layout; nodes: %d",
@@ -360,7 +356,7 @@ final class Driver implements AutoCloseable {
     }
 
     private static double iterationFlops(Model model) {
-        return Workload.of(model.program().step(model.program().steadyFrom())).flops();
+        return Workload.of(model.program()).flops();
     }
 
     private synchronized Optional<Seating> takeRebalanced(List<Worker> trusted) {
@@ -372,8 +368,7 @@ final class Driver implements AutoCloseable {
 
     private void calibrate() {
         try {
-            latestObservations()
-                    .flatMap(seen -> Calibration.learn(
+            latest.flatMap(seen -> Calibration.learn(
                             cluster.catalog().latest(), seen.seating().costs(), seen.steady()))
                     .ifPresent(cluster.catalog()::commit);
         } catch (ClusterException e) {

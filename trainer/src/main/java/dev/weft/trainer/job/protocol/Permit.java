@@ -13,9 +13,12 @@ import java.util.Map;
  */
 public record Permit(RunId run, Grant grant, Map<Long, Lease> leases, List<Change> changes) {
     /**
- * @param packed a retiling. Like an assignment, it names every node and goes to every node, so it is encoded only once
- * @param memoryBytes what the planner expects this node to need from then on
- */
-public record Change(byte[] packed, long memoryBytes) {
-public Retiling unpack() { return Json.unpack(packed, Retiling.class); } }
+     * @param packed a retiling. Like an assignment, it names every node and goes to every node, so it is encoded only once
+     * @param memoryBytes what the planner expects this node to need from then on
+     */
+    public record Change(byte[] packed, long memoryBytes) {
+        public Retiling unpack() {
+            return Json.unpack(packed, Retiling.class);
+        }
+    }
 }
