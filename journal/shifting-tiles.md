@@ -71,6 +71,12 @@ Too much is bad again, because gradients, which fill the gaps, exist only once e
 over more or less of the iteration, decoding messages later, and wider pieces each gained 1% or less, or lost. We did not
 measure this rule alone on real machines, only [everything together](../docs/real-machines.md).
 
+## Not known
+
+Each change sends the whole layout to every node, so a gateway's bytes for it grow with the square of the cluster. The runs on real machines
+sent it as plain JSON, encoded for each node; it is now compressed once, like an assignment. The [simulation of 1,000 nodes](simulation.md) has
+no speeds, and so no shifts: its figures for a gateway leave them out.
+
 ## Wrong guesses
 
 - That good luck should be distrusted. It was right when shares had to last ten minutes, and cost 3% once they lasted ten seconds.
