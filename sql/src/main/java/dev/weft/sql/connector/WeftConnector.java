@@ -4,6 +4,14 @@ import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.membership.Member;
 import dev.weft.sql.access.Access;
 import dev.weft.sql.access.TableGuard;
+import dev.weft.sql.connector.metadata.TableDefinitions;
+import dev.weft.sql.connector.metadata.WeftMetadata;
+import dev.weft.sql.connector.read.Scans;
+import dev.weft.sql.connector.scope.Directory;
+import dev.weft.sql.connector.scope.Listings;
+import dev.weft.sql.connector.scope.Scopes;
+import dev.weft.sql.connector.write.Routing;
+import dev.weft.sql.connector.write.Sinks;
 import dev.weft.sql.extension.TableFunction;
 import dev.weft.sql.extension.TableProvider;
 import dev.weft.sql.table.Committer;
@@ -49,14 +57,11 @@ public final class WeftConnector implements Connector {
 
     private final ExecutorService executor = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("tables-", 0).factory());
-    private final Scopes scopes;
-    private final List<TableProvider> providers;
-    private final List<TableFunction> functions;
+    private final Directory directory;
     private final Set<Procedure> procedures;
     private final TableDefinitions definitions;
     private final Manifests manifests;
     private final Committer committer;
-    private final Listings listings;
     private final Scans scans;
     private final Sinks sinks;
     private final Access access;
@@ -73,38 +78,40 @@ public final class WeftConnector implements Connector {
             Function<Member, HostAddress> hosts) {
         this.access = access;
         long heapBytes = Runtime.getRuntime().maxMemory();
-        this.scopes = scopes;
-        this.providers = List.copyOf(providers);
-        this.functions = List.copyOf(functions);
         this.procedures = Set.copyOf(procedures);
         this.definitions = new TableDefinitions(types);
         this.manifests = new Manifests(store, heapBytes / 16);
         this.committer = new Committer(node.catalog(), store, manifests);
-        this.listings = new Listings(store, manifests);
-        this.scans = new Scans(this, node.membership(), hosts, store, manifests, executor);
+        this.directory =
+                new Directory(scopes, List.copyOf(providers), List.copyOf(functions), new Listings(store, manifests));
+        this.scans = new Scans(directory, node.membership(), hosts, store, manifests, executor);
         this.sinks =
                 new Sinks(store, executor, Math.max(heapBytes / 6 / node.self().cores(), 48 << 20));
     }
 
     @Override
     public ConnectorTransactionHandle beginTransaction(IsolationLevel isolation, boolean readOnly, boolean autoCommit) {
-        return scopes.begin(autoCommit);
+        return directory.scopes().begin(autoCommit);
     }
 
     @Override
     public void commit(ConnectorTransactionHandle transaction) {
-        scopes.end(transaction);
+        directory.scopes().end(transaction);
     }
 
     @Override
     public void rollback(ConnectorTransactionHandle transaction) {
-        scopes.end(transaction);
+        directory.scopes().end(transaction);
     }
 
     @Override
     public ConnectorMetadata getMetadata(ConnectorSession session, ConnectorTransactionHandle transaction) {
         return new WeftMetadata(
-                scope(transaction, session), names(transaction, session), definitions, manifests, committer);
+                directory.scope(transaction, session),
+                directory.names(transaction, session),
+                definitions,
+                manifests,
+                committer);
     }
 
     @Override
@@ -135,8 +142,8 @@ public final class WeftConnector implements Connector {
 
     @Override
     public Set<ConnectorTableFunction> getTableFunctions() {
-        return functions.stream()
-                .map(function -> new ScopedFunction(function, scopes))
+        return directory.functions().stream()
+                .map(function -> new ScopedFunction(function, directory.scopes()))
                 .collect(Collectors.toSet());
     }
 
@@ -146,7 +153,7 @@ public final class WeftConnector implements Connector {
             @Override
             public TableFunctionProcessorProvider getTableFunctionProcessorProvider(
                     ConnectorTableFunctionHandle handle) {
-                return function(handle).processors(handle);
+                return directory.function(handle).processors(handle);
             }
         });
     }
@@ -175,28 +182,6 @@ public final class WeftConnector implements Connector {
     @Override
     public void shutdown() {
         executor.shutdownNow();
-    }
-
-    Scope scope(ConnectorTransactionHandle transaction, ConnectorSession session) {
-        return scopes.of(transaction, session);
-    }
-
-    Names names(ConnectorTransactionHandle transaction, ConnectorSession session) {
-        return new Names(scope(transaction, session), providers, listings);
-    }
-
-    TableProvider provider(String name) {
-        return providers.stream()
-                .filter(provider -> provider.name().equals(name))
-                .findFirst()
-                .orElseThrow();
-    }
-
-    TableFunction function(ConnectorTableFunctionHandle handle) {
-        return functions.stream()
-                .filter(function -> function.handleType().isInstance(handle))
-                .findFirst()
-                .orElseThrow();
     }
 
     /** A function may be the first to look at the catalog, so its scope must be set up before it is analysed. */

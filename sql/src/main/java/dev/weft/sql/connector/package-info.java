@@ -1,12 +1,7 @@
 /**
  * The catalog {@code weft} as Trino sees it, through its public interfaces only.
  *
- * <p>A statement has one {@code Scope}, which pins its snapshot, and {@code Names} resolves its tables there.
- *
- * <p>A read: {@code ReadMetadata} narrows a {@code ScanHandle}, {@code FileSplitSource} walks the manifests and cuts the
- * files that remain into splits, {@code SplitPlacer} chooses their nodes, and {@code Scans} opens each where it lands.
- *
- * <p>A write: {@code WeftMetadata} makes a {@code WriteHandle}, {@code Routing} deals the rows to the writers, a {@code
- * TableSink} or {@code ChangeSink} on each node fills files, and their {@code Fragments} come back to be committed.
+ * <p>A statement resolves its names in one {@code scope}. Trino plans it by asking {@code metadata}, and sends each
+ * {@code handle} that it gets to the nodes, which {@code read} and {@code write} the files.
  */
 package dev.weft.sql.connector;

@@ -6,8 +6,8 @@ import static io.trino.spi.type.VarcharType.VARCHAR;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import dev.weft.sql.connector.Scope;
 import dev.weft.sql.connector.WeftConnector;
+import dev.weft.sql.connector.scope.Scope;
 import dev.weft.sql.extension.Command;
 import dev.weft.sql.extension.Extension;
 import dev.weft.sql.extension.TableFunction;

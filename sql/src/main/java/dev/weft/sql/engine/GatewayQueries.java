@@ -4,9 +4,9 @@ import static io.trino.spi.StandardErrorCode.NOT_SUPPORTED;
 
 import com.google.inject.Inject;
 import com.google.inject.Injector;
-import dev.weft.sql.connector.Scope;
-import dev.weft.sql.connector.Scopes;
 import dev.weft.sql.connector.WeftConnector;
+import dev.weft.sql.connector.scope.Scope;
+import dev.weft.sql.connector.scope.Scopes;
 import dev.weft.sql.extension.Queries;
 import dev.weft.sql.extension.Query;
 import io.opentelemetry.api.trace.Span;

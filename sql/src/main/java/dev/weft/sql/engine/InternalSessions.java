@@ -1,7 +1,7 @@
 package dev.weft.sql.engine;
 
 import com.google.inject.Inject;
-import dev.weft.sql.connector.Scopes;
+import dev.weft.sql.connector.scope.Scopes;
 import dev.weft.sql.engine.admission.Origin;
 import io.opentelemetry.api.trace.Span;
 import io.trino.Session;

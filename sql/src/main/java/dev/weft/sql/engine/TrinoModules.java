@@ -9,7 +9,7 @@ import com.google.inject.multibindings.Multibinder;
 import com.google.inject.multibindings.OptionalBinder;
 import com.google.inject.util.Modules;
 import dev.weft.cluster.ClusterNode;
-import dev.weft.sql.connector.Scopes;
+import dev.weft.sql.connector.scope.Scopes;
 import dev.weft.sql.engine.admission.Admission;
 import dev.weft.sql.engine.admission.CpuRation;
 import dev.weft.sql.engine.admission.LongStatements;

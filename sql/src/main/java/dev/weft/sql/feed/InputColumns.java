@@ -1,6 +1,6 @@
 package dev.weft.sql.feed;
 
-import dev.weft.sql.parquet.VectorStubs;
+import dev.weft.sql.parquet.read.VectorStubs;
 import dev.weft.trainer.feed.encoding.Cells;
 import dev.weft.trainer.feed.encoding.Column;
 import dev.weft.trainer.feed.encoding.Column.Kind;

@@ -13,7 +13,7 @@ import dev.weft.sql.extension.Processors;
 import dev.weft.sql.extension.Rows;
 import dev.weft.sql.extension.SelectiveHandle;
 import dev.weft.sql.extension.TableFunction;
-import dev.weft.sql.parquet.VectorStubs;
+import dev.weft.sql.parquet.read.VectorStubs;
 import dev.weft.store.Store;
 import dev.weft.trainer.feed.scan.Lane;
 import dev.weft.trainer.feed.scan.Scan;

@@ -3,7 +3,7 @@ package dev.weft.sql.feed;
 import static io.trino.spi.type.BigintType.BIGINT;
 import static io.trino.spi.type.RealType.REAL;
 
-import dev.weft.sql.parquet.VectorStubs;
+import dev.weft.sql.parquet.read.VectorStubs;
 import dev.weft.trainer.feed.encoding.Cells;
 import io.trino.spi.block.Block;
 import io.trino.spi.type.ArrayType;

@@ -7,7 +7,7 @@ import io.trino.spi.block.Block;
 import io.trino.spi.block.IntArrayBlock;
 
 /** Shows the rows of an {@code ARRAY(REAL)} block as ranges of an array, one at a time, and mostly without copying. */
-final class Floats {
+public final class Floats {
     private final Block vectors;
     private final ArrayBlock arrays;
     private final Block elements;
@@ -18,7 +18,7 @@ final class Floats {
     private int first;
     private int length;
 
-    Floats(Block vectors) {
+    public Floats(Block vectors) {
         this.vectors = vectors;
         arrays = (ArrayBlock) vectors.getUnderlyingValueBlock();
         elements = arrays.getRawElementBlock();
@@ -27,7 +27,7 @@ final class Floats {
     }
 
     /** Returns false if the row is NULL. */
-    boolean moveTo(int row) {
+    public boolean moveTo(int row) {
         if (vectors.isNull(row)) {
             return false;
         }
@@ -44,23 +44,23 @@ final class Floats {
     }
 
     /** A NULL element has the bits that {@link VectorHash} takes for it. */
-    int[] bits() {
+    public int[] bits() {
         return bits;
     }
 
-    int start() {
+    public int start() {
         return plain == null ? 0 : plain.getRawValuesOffset() + first;
     }
 
-    int length() {
+    public int length() {
         return length;
     }
 
-    boolean mayHaveNull() {
+    public boolean mayHaveNull() {
         return plain == null;
     }
 
-    boolean isNull(int element) {
+    public boolean isNull(int element) {
         return elements.isNull(first + element);
     }
 }

@@ -59,7 +59,7 @@ public final class StoredType {
     private final Type stored;
     private final boolean sameBlocks;
 
-    StoredType(Type logical) {
+    public StoredType(Type logical) {
         this.logical = logical;
         this.stored = storedType(logical);
         this.sameBlocks = sameBlocks(logical);
@@ -70,12 +70,12 @@ public final class StoredType {
         storedType(type);
     }
 
-    Type stored() {
+    public Type stored() {
         return stored;
     }
 
     /** Whether Parquet's own bounds can be trusted to skip rows. Its bounds of floating-point numbers leave NaN out. */
-    boolean hasRowGroupBounds() {
+    public boolean hasRowGroupBounds() {
         return logical.equals(stored)
                 && parts(logical).isEmpty()
                 && !logical.equals(DOUBLE)
@@ -83,11 +83,11 @@ public final class StoredType {
                 && !(logical instanceof CharType);
     }
 
-    Block encode(Block block) {
+    public Block encode(Block block) {
         return sameBlocks ? block : convert(logical, stored, block);
     }
 
-    Block decode(Block block) {
+    public Block decode(Block block) {
         return sameBlocks ? block : convert(stored, logical, block);
     }
 

@@ -34,7 +34,7 @@ public final class VectorHash {
     }
 
     /** A {@code BIGINT} for each of some vectors, NULL ones included. */
-    static Block ofEach(Block vectors) {
+    public static Block ofEach(Block vectors) {
         long[] hashes = new long[vectors.getPositionCount()];
         Floats floats = new Floats(vectors);
         for (int row = 0; row < hashes.length; row++) {

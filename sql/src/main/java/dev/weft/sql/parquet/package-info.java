@@ -1,2 +1,2 @@
-/** Writes and reads the Parquet files that hold tables' rows, through the store. */
+/** The Parquet files that hold tables' rows: what {@code read} and {@code write} agree on. */
 package dev.weft.sql.parquet;

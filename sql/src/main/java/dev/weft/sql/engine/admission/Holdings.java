@@ -1,7 +1,7 @@
 package dev.weft.sql.engine.admission;
 
-import dev.weft.sql.connector.ScanHandle;
-import dev.weft.sql.connector.Scope;
+import dev.weft.sql.connector.handle.ScanHandle;
+import dev.weft.sql.connector.scope.Scope;
 import dev.weft.sql.extension.TableFunction;
 import io.trino.sql.planner.optimizations.PlanNodeSearcher;
 import io.trino.sql.planner.plan.PlanNode;

@@ -1,6 +1,6 @@
 package dev.weft.sql.engine.admission;
 
-import dev.weft.sql.connector.ScanHandle;
+import dev.weft.sql.connector.handle.ScanHandle;
 import dev.weft.sql.extension.Command;
 import io.trino.cost.CostProvider;
 import io.trino.cost.TableStatsProvider;

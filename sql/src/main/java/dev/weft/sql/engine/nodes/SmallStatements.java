@@ -1,7 +1,7 @@
 package dev.weft.sql.engine.nodes;
 
 import com.google.inject.Inject;
-import dev.weft.sql.connector.SmallScan;
+import dev.weft.sql.connector.read.SmallScan;
 import io.trino.Session;
 import io.trino.SystemSessionPropertiesProvider;
 import io.trino.dispatcher.DispatchQuery;

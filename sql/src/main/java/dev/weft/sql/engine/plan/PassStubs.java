@@ -2,8 +2,8 @@ package dev.weft.sql.engine.plan;
 
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Lists;
-import dev.weft.sql.connector.ScanHandle;
-import dev.weft.sql.connector.WeftColumn;
+import dev.weft.sql.connector.handle.ScanHandle;
+import dev.weft.sql.connector.handle.WeftColumn;
 import dev.weft.sql.extension.SelectiveHandle;
 import io.trino.metadata.TableFunctionHandle;
 import io.trino.spi.connector.ColumnHandle;

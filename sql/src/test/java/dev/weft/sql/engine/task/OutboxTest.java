@@ -2,7 +2,7 @@ package dev.weft.sql.engine.task;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weft.sql.connector.PartSplit;
+import dev.weft.sql.connector.read.PartSplit;
 import dev.weft.sql.engine.task.Outbox.Letter;
 import dev.weft.sql.extension.Part;
 import io.trino.connector.CatalogHandle;

@@ -1,0 +1,188 @@
+package dev.weft.sql.connector.read;
+
+import dev.weft.cluster.catalog.CatalogUnavailable;
+import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.membership.Membership;
+import dev.weft.sql.connector.handle.ScanHandle;
+import dev.weft.sql.connector.handle.WeftColumn;
+import dev.weft.sql.connector.scope.Directory;
+import dev.weft.sql.connector.scope.Scope;
+import dev.weft.sql.connector.scope.Source;
+import dev.weft.sql.extension.Part;
+import dev.weft.sql.extension.ProvidedTable;
+import dev.weft.sql.extension.Rows;
+import dev.weft.sql.parquet.read.DataFileReader;
+import dev.weft.sql.table.WeftError;
+import dev.weft.sql.table.manifest.Manifests;
+import dev.weft.store.Store;
+import io.trino.spi.HostAddress;
+import io.trino.spi.Page;
+import io.trino.spi.TrinoException;
+import io.trino.spi.connector.ColumnHandle;
+import io.trino.spi.connector.ColumnMetadata;
+import io.trino.spi.connector.ConnectorPageSource;
+import io.trino.spi.connector.ConnectorPageSourceProvider;
+import io.trino.spi.connector.ConnectorSession;
+import io.trino.spi.connector.ConnectorSplit;
+import io.trino.spi.connector.ConnectorSplitManager;
+import io.trino.spi.connector.ConnectorSplitSource;
+import io.trino.spi.connector.ConnectorTableCredentials;
+import io.trino.spi.connector.ConnectorTableHandle;
+import io.trino.spi.connector.ConnectorTransactionHandle;
+import io.trino.spi.connector.Constraint;
+import io.trino.spi.connector.DynamicFilter;
+import io.trino.spi.connector.EmptyPageSource;
+import io.trino.spi.connector.FixedPageSource;
+import io.trino.spi.connector.FixedSplitSource;
+import io.trino.spi.connector.MemoryContext;
+import io.trino.spi.function.table.ConnectorTableFunctionHandle;
+import io.trino.spi.predicate.TupleDomain;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** Cuts scans into splits on the gateway, and reads the splits wherever they are sent. */
+public final class Scans implements ConnectorSplitManager, ConnectorPageSourceProvider {
+    private static final int RANGES_PER_COLUMN_MAX = 1000;
+
+    private final Directory directory;
+    private final Membership membership;
+    private final Function<Member, HostAddress> hosts;
+    private final Store store;
+    private final DataFileReader.Bytes bytes;
+    private final Manifests manifests;
+    private final Executor executor;
+
+    /** @param hosts how Trino knows each member */
+    public Scans(
+            Directory directory,
+            Membership membership,
+            Function<Member, HostAddress> hosts,
+            Store store,
+            Manifests manifests,
+            Executor executor) {
+        this.hosts = hosts;
+        this.directory = directory;
+        this.membership = membership;
+        this.store = store;
+        this.bytes = membership.self().computes()
+                ? store::read
+                : new SmallFiles(store, Runtime.getRuntime().maxMemory() / 32);
+        this.manifests = manifests;
+        this.executor = executor;
+    }
+
+    @Override
+    public ConnectorSplitSource getSplits(
+            ConnectorTransactionHandle transaction,
+            ConnectorSession session,
+            ConnectorTableHandle table,
+            Set<ColumnHandle> joinColumns,
+            Constraint constraint) {
+        ScanHandle scan = (ScanHandle) table;
+        return switch (directory.names(transaction, session).beginScan(scan)) {
+            case Source.Stored stored ->
+                new FileSplitSource(
+                        scan,
+                        stored.version(),
+                        manifests,
+                        file -> store.holders(file).stream().map(hosts).toList(),
+                        new SplitPlacer(smallScanHost(directory.scope(transaction, session))),
+                        executor);
+            case Source.Provided(var _, ProvidedTable.Distributed provided) ->
+                splits(
+                        scan.predicate().isNone()
+                                ? List.of()
+                                : provided.parts().apply(scan.predicateWith(TupleDomain.all())));
+            case Source.Provided _ -> splits(List.of(Part.onGateway("")));
+        };
+    }
+
+    @Override
+    public ConnectorSplitSource getSplits(
+            ConnectorTransactionHandle transaction, ConnectorSession session, ConnectorTableFunctionHandle handle) {
+        return splits(directory.function(handle).parts(directory.scope(transaction, session), handle));
+    }
+
+    @Override
+    public ConnectorPageSource createPageSource(
+            ConnectorTransactionHandle transaction,
+            ConnectorSession session,
+            ConnectorSplit split,
+            ConnectorTableHandle table,
+            Optional<ConnectorTableCredentials> credentials,
+            List<ColumnHandle> handles,
+            DynamicFilter joinKeys,
+            MemoryContext memory) {
+        ScanHandle scan = (ScanHandle) table;
+        List<WeftColumn> columns = handles.stream().map(WeftColumn.class::cast).toList();
+        TupleDomain<String> predicate =
+                scan.predicateWith(joinKeys.getCurrentPredicate().simplify(RANGES_PER_COLUMN_MAX));
+        if (predicate.isNone()) {
+            return new EmptyPageSource();
+        }
+        if (split instanceof FileSplit part) {
+            DataFileReader rows = new DataFileReader(
+                    bytes,
+                    part.file(),
+                    part.start(),
+                    part.length(),
+                    columns.stream().map(WeftColumn::inFile).toList(),
+                    predicate,
+                    memory);
+            return KeySearch.over(rows, columns.stream().map(WeftColumn::field).toList(), predicate);
+        }
+        Part part = Part.of(split);
+        if (part.gateway()
+                && directory.names(transaction, session).source(scan)
+                        instanceof Source.Provided(var _, ProvidedTable.Computed computed)) {
+            return new FixedPageSource(List.of(compute(computed, columns, predicate)));
+        }
+        List<ColumnMetadata> wanted = columns.stream()
+                .map(column -> new ColumnMetadata(column.name(), column.type()))
+                .toList();
+        return directory.provider(scan.provider().orElseThrow()).read(part.payload(), wanted, predicate);
+    }
+
+    /** A dedicated gateway is warm, and is not training. Handing it a small file costs a worker far less than a task. */
+    private Optional<HostAddress> smallScanHost(Scope scope) {
+        Member self = membership.self();
+        return !scope.isInternal() && !self.computes() ? Optional.of(hosts.apply(self)) : Optional.empty();
+    }
+
+    private static Page compute(ProvidedTable.Computed table, List<WeftColumn> columns, TupleDomain<String> predicate) {
+        List<String> names =
+                table.columns().stream().map(ColumnMetadata::getName).toList();
+        return Rows.toPage(table.columns().stream().map(ColumnMetadata::getType).toList(), rows(table, predicate))
+                .getColumns(columns.stream()
+                        .mapToInt(column -> names.indexOf(column.name()))
+                        .toArray());
+    }
+
+    /** The gateway has waited long enough for the others already, and no restart would choose another node. */
+    private static List<List<Object>> rows(ProvidedTable.Computed table, TupleDomain<String> predicate) {
+        try {
+            return table.rows().apply(predicate);
+        } catch (RuntimeException e) {
+            Throwable cause = e instanceof TrinoException ? e.getCause() : e;
+            if (cause instanceof CatalogUnavailable) {
+                throw WeftError.CATALOG_UNAVAILABLE.withoutRestart(e.getMessage(), cause);
+            }
+            throw e;
+        }
+    }
+
+    private ConnectorSplitSource splits(List<Part> parts) {
+        return new FixedSplitSource(parts.stream()
+                .map(part -> {
+                    Stream<Member> nodes = part.gateway()
+                            ? Stream.of(membership.self())
+                            : part.nodes().stream().flatMap(id -> membership.member(id).stream());
+                    return new PartSplit(part, nodes.map(hosts).toList());
+                })
+                .toList());
+    }
+}

@@ -1,0 +1,67 @@
+package dev.weft.sql.connector.scope;
+
+import static io.trino.spi.StandardErrorCode.GENERIC_USER_ERROR;
+
+import dev.weft.sql.extension.Query;
+import dev.weft.store.Store;
+import io.trino.spi.TrinoException;
+import io.trino.spi.connector.ConnectorSession;
+import io.trino.spi.connector.ConnectorTransactionHandle;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+
+/** The statements that are open on this gateway. */
+public final class Scopes {
+    private final Store store;
+    private final Map<String, Scope> open = new ConcurrentHashMap<>();
+    private final Map<String, Query> internalQueries = new ConcurrentHashMap<>();
+
+    public Scopes(Store store) {
+        this.store = store;
+    }
+
+    /** Does some work during which a secret token, used as a session's trace token, stands for an internal query. */
+    public <T> T withToken(Query query, Function<String, T> work) {
+        String token = UUID.randomUUID().toString();
+        internalQueries.put(token, query);
+        try {
+            return work.apply(token);
+        } finally {
+            internalQueries.remove(token);
+        }
+    }
+
+    public Optional<Query> internalQuery(Optional<String> token, String user) {
+        return token.map(internalQueries::get).filter(query -> query.user().equals(user));
+    }
+
+    public Scope begin(boolean oneStatement) {
+        Scope scope = new Scope(store);
+        if (oneStatement) {
+            scope.limitToOneStatement();
+        }
+        open.put(scope.id(), scope);
+        return scope;
+    }
+
+    /** The scope behind a handle, which may have been through JSON. */
+    public Scope of(ConnectorTransactionHandle transaction, ConnectorSession session) {
+        Scope scope = open.get(((Scope) transaction).id());
+        if (scope == null) {
+            throw new TrinoException(GENERIC_USER_ERROR, "The statement has ended");
+        }
+        scope.identify(session.getUser());
+        internalQuery(session.getTraceToken(), session.getUser()).ifPresent(scope::serve);
+        return scope;
+    }
+
+    public void end(ConnectorTransactionHandle transaction) {
+        Scope scope = open.remove(((Scope) transaction).id());
+        if (scope != null) {
+            scope.close();
+        }
+    }
+}
