@@ -1,11 +1,11 @@
 package dev.weft.algebra;
 
 import dev.weft.algebra.Operator.BatchPart;
-import dev.weft.tensor.Elementwise;
-import dev.weft.tensor.Folds;
 import dev.weft.tensor.Matrix;
-import dev.weft.tensor.Products;
-import dev.weft.tensor.Transposes;
+import dev.weft.tensor.elementwise.Elementwise;
+import dev.weft.tensor.fold.Folds;
+import dev.weft.tensor.product.Products;
+import dev.weft.tensor.product.Transposes;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;

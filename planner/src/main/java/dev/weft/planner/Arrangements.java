@@ -10,7 +10,7 @@ import dev.weft.planner.layout.Thrift;
 import dev.weft.planner.layout.Tiler;
 import dev.weft.planner.layout.Tiler.Share;
 import dev.weft.planner.layout.Workload;
-import dev.weft.tensor.Wire;
+import dev.weft.tensor.wire.Wire;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

@@ -69,6 +69,16 @@ final class ArchitectureTest {
     }
 
     @Test
+    void onlyKernelsUseUncheckedMemory() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackage("dev.weft.tensor..")
+                .should()
+                .dependOnClassesThat(resideInAPackage("dev.weft.tensor.raw"))
+                .check(WEFT);
+    }
+
+    @Test
     void nothingUsesJavaSerialization() {
         noClasses()
                 .should()

@@ -3,7 +3,6 @@ package dev.weft.tensor;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.lang.ref.Reference;
 
 /**
  * A row-major window of float32 values onto off-heap memory that someone else owns.
@@ -50,17 +49,6 @@ public record Matrix(MemorySegment data, int rows, int cols, int stride) {
         for (int row = 0; cols > 0 && row < rows; row++) {
             data.asSlice(byteOffset(row, 0), (long) cols * Float.BYTES).fill((byte) 0);
         }
-    }
-
-    /** Whether no element is infinite or NaN. */
-    public boolean allFinite() {
-        long from = Raw.address(this);
-        boolean finite = true;
-        for (int row = 0; finite && row < rows; row++) {
-            finite = Strips.allFinite(from + byteOffset(row, 0), (long) cols * Float.BYTES);
-        }
-        Reference.reachabilityFence(this);
-        return finite;
     }
 
     public void copyTo(Matrix target) {

@@ -8,8 +8,8 @@ public final class SplitMix {
     /** From one state of a sequence to the next. */
     public static final long STEP = 0x9e3779b97f4a7c15L;
 
-    static final long FIRST = 0xbf58476d1ce4e5b9L;
-    static final long SECOND = 0x94d049bb133111ebL;
+    public static final long FIRST = 0xbf58476d1ce4e5b9L;
+    public static final long SECOND = 0x94d049bb133111ebL;
 
     private SplitMix() {}
 

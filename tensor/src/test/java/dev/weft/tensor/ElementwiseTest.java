@@ -10,6 +10,8 @@ import dev.weft.tensor.Formula.Distribution;
 import dev.weft.tensor.Formula.Input;
 import dev.weft.tensor.Formula.Unary;
 import dev.weft.tensor.Formula.UnaryFunction;
+import dev.weft.tensor.elementwise.Elementwise;
+import dev.weft.tensor.raw.Mixer;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

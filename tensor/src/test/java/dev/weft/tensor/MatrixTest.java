@@ -3,6 +3,9 @@ package dev.weft.tensor;
 import static dev.weft.tensor.Samples.assertBits;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.tensor.fold.Fingerprint;
+import dev.weft.tensor.fold.Folds;
+import dev.weft.tensor.product.Transposes;
 import java.util.HashSet;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -78,9 +81,9 @@ final class MatrixTest {
     void findsAnyValueThatIsNotFinite() {
         Matrix in = Samples.normal(2, 35, 1);
         for (int at = 0; at < 70; at++) {
-            assertThat(in.allFinite()).isTrue();
+            assertThat(Folds.allFinite(in)).isTrue();
             in.set(at / 35, at % 35, at % 2 == 0 ? Float.NaN : Float.NEGATIVE_INFINITY);
-            assertThat(in.allFinite()).isFalse();
+            assertThat(Folds.allFinite(in)).isFalse();
             in.set(at / 35, at % 35, Float.MAX_VALUE);
         }
     }

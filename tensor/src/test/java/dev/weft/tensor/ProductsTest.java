@@ -4,6 +4,9 @@ import static dev.weft.tensor.Samples.assertBits;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weft.tensor.calibration.Calibration;
+import dev.weft.tensor.product.Packed;
+import dev.weft.tensor.product.Products;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -12,7 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class ProductsTest {
     @BeforeAll
     static void warmUp() {
-        assertThat(Products.measureFlops()).isPositive();
+        assertThat(Calibration.measureFlops()).isPositive();
     }
 
     @ParameterizedTest

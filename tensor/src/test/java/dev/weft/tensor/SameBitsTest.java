@@ -4,6 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.tensor.Formula.Distribution;
 import dev.weft.tensor.Formula.UnaryFunction;
+import dev.weft.tensor.calibration.Calibration;
+import dev.weft.tensor.elementwise.Elementwise;
+import dev.weft.tensor.fold.Fingerprint;
+import dev.weft.tensor.product.Products;
+import dev.weft.tensor.wire.Wire;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -46,7 +51,7 @@ final class SameBitsTest {
         static void main(String[] arguments) {
             Set<String> digests = new TreeSet<>(Set.of(compute()));
             if (arguments[0].equals("warm")) {
-                Products.warmUp();
+                Calibration.warmUp();
                 // Enough for the kernels that the warm-up leaves out to be compiled too.
                 for (int run = 0; run < 1000; run++) {
                     digests.add(compute());

@@ -9,6 +9,13 @@ import dev.weft.tensor.Formula.Input;
 import dev.weft.tensor.Formula.Parameter;
 import dev.weft.tensor.Formula.Unary;
 import dev.weft.tensor.Formula.UnaryFunction;
+import dev.weft.tensor.calibration.Calibration;
+import dev.weft.tensor.elementwise.Elementwise;
+import dev.weft.tensor.fold.Fingerprint;
+import dev.weft.tensor.fold.Folds;
+import dev.weft.tensor.product.Packed;
+import dev.weft.tensor.product.Products;
+import dev.weft.tensor.wire.Wire;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -52,7 +59,7 @@ final class WarmUpTest {
     }
 
     static void main() {
-        Products.warmUp();
+        Calibration.warmUp();
         for (int rows : List.of(64, 96, 128, 47, 250)) {
             for (int cols : List.of(1024, 700, 16)) {
                 Matrix x = Samples.normal(rows, 1101, 1);

@@ -5,6 +5,7 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weft.tensor.wire.Wire;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.Random;

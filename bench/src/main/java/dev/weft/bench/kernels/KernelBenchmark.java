@@ -1,9 +1,6 @@
 package dev.weft.bench.kernels;
 
-import dev.weft.tensor.Elementwise;
-import dev.weft.tensor.Fingerprint;
 import dev.weft.tensor.Fold;
-import dev.weft.tensor.Folds;
 import dev.weft.tensor.Formula;
 import dev.weft.tensor.Formula.Binary;
 import dev.weft.tensor.Formula.BinaryFunction;
@@ -11,11 +8,15 @@ import dev.weft.tensor.Formula.Input;
 import dev.weft.tensor.Formula.Unary;
 import dev.weft.tensor.Formula.UnaryFunction;
 import dev.weft.tensor.Matrix;
-import dev.weft.tensor.Packed;
-import dev.weft.tensor.Products;
 import dev.weft.tensor.Rect;
 import dev.weft.tensor.Span;
-import dev.weft.tensor.Wire;
+import dev.weft.tensor.calibration.Calibration;
+import dev.weft.tensor.elementwise.Elementwise;
+import dev.weft.tensor.fold.Fingerprint;
+import dev.weft.tensor.fold.Folds;
+import dev.weft.tensor.product.Packed;
+import dev.weft.tensor.product.Products;
+import dev.weft.tensor.wire.Wire;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
@@ -45,10 +46,10 @@ public final class KernelBenchmark implements Runnable {
     @Override
     public void run() {
         long start = System.nanoTime();
-        Products.warmUp();
+        Calibration.warmUp();
         System.out.printf(
                 "warm-up %.2f s, then %.0f GFLOP/s in cache%n",
-                (System.nanoTime() - start) / 1e9, Products.measureFlops() / 1e9);
+                (System.nanoTime() - start) / 1e9, Calibration.measureFlops() / 1e9);
         for (Group group : groups == null ? List.of(Group.values()) : groups) {
             switch (group) {
                 case PRODUCTS -> products();

@@ -8,7 +8,7 @@ import dev.weft.fuzz.Pipe;
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Rect;
 import dev.weft.tensor.Span;
-import dev.weft.tensor.Wire;
+import dev.weft.tensor.wire.Wire;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;

@@ -3,7 +3,7 @@ package dev.weft.planner.cost;
 import dev.weft.planner.layout.Layout;
 import dev.weft.planner.layout.Machine;
 import dev.weft.planner.schedule.Schedule;
-import dev.weft.planner.schedule.Task;
+import dev.weft.planner.task.Task;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

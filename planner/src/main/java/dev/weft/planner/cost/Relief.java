@@ -1,7 +1,7 @@
 package dev.weft.planner.cost;
 
 import dev.weft.algebra.Slot;
-import dev.weft.planner.schedule.Origin;
+import dev.weft.planner.task.Origin;
 import java.util.Optional;
 
 /**

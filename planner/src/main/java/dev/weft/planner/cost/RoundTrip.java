@@ -1,9 +1,9 @@
 package dev.weft.planner.cost;
 
 import dev.weft.algebra.Checkpoint;
-import dev.weft.planner.schedule.Pace;
-import dev.weft.planner.schedule.Task;
-import dev.weft.planner.schedule.View;
+import dev.weft.planner.task.Pace;
+import dev.weft.planner.task.Task;
+import dev.weft.planner.task.View;
 import dev.weft.tensor.Rect;
 import java.util.HashMap;
 import java.util.Map;

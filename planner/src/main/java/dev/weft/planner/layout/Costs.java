@@ -1,6 +1,6 @@
 package dev.weft.planner.layout;
 
-import dev.weft.tensor.Wire;
+import dev.weft.tensor.wire.Wire;
 
 /**
  * What a cluster's links cost. Sending and receiving take processor time, which is given as the arithmetic that both

@@ -2,7 +2,7 @@ package dev.weft.planner.layout;
 
 import dev.weft.algebra.Slot;
 import dev.weft.tensor.Span;
-import dev.weft.tensor.Wire;
+import dev.weft.tensor.wire.Wire;
 import java.util.List;
 
 /**

@@ -1,6 +1,8 @@
 package dev.weft.planner.schedule;
 
+import dev.weft.planner.layout.Rects;
 import dev.weft.planner.layout.Tile;
+import dev.weft.planner.place.Box;
 import dev.weft.tensor.Rect;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -2,6 +2,7 @@ package dev.weft.planner.schedule;
 
 import dev.weft.algebra.Operator;
 import dev.weft.algebra.Shape;
+import dev.weft.planner.place.Box;
 import dev.weft.tensor.Rect;
 import dev.weft.tensor.Span;
 import java.util.List;

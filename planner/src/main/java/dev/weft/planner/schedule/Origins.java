@@ -3,6 +3,8 @@ package dev.weft.planner.schedule;
 import dev.weft.algebra.Operator;
 import dev.weft.planner.frame.Frame;
 import dev.weft.planner.layout.Anchor;
+import dev.weft.planner.task.Origin;
+import dev.weft.planner.task.Pace;
 import java.util.Arrays;
 import java.util.List;
 

@@ -1,6 +1,12 @@
 package dev.weft.planner.schedule;
 
 import dev.weft.planner.layout.Thrift;
+import dev.weft.planner.task.Origin;
+import dev.weft.planner.task.Pace;
+import dev.weft.planner.task.Task;
+import dev.weft.planner.task.Value;
+import dev.weft.planner.task.View;
+import dev.weft.planner.task.Work;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -1,6 +1,7 @@
 package dev.weft.planner.schedule;
 
 import dev.weft.planner.frame.Frame;
+import dev.weft.planner.task.Task;
 import java.util.List;
 
 /** The tasks of a frame, in an order in which one thread could run them all. */

@@ -1,7 +1,13 @@
 package dev.weft.planner.schedule;
 
 import dev.weft.algebra.Checkpoint;
+import dev.weft.planner.layout.Rects;
 import dev.weft.planner.layout.Tile;
+import dev.weft.planner.task.Origin;
+import dev.weft.planner.task.Pace;
+import dev.weft.planner.task.Task;
+import dev.weft.planner.task.View;
+import dev.weft.planner.task.Work;
 import dev.weft.tensor.Rect;
 import dev.weft.tensor.Span;
 import java.util.ArrayList;

@@ -1,2 +1,2 @@
-/** From a frame and a layout to each node's tasks, and the transfers between them. */
+/** From a frame and its placement to each node's tasks, and the transfers between them. */
 package dev.weft.planner.schedule;

@@ -4,11 +4,11 @@ import static dev.weft.sql.matrix.MatrixValues.cols;
 import static dev.weft.sql.matrix.MatrixValues.rows;
 import static dev.weft.sql.matrix.MatrixValues.shape;
 
-import dev.weft.tensor.Elementwise;
 import dev.weft.tensor.Formula;
 import dev.weft.tensor.Formula.BinaryFunction;
 import dev.weft.tensor.Formula.UnaryFunction;
 import dev.weft.tensor.Matrix;
+import dev.weft.tensor.elementwise.Elementwise;
 import io.airlift.slice.Slice;
 import java.lang.foreign.Arena;
 

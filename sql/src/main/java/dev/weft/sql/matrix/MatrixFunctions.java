@@ -10,10 +10,10 @@ import static io.trino.spi.type.RealType.REAL;
 import static io.trino.spi.type.StandardTypes.BIGINT;
 
 import dev.weft.tensor.Fold;
-import dev.weft.tensor.Folds;
 import dev.weft.tensor.Matrix;
-import dev.weft.tensor.Products;
-import dev.weft.tensor.Transposes;
+import dev.weft.tensor.fold.Folds;
+import dev.weft.tensor.product.Products;
+import dev.weft.tensor.product.Transposes;
 import io.airlift.slice.Slice;
 import io.trino.spi.block.ArrayBlockBuilder;
 import io.trino.spi.block.Block;

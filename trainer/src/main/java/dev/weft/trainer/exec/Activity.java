@@ -1,6 +1,6 @@
 package dev.weft.trainer.exec;
 
-import dev.weft.planner.schedule.Work;
+import dev.weft.planner.task.Work;
 
 /** Where a node's time goes. */
 public enum Activity {

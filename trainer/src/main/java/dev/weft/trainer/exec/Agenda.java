@@ -1,7 +1,7 @@
 package dev.weft.trainer.exec;
 
 import dev.weft.algebra.Slot;
-import dev.weft.planner.schedule.Work;
+import dev.weft.planner.task.Work;
 import dev.weft.tensor.Rect;
 import dev.weft.trainer.exec.Dataflow.Operation;
 import java.util.ArrayList;

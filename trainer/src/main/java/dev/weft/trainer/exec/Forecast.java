@@ -1,7 +1,7 @@
 package dev.weft.trainer.exec;
 
-import dev.weft.planner.schedule.Pace;
-import dev.weft.planner.schedule.Work;
+import dev.weft.planner.task.Pace;
+import dev.weft.planner.task.Work;
 import dev.weft.trainer.exec.Dataflow.Access;
 import dev.weft.trainer.exec.Dataflow.Operation;
 import java.util.Comparator;

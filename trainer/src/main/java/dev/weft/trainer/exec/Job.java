@@ -1,6 +1,6 @@
 package dev.weft.trainer.exec;
 
-import dev.weft.planner.schedule.Work;
+import dev.weft.planner.task.Work;
 import dev.weft.trainer.exec.Dataflow.Operation;
 
 /** An operation of one pass. The lesser job is the more urgent. */

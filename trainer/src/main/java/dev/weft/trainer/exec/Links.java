@@ -2,10 +2,10 @@ package dev.weft.trainer.exec;
 
 import dev.weft.cluster.rpc.Handshake;
 import dev.weft.cluster.rpc.Session;
-import dev.weft.planner.schedule.Relay;
 import dev.weft.planner.schedule.Schedule;
-import dev.weft.planner.schedule.Task;
-import dev.weft.planner.schedule.Work;
+import dev.weft.planner.task.Relay;
+import dev.weft.planner.task.Task;
+import dev.weft.planner.task.Work;
 import dev.weft.trainer.exec.Link.Envelope;
 import java.io.IOException;
 import java.net.InetSocketAddress;

@@ -1,7 +1,7 @@
 package dev.weft.trainer.exec;
 
-import dev.weft.planner.schedule.Pace;
-import dev.weft.planner.schedule.Task;
+import dev.weft.planner.task.Pace;
+import dev.weft.planner.task.Task;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;

@@ -1,7 +1,7 @@
 package dev.weft.trainer.exec;
 
-import dev.weft.tensor.Packed;
 import dev.weft.tensor.Rect;
+import dev.weft.tensor.product.Packed;
 import dev.weft.trainer.exec.Dataflow.Access;
 import dev.weft.trainer.exec.Dataflow.Operation;
 

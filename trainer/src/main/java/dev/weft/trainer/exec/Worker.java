@@ -1,17 +1,17 @@
 package dev.weft.trainer.exec;
 
 import dev.weft.algebra.Operator;
-import dev.weft.planner.schedule.Relay;
-import dev.weft.planner.schedule.Work;
-import dev.weft.tensor.Elementwise;
-import dev.weft.tensor.Folds;
+import dev.weft.planner.task.Relay;
+import dev.weft.planner.task.Work;
 import dev.weft.tensor.Matrix;
-import dev.weft.tensor.Packed;
-import dev.weft.tensor.Products;
 import dev.weft.tensor.Rect;
 import dev.weft.tensor.Span;
-import dev.weft.tensor.Transposes;
-import dev.weft.tensor.Wire;
+import dev.weft.tensor.elementwise.Elementwise;
+import dev.weft.tensor.fold.Folds;
+import dev.weft.tensor.product.Packed;
+import dev.weft.tensor.product.Products;
+import dev.weft.tensor.product.Transposes;
+import dev.weft.tensor.wire.Wire;
 import dev.weft.trainer.exec.Dataflow.Access;
 import java.util.IdentityHashMap;
 import java.util.List;

@@ -6,10 +6,11 @@ import com.google.common.hash.Hashing;
 import dev.weft.algebra.Slot;
 import dev.weft.store.FileWriter;
 import dev.weft.store.StoredFile;
-import dev.weft.tensor.Fingerprint;
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Rect;
 import dev.weft.tensor.Span;
+import dev.weft.tensor.fold.Fingerprint;
+import dev.weft.tensor.fold.Folds;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
@@ -62,7 +63,7 @@ public final class PartWriter implements AutoCloseable {
                 }
                 Matrix copy = new Matrix(stage.asSlice(staged), band.length(), cols.length(), cols.length());
                 values.window(stored.within(rect)).copyTo(copy);
-                if (!copy.allFinite()) {
+                if (!Folds.allFinite(copy)) {
                     throw new NotFiniteException(slot);
                 }
                 fingerprint += Fingerprint.of(copy, key, band.from(), cols.from());

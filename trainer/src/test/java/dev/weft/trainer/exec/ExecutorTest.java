@@ -19,7 +19,7 @@ import dev.weft.planner.layout.Geometry;
 import dev.weft.planner.layout.Layout;
 import dev.weft.planner.layout.Machine;
 import dev.weft.planner.layout.Thrift;
-import dev.weft.tensor.Wire;
+import dev.weft.tensor.wire.Wire;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;

@@ -1,6 +1,6 @@
 package dev.weft.trainer.job.agent;
 
-import dev.weft.tensor.Products;
+import dev.weft.tensor.calibration.Calibration;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -44,7 +44,7 @@ final class Speedometer implements AutoCloseable {
     }
 
     private static double sustain() {
-        return DoubleStream.generate(Products::measureFlops)
+        return DoubleStream.generate(Calibration::measureFlops)
                 .limit(SUSTAINED_READINGS)
                 .skip(2)
                 .average()
@@ -52,13 +52,13 @@ final class Speedometer implements AutoCloseable {
     }
 
     private void measure(BooleanSupplier idle) {
-        Products.warmUp();
+        Calibration.warmUp();
         double[] readings = new double[READINGS];
         Duration gap = FIRST_GAP;
         try {
             for (int count = 0; ; Thread.sleep(gap)) {
                 if (idle.getAsBoolean()) {
-                    readings[count++ % READINGS] = Products.measureFlops();
+                    readings[count++ % READINGS] = Calibration.measureFlops();
                     flops = Arrays.stream(readings).max().orElseThrow();
                     gap = gap.multipliedBy(2).compareTo(GAP_MAX) < 0 ? gap.multipliedBy(2) : GAP_MAX;
                 }

@@ -1,0 +1,100 @@
+package dev.weft.tensor.fold;
+
+import static dev.weft.tensor.raw.Raw.ALL;
+import static dev.weft.tensor.raw.Raw.FLOATS;
+import static dev.weft.tensor.raw.Raw.ORDER;
+import static dev.weft.tensor.raw.Raw.VECTOR_BYTES;
+
+import dev.weft.tensor.Fold;
+import dev.weft.tensor.Matrix;
+import dev.weft.tensor.raw.Raw;
+import java.lang.ref.Reference;
+import jdk.incubator.vector.FloatVector;
+
+/** Sums and maxima along an axis. A sum starts from +0 and a maximum from minus infinity, unless it continues. */
+public final class Folds {
+    private Folds() {}
+
+    /** Folds the rows of {@code in}, first to last, into the one row of {@code out}. */
+    public static void rows(Fold fold, Matrix in, Matrix out, boolean accumulate) {
+        Raw.requireShape(out, 1, in.cols());
+        long from = Raw.address(in);
+        long to = Raw.address(out);
+        long bytes = (long) in.cols() * Float.BYTES;
+        for (long at = 0; !accumulate && at < bytes; at += Float.BYTES) {
+            Raw.setFloat(to + at, identity(fold));
+        }
+        for (int row = 0; row < in.rows(); row++) {
+            foldRow(fold, from + row * Raw.strideBytes(in), to, bytes);
+        }
+        Reference.reachabilityFence(in);
+        Reference.reachabilityFence(out);
+    }
+
+    /** Folds the columns of {@code in}, first to last, into the one column of {@code out}. */
+    public static void cols(Fold fold, Matrix in, Matrix out, boolean accumulate) {
+        Raw.requireShape(out, in.rows(), 1);
+        long from = Raw.address(in);
+        for (int row = 0; row < in.rows(); row++) {
+            float value = accumulate ? out.get(row, 0) : identity(fold);
+            long start = from + row * Raw.strideBytes(in);
+            for (int col = 0; col < in.cols(); col++) {
+                value = combine(fold, value, Raw.getFloat(start + (long) col * Float.BYTES));
+            }
+            out.set(row, 0, canonical(value));
+        }
+        Reference.reachabilityFence(in);
+    }
+
+    /** Whether no element is infinite or NaN. */
+    public static boolean allFinite(Matrix in) {
+        long from = Raw.address(in);
+        boolean finite = true;
+        for (int row = 0; finite && row < in.rows(); row++) {
+            finite = finiteRow(from + in.byteOffset(row, 0), (long) in.cols() * Float.BYTES);
+        }
+        Reference.reachabilityFence(in);
+        return finite;
+    }
+
+    private static boolean finiteRow(long from, long bytes) {
+        long at = 0;
+        for (; at + VECTOR_BYTES <= bytes; at += VECTOR_BYTES) {
+            FloatVector x = FloatVector.fromMemorySegment(FLOATS, ALL, from + at, ORDER);
+            if (!x.abs().lt(Float.POSITIVE_INFINITY).allTrue()) {
+                return false;
+            }
+        }
+        for (; at < bytes; at += Float.BYTES) {
+            if (!Float.isFinite(Raw.getFloat(from + at))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static void foldRow(Fold fold, long from, long to, long bytes) {
+        long at = 0;
+        for (; at + VECTOR_BYTES <= bytes; at += VECTOR_BYTES) {
+            FloatVector x = FloatVector.fromMemorySegment(FLOATS, ALL, to + at, ORDER);
+            FloatVector y = FloatVector.fromMemorySegment(FLOATS, ALL, from + at, ORDER);
+            FloatVector z = fold == Fold.SUM ? x.add(y) : x.max(y);
+            z.blend(Float.NaN, z.eq(z).not()).intoMemorySegment(ALL, to + at, ORDER);
+        }
+        for (; at < bytes; at += Float.BYTES) {
+            Raw.setFloat(to + at, canonical(combine(fold, Raw.getFloat(to + at), Raw.getFloat(from + at))));
+        }
+    }
+
+    private static float identity(Fold fold) {
+        return fold == Fold.SUM ? 0 : Float.NEGATIVE_INFINITY;
+    }
+
+    private static float combine(Fold fold, float x, float y) {
+        return fold == Fold.SUM ? x + y : Math.max(x, y);
+    }
+
+    private static float canonical(float x) {
+        return Float.isNaN(x) ? Float.NaN : x;
+    }
+}

@@ -1,0 +1,25 @@
+package dev.weft.tensor.product;
+
+import java.lang.foreign.MemorySegment;
+
+/**
+ * An operand of a product, rearranged for this machine's kernels. It must not be stored or sent.
+ *
+ * @param outer the rows of a left operand, or the columns of a right one
+ * @param inner the length of the index that the product sums over
+ */
+public record Packed(MemorySegment data, int outer, int inner, Side side) {
+    public enum Side {
+        LEFT,
+        RIGHT
+    }
+
+    /** For planning: it holds on any processor, and loads no kernel. */
+    public static long bytesAtMost(Side side, int outer, int inner) {
+        return switch (side) {
+            case LEFT ->
+                (long) Math.ceilDiv(inner, Packing.DEPTH) * (outer + Products.ROW_ALIGN) * Packing.LEFT_ROW_BYTES;
+            case RIGHT -> (long) Math.ceilDiv(outer, Products.COL_ALIGN) * Products.COL_ALIGN * inner * Float.BYTES;
+        };
+    }
+}

@@ -1,0 +1,136 @@
+package dev.weft.tensor.product;
+
+import static dev.weft.tensor.raw.Raw.ALL;
+import static dev.weft.tensor.raw.Raw.FLOATS;
+import static dev.weft.tensor.raw.Raw.ORDER;
+import static dev.weft.tensor.raw.Raw.VECTOR_BYTES;
+
+import dev.weft.tensor.Matrix;
+import dev.weft.tensor.raw.Raw;
+import jdk.incubator.vector.FloatVector;
+
+/**
+ * The layouts of packed operands. Both cut the inner index into slabs of {@link #DEPTH}. In a left operand a slab holds
+ * each row's values in turn. In a right operand it holds panels of {@link #PANEL} columns, row by row, padded with zeros.
+ */
+final class Packing {
+    static final int DEPTH = 512;
+    static final int PANEL = (Raw.LANES >= 16 ? 4 : 2) * Raw.LANES;
+    /** One cache line more than a power of two, so that the rows of a tile fall on different cache sets. */
+    static final int LEFT_ROW_BYTES = DEPTH * Float.BYTES + Matrix.ALIGNMENT;
+
+    static final int PANEL_ROW_BYTES = PANEL * Float.BYTES;
+
+    /** Rows of zeros after each left slab, for tiles that reach past its end. */
+    private static final int SPARE_ROWS = Products.ROW_ALIGN - 1;
+
+    /** The source of a right operand is read along so many rows at once, which the processor can still foresee. */
+    private static final int BAND_ROWS = 8;
+
+    /** Products of values this large are never subnormal, which would be over a hundred times slower. */
+    static final float SMALLEST = 0x1p-50f;
+
+    private Packing() {}
+
+    static long leftBytes(int rows, int inner) {
+        return (long) Math.ceilDiv(inner, DEPTH) * (rows + SPARE_ROWS) * LEFT_ROW_BYTES;
+    }
+
+    static long rightBytes(int inner, int cols) {
+        return (long) Math.ceilDiv(cols, PANEL) * inner * PANEL_ROW_BYTES;
+    }
+
+    /** Where a row starts in the slab that begins at inner index {@code k}. */
+    static long leftOffset(int rows, int k, int row) {
+        return ((long) (k / DEPTH) * (rows + SPARE_ROWS) + row) * LEFT_ROW_BYTES;
+    }
+
+    /** Where the panel with first column {@code col} starts in the slab that begins at inner index {@code k}. */
+    static long rightOffset(int inner, int cols, int k, int col) {
+        return rightBytes(k, cols) + (long) col * Math.min(DEPTH, inner - k) * Float.BYTES;
+    }
+
+    static void left(long from, long stride, boolean transpose, int rows, int inner, long to) {
+        for (int k = 0; k < inner; k += DEPTH) {
+            int depth = Math.min(DEPTH, inner - k);
+            long slab = to + leftOffset(rows, k, 0);
+            if (transpose) {
+                Transposes.copy(from + k * stride, stride, depth, rows, slab, LEFT_ROW_BYTES, SMALLEST);
+            } else {
+                copyFlushed(from + (long) k * Float.BYTES, stride, rows, depth, slab, LEFT_ROW_BYTES);
+            }
+            for (int row = rows; row < rows + SPARE_ROWS; row++) {
+                Raw.fillVectors(slab + (long) row * LEFT_ROW_BYTES, (long) depth * Float.BYTES, 0);
+            }
+        }
+    }
+
+    static void right(long from, long stride, boolean transpose, int inner, int cols, long to) {
+        for (int k = 0; k < inner; k += DEPTH) {
+            int depth = Math.min(DEPTH, inner - k);
+            long slab = to + rightOffset(inner, cols, k, 0);
+            long panelBytes = (long) depth * PANEL_ROW_BYTES;
+            if (cols % PANEL != 0) {
+                Raw.fillVectors(slab + cols / PANEL * panelBytes, panelBytes, 0);
+            }
+            if (transpose) {
+                transposedPanels(from + (long) k * Float.BYTES, stride, depth, cols, slab);
+            } else {
+                panels(from + k * stride, stride, depth, cols, slab);
+            }
+        }
+    }
+
+    private static void transposedPanels(long from, long stride, int depth, int cols, long slab) {
+        for (int col = 0; col < cols; col += PANEL) {
+            long panel = slab + (long) col * depth * Float.BYTES;
+            int width = Math.min(PANEL, cols - col);
+            Transposes.copy(from + col * stride, stride, width, depth, panel, PANEL_ROW_BYTES, SMALLEST);
+        }
+    }
+
+    private static void panels(long from, long stride, int depth, int cols, long slab) {
+        for (int row = 0; row < depth; row += BAND_ROWS) {
+            int rows = Math.min(BAND_ROWS, depth - row);
+            for (int col = 0; col < cols; col += PANEL) {
+                long source = from + row * stride + (long) col * Float.BYTES;
+                long target = slab + (long) col * depth * Float.BYTES + (long) row * PANEL_ROW_BYTES;
+                if (col + PANEL <= cols) {
+                    copyPanelRows(source, stride, rows, target);
+                } else {
+                    copyFlushed(source, stride, rows, cols - col, target, PANEL_ROW_BYTES);
+                }
+            }
+        }
+    }
+
+    private static void copyPanelRows(long from, long stride, int rows, long to) {
+        for (int row = 0; row < rows; row++) {
+            long source = (from + row * stride) & Raw.ADDRESS_MASK;
+            long target = (to + (long) row * PANEL_ROW_BYTES) & Raw.ADDRESS_MASK;
+            for (int at = 0; at < PANEL_ROW_BYTES; at += VECTOR_BYTES) {
+                FloatVector x = FloatVector.fromMemorySegment(FLOATS, ALL, source + at, ORDER);
+                x.blend(0f, x.abs().lt(SMALLEST)).intoMemorySegment(ALL, target + at, ORDER);
+            }
+        }
+    }
+
+    private static void copyFlushed(long from, long fromStride, int rows, int cols, long to, long toStride) {
+        long bytes = (long) cols * Float.BYTES;
+        for (int row = 0; row < rows; row++) {
+            copyFlushed(from + row * fromStride, to + row * toStride, bytes);
+        }
+    }
+
+    private static void copyFlushed(long from, long to, long bytes) {
+        long at = 0;
+        for (; at + VECTOR_BYTES <= bytes; at += VECTOR_BYTES) {
+            FloatVector x = FloatVector.fromMemorySegment(FLOATS, ALL, from + at, ORDER);
+            x.blend(0f, x.abs().lt(SMALLEST)).intoMemorySegment(ALL, to + at, ORDER);
+        }
+        for (; at < bytes; at += Float.BYTES) {
+            float x = Raw.getFloat(from + at);
+            Raw.setFloat(to + at, Math.abs(x) < SMALLEST ? 0 : x);
+        }
+    }
+}

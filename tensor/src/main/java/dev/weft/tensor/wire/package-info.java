@@ -1,0 +1,2 @@
+/** A lossless code for matrices in flight. */
+package dev.weft.tensor.wire;
