@@ -2,7 +2,7 @@ package dev.weft.server.console;
 
 import com.google.common.io.Resources;
 import dev.weft.sql.extension.Extension;
-import dev.weft.sql.extension.WebService.Response;
+import dev.weft.sql.extension.web.WebService.Response;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URL;

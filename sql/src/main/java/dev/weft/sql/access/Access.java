@@ -2,8 +2,8 @@ package dev.weft.sql.access;
 
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.Snapshot;
-import dev.weft.sql.extension.Queries;
-import dev.weft.sql.extension.StatementScope;
+import dev.weft.sql.extension.query.Queries;
+import dev.weft.sql.extension.statement.StatementScope;
 
 /**
  * The rules of access, for any code on a gateway that shows or changes something on a user's behalf. SQL that is run

@@ -4,7 +4,7 @@ import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.Loop;
 import dev.weft.sql.access.Access;
 import dev.weft.sql.extension.Extension;
-import dev.weft.sql.extension.WebService;
+import dev.weft.sql.extension.web.WebService;
 import dev.weft.store.Store;
 import java.util.List;
 

@@ -5,7 +5,7 @@ import com.google.common.cache.CacheBuilder;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Json;
 import dev.weft.sql.access.Access;
-import dev.weft.sql.extension.WebService;
+import dev.weft.sql.extension.web.WebService;
 import io.airlift.log.Logger;
 import java.io.IOException;
 import java.time.Duration;

@@ -2,10 +2,10 @@ package dev.weft.sql.engine;
 
 import static io.trino.spi.type.VarcharType.VARCHAR;
 
-import dev.weft.sql.extension.Arguments;
-import dev.weft.sql.extension.Command;
-import dev.weft.sql.extension.Rows;
-import dev.weft.sql.extension.TableFunction;
+import dev.weft.sql.extension.function.Arguments;
+import dev.weft.sql.extension.function.TableFunction;
+import dev.weft.sql.extension.statement.Command;
+import dev.weft.sql.extension.statement.Rows;
 import io.trino.spi.connector.ColumnMetadata;
 import io.trino.spi.connector.ConnectorAccessControl;
 import io.trino.spi.connector.ConnectorSession;

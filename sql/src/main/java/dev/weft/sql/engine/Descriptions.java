@@ -1,8 +1,8 @@
 package dev.weft.sql.engine;
 
-import dev.weft.sql.extension.FrozenTables;
-import dev.weft.sql.extension.Queries.Description;
-import dev.weft.sql.extension.Queries.FunctionUse;
+import dev.weft.sql.extension.query.FrozenTables;
+import dev.weft.sql.extension.query.Queries.Description;
+import dev.weft.sql.extension.query.Queries.FunctionUse;
 import io.trino.spi.connector.ColumnMetadata;
 import io.trino.sql.analyzer.Analysis;
 import io.trino.sql.analyzer.Field;

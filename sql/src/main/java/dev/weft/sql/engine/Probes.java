@@ -1,7 +1,7 @@
 package dev.weft.sql.engine;
 
 import dev.weft.sql.extension.Extension;
-import dev.weft.sql.extension.Probe;
+import dev.weft.sql.extension.web.Probe;
 import jakarta.annotation.Priority;
 import jakarta.ws.rs.container.ContainerRequestContext;
 import jakarta.ws.rs.container.ContainerRequestFilter;

@@ -4,7 +4,7 @@ import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.membership.Member;
 import dev.weft.sql.connector.WeftConnector;
 import dev.weft.sql.engine.admission.Admission;
-import dev.weft.sql.extension.TableFunction;
+import dev.weft.sql.extension.function.TableFunction;
 import dev.weft.sql.table.Tables;
 import java.nio.file.Path;
 import java.util.Map;

@@ -9,7 +9,7 @@ import com.google.common.collect.Maps;
 import com.google.inject.Inject;
 import com.google.inject.Module;
 import dev.weft.sql.extension.Extension;
-import dev.weft.sql.extension.WebService;
+import dev.weft.sql.extension.web.WebService;
 import io.trino.server.HttpRequestSessionContextFactory;
 import io.trino.server.security.ResourceSecurity;
 import io.trino.spi.security.AccessDeniedException;

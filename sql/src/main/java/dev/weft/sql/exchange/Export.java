@@ -3,7 +3,7 @@ package dev.weft.sql.exchange;
 import dev.weft.algebra.Slot;
 import dev.weft.cluster.base.Json;
 import dev.weft.sql.exchange.onnx.Onnx;
-import dev.weft.sql.extension.WebService.Body;
+import dev.weft.sql.extension.web.WebService.Body;
 import dev.weft.store.Store;
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Rect;

@@ -10,7 +10,7 @@ import dev.weft.sql.access.Viewer;
 import dev.weft.sql.access.ledger.Privilege;
 import dev.weft.sql.access.syntax.Securable;
 import dev.weft.sql.extension.Extension;
-import dev.weft.sql.extension.WebService;
+import dev.weft.sql.extension.web.WebService;
 import dev.weft.store.PinnedSnapshot;
 import dev.weft.store.Store;
 import dev.weft.trainer.feed.Feeds;

@@ -1,5 +1,11 @@
 package dev.weft.sql.extension;
 
+import dev.weft.sql.extension.function.TableFunction;
+import dev.weft.sql.extension.query.Queries;
+import dev.weft.sql.extension.statement.Command;
+import dev.weft.sql.extension.table.TableProvider;
+import dev.weft.sql.extension.web.Probe;
+import dev.weft.sql.extension.web.WebService;
 import io.trino.spi.Plugin;
 import io.trino.spi.TrinoException;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.weft.sql.feed;
 
 import com.google.common.base.Throwables;
-import dev.weft.sql.extension.CpuAccount;
+import dev.weft.sql.extension.statement.CpuAccount;
 import io.trino.spi.function.table.TableFunctionProcessorState;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;

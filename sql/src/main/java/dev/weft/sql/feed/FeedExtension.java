@@ -2,8 +2,8 @@ package dev.weft.sql.feed;
 
 import dev.weft.cluster.ClusterNode;
 import dev.weft.sql.extension.Extension;
-import dev.weft.sql.extension.Queries;
-import dev.weft.sql.extension.TableFunction;
+import dev.weft.sql.extension.function.TableFunction;
+import dev.weft.sql.extension.query.Queries;
 import dev.weft.sql.feed.exact.DoubleAggregates;
 import dev.weft.sql.feed.exact.RealAggregates;
 import dev.weft.store.Store;

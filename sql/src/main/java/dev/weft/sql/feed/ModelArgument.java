@@ -4,7 +4,7 @@ import static io.trino.spi.type.VarcharType.VARCHAR;
 
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.sql.access.TableGuard;
-import dev.weft.sql.extension.Arguments;
+import dev.weft.sql.extension.function.Arguments;
 import dev.weft.trainer.model.Model;
 import dev.weft.trainer.model.ModelException;
 import dev.weft.trainer.model.Models;

@@ -8,11 +8,11 @@ import static io.trino.spi.type.BigintType.BIGINT;
 import static io.trino.spi.type.VarcharType.VARCHAR;
 
 import dev.weft.cluster.base.Json;
-import dev.weft.sql.extension.Arguments;
-import dev.weft.sql.extension.Processors;
-import dev.weft.sql.extension.Rows;
-import dev.weft.sql.extension.SelectiveHandle;
-import dev.weft.sql.extension.TableFunction;
+import dev.weft.sql.extension.function.Arguments;
+import dev.weft.sql.extension.function.Processors;
+import dev.weft.sql.extension.function.SelectiveHandle;
+import dev.weft.sql.extension.function.TableFunction;
+import dev.weft.sql.extension.statement.Rows;
 import dev.weft.sql.parquet.read.VectorStubs;
 import dev.weft.store.Store;
 import dev.weft.trainer.feed.scan.Lane;

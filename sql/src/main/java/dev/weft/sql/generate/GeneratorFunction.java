@@ -2,10 +2,10 @@ package dev.weft.sql.generate;
 
 import static java.util.Locale.ROOT;
 
-import dev.weft.sql.extension.Part;
-import dev.weft.sql.extension.Processors;
-import dev.weft.sql.extension.StatementScope;
-import dev.weft.sql.extension.TableFunction;
+import dev.weft.sql.extension.function.Processors;
+import dev.weft.sql.extension.function.TableFunction;
+import dev.weft.sql.extension.statement.Part;
+import dev.weft.sql.extension.statement.StatementScope;
 import io.trino.spi.connector.ConnectorAccessControl;
 import io.trino.spi.connector.ConnectorSession;
 import io.trino.spi.connector.ConnectorTransactionHandle;

@@ -1,12 +1,12 @@
 package dev.weft.sql.generate;
 
-import static dev.weft.sql.extension.Arguments.optional;
-import static dev.weft.sql.extension.Arguments.required;
+import static dev.weft.sql.extension.function.Arguments.optional;
+import static dev.weft.sql.extension.function.Arguments.required;
 import static io.trino.spi.type.BigintType.BIGINT;
 import static io.trino.spi.type.DoubleType.DOUBLE;
 
 import dev.weft.sql.extension.Extension;
-import dev.weft.sql.extension.TableFunction;
+import dev.weft.sql.extension.function.TableFunction;
 import io.trino.spi.function.table.ArgumentSpecification;
 import java.util.List;
 import java.util.function.Function;

@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.weft.sql.access.Access;
 import dev.weft.sql.extension.Extension;
-import dev.weft.sql.extension.TableFunction;
-import dev.weft.sql.extension.WebService;
+import dev.weft.sql.extension.function.TableFunction;
+import dev.weft.sql.extension.web.WebService;
 import dev.weft.store.Store;
 import java.util.List;
 import java.util.concurrent.Executors;

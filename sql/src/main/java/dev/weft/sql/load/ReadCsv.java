@@ -3,9 +3,9 @@ package dev.weft.sql.load;
 import static io.trino.spi.type.BigintType.BIGINT;
 
 import dev.weft.cluster.base.Json;
-import dev.weft.sql.extension.Part;
-import dev.weft.sql.extension.Rows;
-import dev.weft.sql.extension.StatementScope;
+import dev.weft.sql.extension.statement.Part;
+import dev.weft.sql.extension.statement.Rows;
+import dev.weft.sql.extension.statement.StatementScope;
 import dev.weft.sql.load.csv.CsvDialect;
 import dev.weft.sql.load.csv.CsvReader;
 import dev.weft.sql.load.csv.CsvRecords;

@@ -4,8 +4,8 @@ import static io.trino.spi.StandardErrorCode.GENERIC_USER_ERROR;
 
 import com.google.common.base.Throwables;
 import dev.weft.cluster.base.Json;
-import dev.weft.sql.extension.Part;
-import dev.weft.sql.extension.StatementScope;
+import dev.weft.sql.extension.statement.Part;
+import dev.weft.sql.extension.statement.StatementScope;
 import dev.weft.sql.load.parquet.ForeignParquet;
 import dev.weft.store.Store;
 import dev.weft.store.StoreException;

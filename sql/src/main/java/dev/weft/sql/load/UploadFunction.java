@@ -5,10 +5,10 @@ import static io.trino.spi.type.VarcharType.VARCHAR;
 
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.membership.Member;
-import dev.weft.sql.extension.Arguments;
-import dev.weft.sql.extension.Part;
-import dev.weft.sql.extension.Processors;
-import dev.weft.sql.extension.TableFunction;
+import dev.weft.sql.extension.function.Arguments;
+import dev.weft.sql.extension.function.Processors;
+import dev.weft.sql.extension.function.TableFunction;
+import dev.weft.sql.extension.statement.Part;
 import dev.weft.store.FileRef;
 import dev.weft.store.Store;
 import io.trino.spi.TrinoException;

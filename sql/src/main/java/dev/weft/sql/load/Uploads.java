@@ -8,7 +8,7 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.io.ByteStreams;
 import dev.weft.sql.access.Access;
 import dev.weft.sql.access.Viewer;
-import dev.weft.sql.extension.WebService;
+import dev.weft.sql.extension.web.WebService;
 import dev.weft.store.FileWriter;
 import dev.weft.store.OpenLease;
 import dev.weft.store.Placement;

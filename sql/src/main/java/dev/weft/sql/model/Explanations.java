@@ -6,7 +6,7 @@ import com.google.common.base.Stopwatch;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.planner.explain.Explanation;
-import dev.weft.sql.extension.Command.Context;
+import dev.weft.sql.extension.statement.Command.Context;
 import dev.weft.sql.model.syntax.Printer;
 import dev.weft.sql.model.syntax.Statement;
 import dev.weft.trainer.job.Training;

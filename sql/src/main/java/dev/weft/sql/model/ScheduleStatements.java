@@ -10,7 +10,7 @@ import dev.weft.cluster.catalog.Transaction;
 import dev.weft.sql.access.Access;
 import dev.weft.sql.access.Viewer;
 import dev.weft.sql.access.syntax.Securable;
-import dev.weft.sql.extension.Command.Context;
+import dev.weft.sql.extension.statement.Command.Context;
 import dev.weft.sql.model.syntax.Statement;
 import dev.weft.trainer.job.ledger.Order;
 import dev.weft.trainer.job.ledger.Schedule;

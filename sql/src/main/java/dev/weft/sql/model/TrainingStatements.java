@@ -5,7 +5,7 @@ import static io.trino.spi.type.BigintType.BIGINT;
 import static io.trino.spi.type.DoubleType.DOUBLE;
 import static io.trino.spi.type.VarcharType.VARCHAR;
 
-import dev.weft.sql.extension.Command.Context;
+import dev.weft.sql.extension.statement.Command.Context;
 import dev.weft.sql.model.syntax.Statement;
 import dev.weft.trainer.job.Training;
 import dev.weft.trainer.job.ledger.Job;

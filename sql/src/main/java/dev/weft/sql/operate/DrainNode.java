@@ -6,7 +6,7 @@ import static io.trino.spi.type.VarcharType.VARCHAR;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.Membership;
 import dev.weft.sql.access.Access;
-import dev.weft.sql.extension.Command;
+import dev.weft.sql.extension.statement.Command;
 import dev.weft.store.group.CopyGroup;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ColumnMetadata;

@@ -3,8 +3,8 @@ package dev.weft.sql.score;
 import static io.trino.spi.type.VarbinaryType.VARBINARY;
 
 import dev.weft.cluster.base.Json;
-import dev.weft.sql.extension.Rows;
-import dev.weft.sql.extension.TwoStepHandle;
+import dev.weft.sql.extension.function.TwoStepHandle;
+import dev.weft.sql.extension.statement.Rows;
 import dev.weft.sql.feed.InputColumns;
 import dev.weft.trainer.feed.encoding.Feature;
 import dev.weft.trainer.feed.encoding.FeatureEncoder;

@@ -3,7 +3,7 @@ package dev.weft.sql.score;
 import static io.trino.spi.type.BigintType.BIGINT;
 import static io.trino.spi.type.DoubleType.DOUBLE;
 
-import dev.weft.sql.extension.Rows;
+import dev.weft.sql.extension.statement.Rows;
 import dev.weft.sql.feed.ScalarForm;
 import dev.weft.trainer.feed.encoding.Target;
 import dev.weft.trainer.score.Scorers.Subject;

@@ -5,7 +5,7 @@ import static io.trino.spi.function.table.TableFunctionProcessorState.Processed.
 import static io.trino.spi.function.table.TableFunctionProcessorState.Processed.usedInput;
 import static io.trino.spi.function.table.TableFunctionProcessorState.Processed.usedInputAndProduced;
 
-import dev.weft.sql.extension.CpuAccount;
+import dev.weft.sql.extension.statement.CpuAccount;
 import dev.weft.sql.feed.Background;
 import dev.weft.trainer.score.Scorer;
 import dev.weft.trainer.score.Scorers;

@@ -1,8 +1,8 @@
 package dev.weft.sql.score;
 
 import dev.weft.sql.extension.Extension;
-import dev.weft.sql.extension.Queries;
-import dev.weft.sql.extension.TableFunction;
+import dev.weft.sql.extension.function.TableFunction;
+import dev.weft.sql.extension.query.Queries;
 import dev.weft.trainer.score.Scorers;
 import java.util.List;
 

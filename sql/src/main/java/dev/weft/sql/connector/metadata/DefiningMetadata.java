@@ -9,7 +9,7 @@ import dev.weft.sql.connector.handle.WeftColumn;
 import dev.weft.sql.connector.scope.Names;
 import dev.weft.sql.connector.scope.Scope;
 import dev.weft.sql.connector.scope.Source;
-import dev.weft.sql.extension.Command;
+import dev.weft.sql.extension.statement.Command;
 import dev.weft.sql.table.Column;
 import dev.weft.sql.table.Committer;
 import dev.weft.sql.table.Definition;

@@ -12,7 +12,7 @@ import dev.weft.sql.connector.read.SmallScan;
 import dev.weft.sql.connector.scope.Names;
 import dev.weft.sql.connector.scope.Scope;
 import dev.weft.sql.connector.scope.Source;
-import dev.weft.sql.extension.ProvidedTable;
+import dev.weft.sql.extension.table.ProvidedTable;
 import dev.weft.sql.table.Relation;
 import dev.weft.sql.table.TableVersion;
 import dev.weft.sql.table.Tables;

@@ -1,6 +1,6 @@
 package dev.weft.sql.connector.read;
 
-import dev.weft.sql.extension.Part;
+import dev.weft.sql.extension.statement.Part;
 import io.trino.spi.HostAddress;
 import java.util.List;
 

@@ -1,7 +1,7 @@
 package dev.weft.sql.connector.scope;
 
-import dev.weft.sql.extension.TableFunction;
-import dev.weft.sql.extension.TableProvider;
+import dev.weft.sql.extension.function.TableFunction;
+import dev.weft.sql.extension.table.TableProvider;
 import io.trino.spi.connector.ConnectorSession;
 import io.trino.spi.connector.ConnectorTransactionHandle;
 import io.trino.spi.function.table.ConnectorTableFunctionHandle;

@@ -7,7 +7,7 @@ import static io.trino.spi.type.VarcharType.VARCHAR;
 
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.membership.Member;
-import dev.weft.sql.extension.ProvidedTable;
+import dev.weft.sql.extension.table.ProvidedTable;
 import dev.weft.sql.table.Relation;
 import dev.weft.sql.table.TableVersion;
 import dev.weft.sql.table.Tables;

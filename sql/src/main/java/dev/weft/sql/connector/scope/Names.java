@@ -4,8 +4,8 @@ import static io.trino.spi.StandardErrorCode.INVALID_ARGUMENTS;
 import static io.trino.spi.StandardErrorCode.NOT_SUPPORTED;
 
 import dev.weft.sql.connector.handle.ScanHandle;
-import dev.weft.sql.extension.TableFunction;
-import dev.weft.sql.extension.TableProvider;
+import dev.weft.sql.extension.function.TableFunction;
+import dev.weft.sql.extension.table.TableProvider;
 import dev.weft.sql.table.Relation;
 import dev.weft.sql.table.Relation.Table;
 import dev.weft.sql.table.TableVersion;

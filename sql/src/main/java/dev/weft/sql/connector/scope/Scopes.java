@@ -2,7 +2,7 @@ package dev.weft.sql.connector.scope;
 
 import static io.trino.spi.StandardErrorCode.GENERIC_USER_ERROR;
 
-import dev.weft.sql.extension.Query;
+import dev.weft.sql.extension.query.Query;
 import dev.weft.store.Store;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ConnectorSession;

@@ -1,6 +1,6 @@
 package dev.weft.sql.connector.scope;
 
-import dev.weft.sql.extension.ProvidedTable;
+import dev.weft.sql.extension.table.ProvidedTable;
 import dev.weft.sql.table.Relation.Table;
 import dev.weft.sql.table.TableVersion;
 import io.trino.spi.connector.SchemaTableName;

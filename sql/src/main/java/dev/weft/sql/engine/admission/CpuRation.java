@@ -1,6 +1,6 @@
 package dev.weft.sql.engine.admission;
 
-import dev.weft.sql.extension.CpuAccount;
+import dev.weft.sql.extension.statement.CpuAccount;
 import dev.weft.trainer.score.Ration;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;

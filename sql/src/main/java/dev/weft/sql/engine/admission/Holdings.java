@@ -2,7 +2,7 @@ package dev.weft.sql.engine.admission;
 
 import dev.weft.sql.connector.handle.ScanHandle;
 import dev.weft.sql.connector.scope.Scope;
-import dev.weft.sql.extension.TableFunction;
+import dev.weft.sql.extension.function.TableFunction;
 import io.trino.sql.planner.optimizations.PlanNodeSearcher;
 import io.trino.sql.planner.plan.PlanNode;
 import io.trino.sql.planner.plan.TableFinishNode;

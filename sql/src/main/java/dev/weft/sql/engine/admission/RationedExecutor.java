@@ -10,7 +10,7 @@ import com.google.inject.Inject;
 import com.google.inject.Provider;
 import dev.weft.sql.engine.heap.Appetite;
 import dev.weft.sql.engine.heap.HeapGuard;
-import dev.weft.sql.extension.CpuAccount;
+import dev.weft.sql.extension.statement.CpuAccount;
 import io.airlift.units.Duration;
 import io.opentelemetry.api.trace.Span;
 import io.trino.Session;

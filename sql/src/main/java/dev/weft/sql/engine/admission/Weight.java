@@ -1,7 +1,7 @@
 package dev.weft.sql.engine.admission;
 
 import dev.weft.sql.connector.handle.ScanHandle;
-import dev.weft.sql.extension.Command;
+import dev.weft.sql.extension.statement.Command;
 import io.trino.cost.CostProvider;
 import io.trino.cost.TableStatsProvider;
 import io.trino.sql.planner.plan.JoinNode;

@@ -2,7 +2,7 @@ package dev.weft.sql.engine.plan;
 
 import com.google.inject.Inject;
 import dev.weft.sql.engine.admission.Admission;
-import dev.weft.sql.extension.Query;
+import dev.weft.sql.extension.query.Query;
 import io.trino.cost.CostCalculator;
 import io.trino.cost.StatsCalculator;
 import io.trino.metadata.Metadata;

@@ -4,7 +4,7 @@ import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Lists;
 import dev.weft.sql.connector.handle.ScanHandle;
 import dev.weft.sql.connector.handle.WeftColumn;
-import dev.weft.sql.extension.SelectiveHandle;
+import dev.weft.sql.extension.function.SelectiveHandle;
 import io.trino.metadata.TableFunctionHandle;
 import io.trino.spi.connector.ColumnHandle;
 import io.trino.sql.ir.Reference;

@@ -1,6 +1,6 @@
 package dev.weft.sql.engine.plan;
 
-import dev.weft.sql.extension.Query;
+import dev.weft.sql.extension.query.Query;
 import io.trino.SystemSessionPropertiesProvider;
 import io.trino.spi.session.PropertyMetadata;
 import java.util.List;

@@ -2,7 +2,7 @@ package dev.weft.sql.engine.plan;
 
 import static io.trino.spi.type.VarbinaryType.VARBINARY;
 
-import dev.weft.sql.extension.TwoStepHandle;
+import dev.weft.sql.extension.function.TwoStepHandle;
 import io.trino.metadata.TableFunctionHandle;
 import io.trino.spi.function.table.ConnectorTableFunctionHandle;
 import io.trino.sql.planner.Symbol;

@@ -2,7 +2,7 @@ package dev.weft.sql.engine.plan;
 
 import com.google.common.primitives.Ints;
 import dev.weft.sql.engine.plan.StreamingFunctionOperator.Channels;
-import dev.weft.sql.extension.StreamingProcessors;
+import dev.weft.sql.extension.function.StreamingProcessors;
 import io.trino.connector.CatalogHandle;
 import io.trino.operator.DriverContext;
 import io.trino.operator.Operator;

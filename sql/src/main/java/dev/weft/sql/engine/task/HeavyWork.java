@@ -5,7 +5,7 @@ import com.google.inject.Inject;
 import com.google.inject.Singleton;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.sql.engine.admission.CpuRation;
-import dev.weft.sql.extension.CpuAccount;
+import dev.weft.sql.extension.statement.CpuAccount;
 import io.airlift.concurrent.BoundedExecutor;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;

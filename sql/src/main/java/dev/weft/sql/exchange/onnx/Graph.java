@@ -1,6 +1,6 @@
 package dev.weft.sql.exchange.onnx;
 
-import dev.weft.sql.extension.WebService.Body;
+import dev.weft.sql.extension.web.WebService.Body;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;

@@ -8,7 +8,7 @@ import dev.weft.algebra.Operator;
 import dev.weft.algebra.Shape;
 import dev.weft.algebra.Slot;
 import dev.weft.algebra.Step;
-import dev.weft.sql.extension.WebService.Body;
+import dev.weft.sql.extension.web.WebService.Body;
 import dev.weft.tensor.Fold;
 import dev.weft.trainer.feed.encoding.Encoding;
 import dev.weft.trainer.feed.encoding.Target;

@@ -2,7 +2,7 @@ package dev.weft.sql.exchange.onnx;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.weft.sql.extension.WebService.Body;
+import dev.weft.sql.extension.web.WebService.Body;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

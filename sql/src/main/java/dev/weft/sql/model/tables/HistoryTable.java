@@ -5,8 +5,8 @@ import static io.trino.spi.type.DoubleType.DOUBLE;
 
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.membership.Member;
-import dev.weft.sql.extension.Part;
-import dev.weft.sql.extension.ProvidedTable;
+import dev.weft.sql.extension.statement.Part;
+import dev.weft.sql.extension.table.ProvidedTable;
 import dev.weft.sql.model.tables.RowSource.Row;
 import dev.weft.store.Store;
 import dev.weft.trainer.model.ModelException;

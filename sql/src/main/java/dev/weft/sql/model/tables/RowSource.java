@@ -1,7 +1,7 @@
 package dev.weft.sql.model.tables;
 
 import com.google.common.collect.Iterators;
-import dev.weft.sql.extension.Rows;
+import dev.weft.sql.extension.statement.Rows;
 import io.trino.spi.Page;
 import io.trino.spi.connector.ColumnMetadata;
 import io.trino.spi.connector.ConnectorPageSource;

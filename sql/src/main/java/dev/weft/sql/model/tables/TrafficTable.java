@@ -9,7 +9,7 @@ import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.sql.access.Viewer;
-import dev.weft.sql.extension.ProvidedTable;
+import dev.weft.sql.extension.table.ProvidedTable;
 import dev.weft.trainer.job.Training;
 import dev.weft.trainer.job.driver.NodeProfile;
 import dev.weft.trainer.job.ledger.Job;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.sql.connector.read.PartSplit;
 import dev.weft.sql.engine.task.Outbox.Letter;
-import dev.weft.sql.extension.Part;
+import dev.weft.sql.extension.statement.Part;
 import io.trino.connector.CatalogHandle;
 import io.trino.execution.SplitAssignment;
 import io.trino.execution.buffer.PipelinedOutputBuffers;

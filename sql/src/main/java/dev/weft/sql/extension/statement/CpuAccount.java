@@ -1,4 +1,4 @@
-package dev.weft.sql.extension;
+package dev.weft.sql.extension.statement;
 
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;

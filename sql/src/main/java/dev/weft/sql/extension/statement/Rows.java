@@ -1,4 +1,4 @@
-package dev.weft.sql.extension;
+package dev.weft.sql.extension.statement;
 
 import static io.trino.spi.type.RealType.REAL;
 

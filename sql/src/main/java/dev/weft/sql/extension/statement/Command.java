@@ -1,4 +1,4 @@
-package dev.weft.sql.extension;
+package dev.weft.sql.extension.statement;
 
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ColumnMetadata;

@@ -1,4 +1,4 @@
-package dev.weft.sql.extension;
+package dev.weft.sql.extension.web;
 
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,4 +1,4 @@
-package dev.weft.sql.extension;
+package dev.weft.sql.extension.statement;
 
 import io.trino.spi.connector.ConnectorSplit;
 import java.util.List;

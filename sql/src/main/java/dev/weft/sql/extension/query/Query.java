@@ -1,4 +1,4 @@
-package dev.weft.sql.extension;
+package dev.weft.sql.extension.query;
 
 import dev.weft.cluster.catalog.Snapshot;
 import java.time.Instant;

@@ -1,5 +1,6 @@
-package dev.weft.sql.extension;
+package dev.weft.sql.extension.table;
 
+import dev.weft.sql.extension.statement.StatementScope;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ColumnMetadata;
 import io.trino.spi.connector.ConnectorPageSource;

@@ -1,5 +1,7 @@
-package dev.weft.sql.extension;
+package dev.weft.sql.extension.function;
 
+import dev.weft.sql.extension.statement.Part;
+import dev.weft.sql.extension.statement.StatementScope;
 import io.trino.spi.function.table.ConnectorTableFunction;
 import io.trino.spi.function.table.ConnectorTableFunctionHandle;
 import io.trino.spi.function.table.TableFunctionProcessorProvider;

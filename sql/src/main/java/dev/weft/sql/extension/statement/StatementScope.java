@@ -1,4 +1,4 @@
-package dev.weft.sql.extension;
+package dev.weft.sql.extension.statement;
 
 import dev.weft.cluster.catalog.Snapshot;
 import io.trino.spi.connector.ConnectorTransactionHandle;
@@ -19,6 +19,6 @@ public interface StatementScope {
     /** Who sent the statement. */
     String user();
 
-    /** Whether the record with this key is one of {@link Query#frozen}. */
+    /** Whether the record with this key is one of {@code Query.frozen}. */
     boolean isFrozen(String key);
 }

@@ -1,5 +1,6 @@
-package dev.weft.sql.extension;
+package dev.weft.sql.extension.table;
 
+import dev.weft.sql.extension.statement.Part;
 import io.trino.spi.connector.ColumnMetadata;
 import io.trino.spi.predicate.TupleDomain;
 import java.util.List;
@@ -12,7 +13,7 @@ import java.util.function.Function;
 public sealed interface ProvidedTable {
     List<ColumnMetadata> columns();
 
-    /** A small table, whose rows the gateway computes. They hold the values that {@link Rows} accepts. */
+    /** A small table, whose rows the gateway computes. They hold the values that {@code Rows} accepts. */
     record Computed(List<ColumnMetadata> columns, Function<TupleDomain<String>, List<List<Object>>> rows)
             implements ProvidedTable {}
 

@@ -1,5 +1,6 @@
-package dev.weft.sql.extension;
+package dev.weft.sql.extension.function;
 
+import dev.weft.sql.extension.statement.Part;
 import io.trino.spi.connector.ConnectorSession;
 import io.trino.spi.connector.ConnectorSplit;
 import io.trino.spi.connector.ConnectorTableCredentials;

@@ -1,4 +1,4 @@
-package dev.weft.sql.extension;
+package dev.weft.sql.extension.query;
 
 import java.util.Collections;
 import java.util.List;

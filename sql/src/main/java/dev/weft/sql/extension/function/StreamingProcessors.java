@@ -1,4 +1,4 @@
-package dev.weft.sql.extension;
+package dev.weft.sql.extension.function;
 
 import io.trino.spi.function.table.TableFunctionProcessorProvider;
 

@@ -1,4 +1,4 @@
-package dev.weft.sql.extension;
+package dev.weft.sql.extension.web;
 
 import java.util.function.Supplier;
 
