@@ -2,7 +2,7 @@ package dev.weft.sql.engine;
 
 import com.google.inject.Inject;
 import dev.weft.sql.engine.admission.YoungestYields;
-import dev.weft.sql.engine.task.RunningTasks;
+import dev.weft.sql.engine.task.placed.RunningTasks;
 import io.airlift.http.client.HttpClient;
 import io.airlift.json.JsonCodec;
 import io.trino.execution.LocationFactory;

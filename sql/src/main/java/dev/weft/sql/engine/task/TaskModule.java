@@ -4,8 +4,11 @@ import com.google.inject.Binder;
 import com.google.inject.Module;
 import com.google.inject.Provider;
 import com.google.inject.Singleton;
+import dev.weft.sql.engine.task.exchange.Exchanges;
+import dev.weft.sql.engine.task.exchange.ResultSlots;
+import dev.weft.sql.engine.task.host.HostModule;
+import dev.weft.sql.engine.task.placed.RunningTasks;
 import io.trino.dispatcher.DispatchManager;
-import io.trino.execution.LocationFactory;
 import io.trino.execution.RemoteTaskFactory;
 import io.trino.operator.DirectExchangeClientSupplier;
 
@@ -13,13 +16,7 @@ import io.trino.operator.DirectExchangeClientSupplier;
 public record TaskModule(boolean gateway) implements Module {
     @Override
     public void configure(Binder binder) {
-        binder.bind(HeavyWork.class);
-        binder.bind(Wire.class);
-        binder.bind(LocalHost.class);
-        binder.bind(Hosts.class);
-        binder.bind(Orphans.class).in(Singleton.class);
-        binder.bind(TaskService.class).in(Singleton.class);
-        binder.bind(LocationFactory.class).to(TaskLocations.class).in(Singleton.class);
+        binder.install(new HostModule());
         binder.bind(DirectExchangeClientSupplier.class).to(Exchanges.class).in(Singleton.class);
         if (gateway) {
             binder.bind(RunningTasks.class);
