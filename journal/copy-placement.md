@@ -80,6 +80,15 @@ old disk or a flipped bit, and we concluded that it had reported less than it ha
 with the last good copy was silent. Now a silent holder stays in the group until it answers, or until every lease from
 before the move has ended and the steward's own list is complete. With that one change all 10,000 schedules pass.
 
+**Having a copy is not having a good one.** A move used to end once those who stay *listed* every file. One schedule rotted both staying
+copies of a file, unnoticed, while the third holder drained, and the only good copy was deleted. Now they read their copies of the
+group again before a leaver may go (`Scrubber.audit`); a bad one counts as missing, and is fetched from the leaver. That reads the
+group once more on each, which is as much as a newcomer writes. Trusting the newcomer's reading instead would leave one copy
+verified, and none when three copies shrink to two. The same goes for copies that a recovery had lost track of.
+
+Faster scrubbing would only have narrowed the gap. At 2 MB/s a pass over 100 GB takes 14 hours, by arithmetic, so two copies of one chunk must rot,
+or one rot and a disk fail, within about that time. We kept the rate, since it takes little from training. But 4 TB would have taken 23 days, so the rate now rises to read a disk in about a week.
+
 ## A third copy of a model
 
 Fixed pairs make a loss rare, but total: every kept version of a model has a part on the same two disks.

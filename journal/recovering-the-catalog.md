@@ -52,7 +52,7 @@ works for a node that comes back much later. A cluster that was never recovered 
 
 Once, by hand, we began lineages at random in 600 schedules of the store's simulation, losing no changes. All but one lost
 nothing and left no stray. That one fails without this change too: both staying copies of a file rotted unnoticed while the
-third holder drained. It is a [known limit](../docs/cluster.md#limits).
+third holder drained. It has since been [mended](copy-placement.md#moving-a-group).
 
 ## Tested, and not
 

@@ -16,7 +16,7 @@ import java.time.Duration;
  */
 public final class Handshake {
     private static final int MAGIC = 0x57454654;
-    private static final int VERSION = 2;
+    private static final int VERSION = 3;
     private static final int NONCE_BYTES = 16;
     private static final int ID_BYTES = 40;
     private static final int HELLO_BYTES = 2 * Integer.BYTES + 1 + NONCE_BYTES + ID_BYTES;

@@ -58,6 +58,11 @@ public record CopyGroup(int id, int copies, List<Holder> holders) {
                         .noneMatch(group -> group.nodes().contains(node));
     }
 
+    /** When the group last changed. */
+    public long revisionIn(Snapshot snapshot) {
+        return snapshot.get(key(id)).orElseThrow().revision();
+    }
+
     public boolean moving() {
         return holders.stream().anyMatch(holder -> holder.joining() || holder.leaving());
     }

@@ -78,11 +78,11 @@ public final class StoreNode implements Store {
         stewardship = new Stewardship(cluster, () -> new Steward(cluster, fanout, manifests::read, GRACE, random));
         var repairer = new Repairer(copies, reader, random);
         var scrubber = new Scrubber(copies, cluster.clock(), random);
-        new Sweeper(copies, view, inbox, repairer).serve(cluster.rpc());
+        new Sweeper(copies, view, inbox, repairer, scrubber).serve(cluster.rpc());
         chores = List.of(
                 new Chore("steward", ROUND_PAUSE, stewardship::step),
                 new Chore("repairer", Duration.ofMillis(250), repairer::work),
-                new Chore("scrubber", Duration.ofSeconds(1), () -> {
+                new Chore("scrubber", Scrubber.PAUSE, () -> {
                     inbox.dropAbandoned();
                     scrubber.step();
                 }));

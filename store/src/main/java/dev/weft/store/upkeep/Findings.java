@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  */
 record Findings(Map<String, Member> members, Reachability live, Map<String, Report> reports) {
     /**
-     * Whether the group's leavers may go: all who stay have every file that is alive or may yet be committed.
+     * Whether the group's leavers may go: all who stay have a sound copy of every file that is alive or may yet be committed.
      *
      * @param allListed whether every such file of the group is on our list
      */
@@ -33,6 +33,9 @@ record Findings(Map<String, Member> members, Reachability live, Map<String, Repo
         if (group.staying().findAny().isEmpty()) {
             return isEmpty(group);
         }
+        if (awaitsAudit(group)) {
+            return false;
+        }
         Set<FileRef> unlisted = unlisted(group);
         return group.staying().allMatch(holder -> {
             Report report = reports.get(holder.node());
@@ -40,6 +43,19 @@ record Findings(Map<String, Member> members, Reachability live, Map<String, Repo
                     && report.of(group.id()).missing() == 0
                     && new HashSet<>(report.of(group.id()).unlisted()).containsAll(unlisted);
         });
+    }
+
+    /** Whether some node would give up its copies, which may be the only ones that have not rotted unnoticed. */
+    boolean needsAudit(CopyGroup group) {
+        return group.holders().stream().anyMatch(Holder::leaving)
+                || !finders(group).isEmpty();
+    }
+
+    boolean awaitsAudit(CopyGroup group) {
+        return needsAudit(group)
+                && !group.staying()
+                        .map(holder -> reports.get(holder.node()))
+                        .allMatch(report -> report != null && report.audited().contains(group.id()));
     }
 
     /**

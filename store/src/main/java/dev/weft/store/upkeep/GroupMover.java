@@ -43,8 +43,7 @@ final class GroupMover {
             CopyGroup next =
                     idle.contains(group.id()) ? retiring(group) : regrouping.plan(withFinders(group, findings));
             // A moving group has taken no file since its entry was written.
-            long changedAt =
-                    snapshot.get(CopyGroup.key(group.id())).orElseThrow().revision();
+            long changedAt = group.revisionIn(snapshot);
             if (!next.equals(group)) {
                 change(snapshot, group, next);
             } else if (group.moving() && findings.canSettle(group, horizon.coversAllUpTo(changedAt))) {

@@ -4,7 +4,9 @@ import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
@@ -17,6 +19,7 @@ import dev.weft.store.Manifest;
 import dev.weft.store.StoreStatus;
 import dev.weft.store.group.CopyGroup;
 import dev.weft.store.transfer.Fanout;
+import dev.weft.store.upkeep.Scrubber.Audit;
 import dev.weft.store.upkeep.Sweep.Report;
 import io.airlift.log.Logger;
 import java.time.Duration;
@@ -77,7 +80,7 @@ public final class Steward {
         lastFindings = new Findings(members, live, sweep(snapshot, groups, horizon));
         lineage = Lineage.startOf(snapshot.revision());
         wholeGroups = groups.stream()
-                .filter(group -> uncertainUpTo == 0 && lastFindings.isWhole(group))
+                .filter(group -> uncertainUpTo == 0 && lastFindings.isWhole(group) && !lastFindings.awaitsAudit(group))
                 .map(CopyGroup::id)
                 .collect(toSet());
         StoreStatus status = lastFindings.status(groups);
@@ -96,21 +99,47 @@ public final class Steward {
                 .filter(member -> member.computes() || groupsByNode.containsKey(member.id()))
                 .filter(member -> cluster.membership().isAlive(member.id()))
                 .toList();
-        Set<Integer> doubted = doubtedGroups(snapshot);
-        return fanout.ask(nodes, node -> sweep(node, groupsByNode.get(node.id()), groupsRevision, horizon, doubted));
+        SetMultimap<String, Audit> audits = auditsByNode(snapshot, groups);
+        return fanout.ask(
+                nodes,
+                node -> sweep(
+                        node,
+                        groupsByNode.get(node.id()),
+                        groupsRevision,
+                        horizon,
+                        doubtedGroups(snapshot, node),
+                        audits.get(node.id())));
+    }
+
+    private SetMultimap<String, Audit> auditsByNode(Snapshot snapshot, List<CopyGroup> groups) {
+        var audits = ImmutableSetMultimap.<String, Audit>builder();
+        for (CopyGroup group : groups) {
+            if (lastFindings.needsAudit(group)) {
+                var audit = new Audit(group.id(), group.revisionIn(snapshot));
+                group.staying().forEach(holder -> audits.put(holder.node(), audit));
+            }
+        }
+        return audits.build();
     }
 
     /**
      * A recovery may lose a group's move, so that its files are only on nodes which the catalog does not name. The last
-     * round's word is good enough to let those go, since no file from before a recovery can come alive after it.
+     * round's word is good enough to let those go, since no file from before a recovery can come alive after it;
+     * but not for a node that missed that round, since nobody checked the holders' copies on its account.
      */
-    private Set<Integer> doubtedGroups(Snapshot snapshot) {
+    private Set<Integer> doubtedGroups(Snapshot snapshot, Member node) {
         long current = Lineage.startOf(snapshot.revision());
-        return current == 0 ? Set.of() : Sets.difference(live.groups(), current == lineage ? wholeGroups : Set.of());
+        boolean judged = current == lineage && lastFindings.reports().containsKey(node.id());
+        return current == 0 ? Set.of() : Sets.difference(live.groups(), judged ? wholeGroups : Set.of());
     }
 
     private Report sweep(
-            Member node, List<CopyGroup> groups, long groupsRevision, Horizon horizon, Set<Integer> doubted) {
+            Member node,
+            List<CopyGroup> groups,
+            long groupsRevision,
+            Horizon horizon,
+            Set<Integer> doubted,
+            Set<Audit> audits) {
         Set<Integer> doubtedElsewhere =
                 Sets.difference(doubted, Set.copyOf(ids(groups))).immutableCopy();
         List<CopyGroup> moving = groups.stream().filter(CopyGroup::moving).toList();
@@ -118,7 +147,7 @@ public final class Steward {
                 .flatMap(group -> lastFindings.unlisted(group).stream())
                 .toList();
         return lists.sendThen(node, ids(groups), stamp -> {
-            var sweep = new Sweep(stamp, horizon, groupsRevision, ids(moving), unlisted, doubtedElsewhere);
+            var sweep = new Sweep(stamp, horizon, groupsRevision, ids(moving), unlisted, doubtedElsewhere, audits);
             return cluster.rpc().call(node, Sweep.RUN, sweep, SWEEP_TIMEOUT);
         });
     }

@@ -2,6 +2,7 @@ package dev.weft.store.upkeep;
 
 import dev.weft.cluster.rpc.Endpoint;
 import dev.weft.store.FileRef;
+import dev.weft.store.upkeep.Scrubber.Audit;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -14,6 +15,7 @@ import java.util.Set;
  * @param movingGroups those of the node's groups that are moving
  * @param unlisted files of those groups that another holder has and that may yet turn out to be alive
  * @param doubtedGroups groups of other nodes, who are not known to have all their files
+ * @param audits groups whose copies the node must read again, because another node is waiting to give up its own
  */
 record Sweep(
         long listStamp,
@@ -21,7 +23,8 @@ record Sweep(
         long groupsRevision,
         List<Integer> movingGroups,
         List<FileRef> unlisted,
-        Set<Integer> doubtedGroups) {
+        Set<Integer> doubtedGroups,
+        Set<Audit> audits) {
     static final Endpoint<Edit, Void> EDIT = new Endpoint<>("store.list", Edit.class, Void.class);
     static final Endpoint<Sweep, Report> RUN = new Endpoint<>("store.sweep", Sweep.class, Report.class);
 
@@ -34,8 +37,15 @@ record Sweep(
     /**
      * @param groups those in which the node has or lacks anything
      * @param oldGroups those in which it keeps copies from before a recovery
+     * @param audited those of the order's audits that were done before the rest of the report was made
      */
-    record Report(long files, long bytes, long freeBytes, Map<Integer, Holding> groups, Set<Integer> oldGroups) {
+    record Report(
+            long files,
+            long bytes,
+            long freeBytes,
+            Map<Integer, Holding> groups,
+            Set<Integer> oldGroups,
+            Set<Integer> audited) {
         Holding of(int group) {
             return groups.getOrDefault(group, new Holding(0, 0, List.of()));
         }

@@ -36,16 +36,18 @@ public final class Sweeper {
     private final GroupView view;
     private final Inbox inbox;
     private final Repairer repairer;
+    private final Scrubber scrubber;
 
     private Set<FileRef> listed = new HashSet<>();
     private long listStamp = Sweep.EMPTY_LIST;
     private long sweptRevision;
 
-    public Sweeper(LocalCopies copies, GroupView view, Inbox inbox, Repairer repairer) {
+    public Sweeper(LocalCopies copies, GroupView view, Inbox inbox, Repairer repairer, Scrubber scrubber) {
         this.copies = copies;
         this.view = view;
         this.inbox = inbox;
         this.repairer = repairer;
+        this.scrubber = scrubber;
     }
 
     public void serve(Rpc rpc) {
@@ -80,12 +82,14 @@ public final class Sweeper {
             }
             sweptRevision = sweep.horizon().revision();
             deleteGarbage(sweep);
+            // First, so that whatever a finished audit has found is missing below.
+            Set<Integer> audited = scrubber.audit(sweep.audits());
             List<FileRef> missing =
                     listed.stream().filter(file -> !copies.has(file)).toList();
             List<FileRef> toFetch = new ArrayList<>(missing);
             sweep.unlisted().stream().filter(file -> !isGarbage(file, sweep)).forEach(toFetch::add);
             repairer.assign(toFetch);
-            return report(sweep, missing);
+            return report(sweep, missing, audited);
         }
     }
 
@@ -104,7 +108,7 @@ public final class Sweeper {
         return sweep.horizon().covers(file) && !listed.contains(file) && !mayBeLastCopy;
     }
 
-    private Report report(Sweep sweep, List<FileRef> missingFiles) {
+    private Report report(Sweep sweep, List<FileRef> missingFiles, Set<Integer> audited) {
         Multiset<Integer> missing = HashMultiset.create();
         missingFiles.forEach(file -> missing.add(file.group()));
         Multiset<Integer> kept = HashMultiset.create();
@@ -129,7 +133,7 @@ public final class Sweeper {
         for (int group : Sets.union(kept.elementSet(), missing.elementSet())) {
             groups.put(group, new Holding(kept.count(group), missing.count(group), unlisted.get(group)));
         }
-        return new Report(files, bytes, copies.freeBytes(), groups, oldGroups);
+        return new Report(files, bytes, copies.freeBytes(), groups, oldGroups, audited);
     }
 
     private void requireList(long stamp) {

@@ -218,6 +218,46 @@ final class StoreNodeTest {
         assertThat(Member.in(cluster.catalog().snapshot(), id(1))).isEmpty();
     }
 
+    /** Nobody takes the leaver's place, so no newcomer reads the file either. */
+    @Test
+    void aDrainKeepsTheOnlyCopyThatHasNotRottedUnnoticed() throws IOException {
+        start(3);
+        upkeep(); // The scrubbers' first pass finds nothing, and the next is far off.
+        FileRef file = commit("t", Placement.table());
+        byte[] sound = Files.readAllBytes(copy(0, file));
+        flipBit(0, file, 3_000_000);
+        flipBit(1, file, 3_000_000);
+
+        setState(Member.State.DRAINING, id(2));
+        upkeep();
+
+        assertThat(Member.in(cluster.catalog().snapshot(), id(2))).isEmpty();
+        assertThat(copy(0, file)).hasBinaryContent(sound);
+        assertThat(copy(1, file)).hasBinaryContent(sound);
+    }
+
+    @Test
+    void aCopyThatARecoveryHasLostTrackOfMendsThoseThatHaveRottedUnnoticed() throws IOException {
+        start(3);
+        upkeep();
+        FileRef file = commit("t", Placement.modelVersion());
+        int outsider = 3 - copiesOf(file).getFirst() - copiesOf(file).getLast();
+        for (int holder : copiesOf(file)) {
+            if (Files.notExists(copy(outsider, file))) {
+                Files.copy(copy(holder, file), copy(outsider, file));
+            }
+            flipBit(holder, file, 3_000_000);
+        }
+        cluster.catalog().beginLineage();
+        nodes.set(outsider, open(cluster.start(nodes.get(outsider).cluster().self())));
+
+        upkeep();
+        upkeep();
+
+        assertThat(store(0).readAll(file)).isEqualTo(bytes);
+        assertThat(copiesOf(file)).hasSize(2).doesNotContain(outsider);
+    }
+
     @Test
     void aLostManifestProtectsOlderFilesButNotLaterOnes() throws IOException {
         start(2);

@@ -60,7 +60,7 @@ final class SweeperTest {
         replaceList(1, files.flip());
         assertThatThrownBy(() -> replaceList(3, files.limit(10))).isInstanceOf(RemoteFailure.class);
 
-        var sweep = new Sweep(1, new Horizon(advance(), Set.of(), 0), 0, List.of(), List.of(), Set.of());
+        var sweep = new Sweep(1, new Horizon(advance(), Set.of(), 0), 0, List.of(), List.of(), Set.of(), Set.of());
         assertThatThrownBy(() -> node.rpc().call(node.self(), Sweep.RUN, sweep, Duration.ofMinutes(1)))
                 .hasMessage("This node has another list of live files");
         assertThat(disk.names()).containsExactly(file.toString());
@@ -82,8 +82,8 @@ final class SweeperTest {
 
     /** An order that lists no file as alive. */
     private void sweep(long revision, Set<Long> openLeases) {
-        var sweep =
-                new Sweep(Sweep.EMPTY_LIST, new Horizon(revision, openLeases, 0), 0, List.of(), List.of(), Set.of());
+        var sweep = new Sweep(
+                Sweep.EMPTY_LIST, new Horizon(revision, openLeases, 0), 0, List.of(), List.of(), Set.of(), Set.of());
         node.rpc().call(node.self(), Sweep.RUN, sweep, Duration.ofMinutes(1));
     }
 }
