@@ -101,7 +101,13 @@ Fixed pairs make a loss rare, but total: every kept version of a model has a par
 | **Write the latest version again, in triples, in the background** | Built: `Safekeeper`. By the figures above, losing it to four failed disks of 400 goes from 1.5% to 0.005% |
 
 A reference names its group, so the files get new names, and the version's record a new manifest, as when a lost version is computed again. That costs three
-writes where one would do, but needed nothing new in the store. During a job it happens every half hour; we did not measure what that costs training.
+writes where one would do, but needed nothing new in the store.
+
+**When.** The first rule went by jobs: five minutes after the last one, or half an hour after the oldest that had no safe version. Three patterns escaped it for ever: with
+`keep_versions = 1` a job was never copied; the catalog remembers 200 ended jobs, so jobs less than nine seconds apart never made up half an hour; and a
+version that was dropped while it was copied was taken back only if its job still ran. Now `Exposures` goes by versions and a monotonic clock alone, and the version is held in the catalog
+while it is copied. The wait is a hundred times the last copying, between five minutes and half an hour. So up to 18 s of copying costs a job 1% at most, even if it stood still meanwhile.
+Restarting every gateway begins the wait afresh.
 
 A lost segment of the loss history used to be named by every later version, which would have failed every later backup. It is now marked as lost when an epoch opens.
 

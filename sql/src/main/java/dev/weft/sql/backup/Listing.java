@@ -18,7 +18,7 @@ import java.util.stream.Collectors;
 public record Listing(String cluster, long revision, Instant takenAt, List<Put> records, Map<Integer, Integer> copies) {
     /** Anything else is backed up, so that a new kind of record is never forgotten. */
     private static final List<String> OF_THE_CLUSTER =
-            List.of("cluster/", "seat/", "member/", "store/", "job/", "costs", "restore/");
+            List.of("cluster/", "seat/", "member/", "store/", "job/", "hold/", "costs", "restore/");
 
     static Listing of(String cluster, Snapshot snapshot, Instant now) {
         List<Put> records = snapshot.scan("").stream()

@@ -4,25 +4,25 @@ import com.google.common.collect.Lists;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Loop;
+import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.rpc.Endpoint;
 import dev.weft.store.FileRef;
 import dev.weft.store.FileWriter;
 import dev.weft.store.Lease;
 import dev.weft.store.OpenLease;
-import dev.weft.store.PinnedSnapshot;
 import dev.weft.store.Placement;
 import dev.weft.store.Store;
+import dev.weft.store.StoreStatus;
 import dev.weft.trainer.concurrent.Together;
 import dev.weft.trainer.job.ledger.Safekeeping;
 import dev.weft.trainer.model.Model;
-import dev.weft.trainer.model.Models;
 import dev.weft.trainer.version.Contents;
 import dev.weft.trainer.version.Version;
+import dev.weft.trainer.version.Versions;
 import io.airlift.log.Logger;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -32,8 +32,8 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * Now and then writes a model's latest version again, with three copies. A job writes two, always to the same pair of
- * machines, so two lost disks would otherwise take every version at once. The leading gateway decides, by the rules of
- * {@link Safekeeping}, and the files' holders do the work.
+ * machines, so two lost disks would otherwise take every version at once. The leading gateway decides, by its
+ * {@link Exposures}, and the files' holders do the work.
  */
 public final class Safekeeper implements AutoCloseable {
     private static final Logger LOG = Logger.get(Safekeeper.class);
@@ -48,6 +48,7 @@ public final class Safekeeper implements AutoCloseable {
 
     private final ClusterNode cluster;
     private final Store store;
+    private final Exposures exposures;
 
     /** Not a virtual thread, which would keep a small node's only carrier from the heartbeats. */
     private final ExecutorService copier = Executors.newSingleThreadExecutor(
@@ -58,18 +59,19 @@ public final class Safekeeper implements AutoCloseable {
     public Safekeeper(ClusterNode cluster, Store store) {
         this.cluster = cluster;
         this.store = store;
+        this.exposures = new Exposures(cluster.clock(), DELAY);
         cluster.rpc().handle(COPY, copy -> copier.submit(() -> rewrite(copy)).get());
-        loop = Loop.start("safekeeping", () -> DELAY.dividedBy(2), this::round);
+        loop = Loop.start("safekeeping", () -> DELAY.dividedBy(5), this::round);
     }
 
+    /** Every gateway looks, so that a new leader does not begin the wait afresh. */
     private void round() {
-        if (!cluster.self().gateway() || !cluster.catalog().isLeader() || machinesUp() < Version.SAFE_COPIES) {
+        if (!cluster.self().gateway()) {
             return;
         }
-        for (Model model : Models.all(cluster.catalog().latest())) {
+        for (Model model : exposures.due(cluster.catalog().latest())) {
             try {
-                if (Safekeeping.due(cluster.catalog().latest(), model, Instant.now(), DELAY)
-                        .isPresent()) {
+                if (cluster.catalog().isLeader() && machinesUp() >= Version.SAFE_COPIES) {
                     secure(model);
                 }
             } catch (ClusterException e) {
@@ -87,21 +89,28 @@ public final class Safekeeper implements AutoCloseable {
     }
 
     private void secure(Model model) {
-        try (OpenLease lease = store.openLease("a third copy of model " + model.name());
-                PinnedSnapshot pin = store.pin()) {
-            Safekeeping.due(pin.snapshot(), model, Instant.now(), DELAY).ifPresent(version -> {
-                FileRef manifest = copy(version, lease.lease());
-                cluster.catalog()
-                        .update(snapshot -> Safekeeping.record(snapshot, model, version, manifest, lease.lease()));
-                cluster.catalog().update(snapshot -> Safekeeping.dropOlder(snapshot, model));
-                LOG.info("Version %d of model '%s' has three copies", version.number(), model.name());
+        Catalog catalog = cluster.catalog();
+        StoreStatus status = store.status();
+        Versions.latest(catalog.latest(), model).ifPresent(latest -> Safekeeping.requireRoom(status, latest));
+        long start = cluster.clock().nanos();
+        try (OpenLease open = store.openLease("a third copy of model " + model.name())) {
+            Lease lease = open.lease();
+            catalog.update(snapshot -> Safekeeping.begin(snapshot, model, lease));
+            Versions.held(catalog.snapshot(), model).ifPresent(version -> {
+                FileRef manifest = copy(version, lease);
+                catalog.update(snapshot -> Safekeeping.record(snapshot, model, version, manifest, lease));
+                catalog.update(snapshot -> Safekeeping.dropOlder(snapshot, model));
+                Duration took = Duration.ofNanos(cluster.clock().nanos() - start);
+                exposures.copied(model, took);
+                LOG.info(
+                        "Version %d of model '%s' has three copies, after %d ms",
+                        version.number(), model.name(), took.toMillis());
             });
         }
     }
 
     private FileRef copy(Version version, Lease lease) {
         Contents contents = Contents.read(store, version.manifest());
-        Safekeeping.requireRoom(store.status(), version);
         Map<FileRef, FileRef> copies = new ConcurrentHashMap<>();
         for (List<FileRef> files : Lists.partition(contents.tileFiles(), FILES_AT_ONCE)) {
             Together.run(files, file -> copies.put(file, copy(file, lease)));

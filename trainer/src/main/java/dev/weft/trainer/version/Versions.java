@@ -4,6 +4,7 @@ import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.store.FileRef;
+import dev.weft.store.Lease;
 import dev.weft.trainer.model.Model;
 import dev.weft.trainer.model.ModelException;
 import dev.weft.trainer.model.ModelException.Reason;
@@ -13,6 +14,9 @@ import java.util.OptionalLong;
 
 /** Where a model's versions, and the recipes that made them, are in the catalog. */
 public final class Versions {
+    /** It is void once the lease has ended. */
+    private record Hold(long version, String lease) {}
+
     private Versions() {}
 
     public static Optional<Version> latest(Snapshot snapshot, Model model) {
@@ -74,6 +78,17 @@ public final class Versions {
         keepOnly(transaction, model, model.options().keepVersions() - 1, version.trend(), recipe.after());
     }
 
+    /** Keeps one version besides the others while the lease lasts, in place of any that was held before. */
+    public static void hold(Transaction.Builder transaction, Model model, Version version, Lease lease) {
+        transaction.requireUnchangedUnder(prefix(model)).put(holdKey(model), new Hold(version.number(), lease.key()));
+    }
+
+    public static Optional<Version> held(Snapshot snapshot, Model model) {
+        return snapshot.get(holdKey(model), Hold.class)
+                .filter(hold -> snapshot.get(hold.lease()).isPresent())
+                .flatMap(hold -> find(snapshot, model, hold.version()));
+    }
+
     /** Lets go of the versions that the model's {@code keep_versions} no longer covers. */
     public static void trim(Transaction.Builder transaction, Model model) {
         requireUnchanged(transaction, model);
@@ -81,20 +96,21 @@ public final class Versions {
         keepOnly(transaction, model, model.options().keepVersions(), trend, Long.MAX_VALUE);
     }
 
-    /** Deletes all but the snapshot's latest versions, the best one and the last safe one, and the recipes before {@code inUse} that made none of those. */
+    /** Deletes all but the snapshot's latest versions, the best, the last safe and the held one, and the recipes before {@code inUse} that made none of those. */
     private static void keepOnly(
             Transaction.Builder transaction, Model model, int count, Optional<Trend> trend, long inUse) {
-        Snapshot snapshot = transaction.snapshot();
+        Snapshot snapshot = transaction.requireUnchanged(holdKey(model)).snapshot();
+        long held = held(snapshot, model).map(Version::number).orElse(-1L);
         List<Version> versions = all(snapshot, model);
         int surplus = Math.max(0, versions.size() - count);
         long best = trend.map(Trend::bestVersion).orElse(-1L);
         long safe = versions.stream()
-                .filter(version -> version.isSafe() && model.options().keepVersions() > 1)
+                .filter(Version::isSafe)
                 .mapToLong(Version::number)
                 .max()
                 .orElse(-1);
         List<Version> dropped = versions.subList(0, surplus).stream()
-                .filter(old -> old.number() != best && old.number() != safe)
+                .filter(old -> old.number() != best && old.number() != safe && old.number() != held)
                 .toList();
         dropped.forEach(old -> transaction.delete(key(model, old.number())));
         long oldestNeeded = versions.stream()
@@ -122,7 +138,7 @@ public final class Versions {
     }
 
     public static void deleteAll(Transaction.Builder transaction, Model model) {
-        for (String prefix : List.of(prefix(model), recipePrefix(model))) {
+        for (String prefix : List.of(prefix(model), recipePrefix(model), holdKey(model))) {
             transaction.requireUnchangedUnder(prefix);
             transaction.snapshot().scan(prefix).forEach(entry -> transaction.delete(entry.key()));
         }
@@ -134,6 +150,10 @@ public final class Versions {
 
     private static String recipePrefix(Model model) {
         return "recipe/" + model.id() + "/";
+    }
+
+    private static String holdKey(Model model) {
+        return "hold/" + model.id() + "/";
     }
 
     public static String key(Model model, long number) {

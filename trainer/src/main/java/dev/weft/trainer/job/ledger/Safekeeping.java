@@ -1,6 +1,5 @@
 package dev.weft.trainer.job.ledger;
 
-import com.google.common.collect.Comparators;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
@@ -11,47 +10,22 @@ import dev.weft.trainer.model.Model;
 import dev.weft.trainer.model.Models;
 import dev.weft.trainer.version.Version;
 import dev.weft.trainer.version.Versions;
-import java.time.Duration;
-import java.time.Instant;
-import java.util.Comparator;
 import java.util.Optional;
 
-/** When a version is due for a third copy, and how that is recorded. */
+/** How a version's third copy is recorded. */
 public final class Safekeeping {
-    /** While a job runs, the copying competes with it, and what it has done since can be computed again. */
-    private static final int DELAYS_WHILE_TRAINING = 6;
-
     /** The three new copies, and as much again for a running job's next versions. */
     private static final int ROOM_IN_VERSIONS = 2 * Version.SAFE_COPIES;
 
     private Safekeeping() {}
 
-    /** @param delay for how long a model must have been left alone */
-    public static Optional<Version> due(Snapshot snapshot, Model model, Instant now, Duration delay) {
-        boolean idle = Jobs.activeOn(snapshot, model).isEmpty();
-        // With one version kept, a job's next commit would drop it.
-        boolean overdue = model.options().keepVersions() > 1
-                && unsafeSince(snapshot, model)
-                        .filter(since -> since.plus(delay.multipliedBy(DELAYS_WHILE_TRAINING))
-                                .isBefore(now))
-                        .isPresent();
-        return Versions.latest(snapshot, model)
+    /** Keeps the latest version for as long as the lease lasts, however many follow it while it is copied. */
+    public static Transaction begin(Snapshot snapshot, Model model, Lease lease) {
+        Transaction.Builder transaction = lease.guard(Transaction.on(snapshot));
+        Versions.latest(snapshot, model)
                 .filter(latest -> !latest.isSafe())
-                .filter(latest ->
-                        overdue || idle && latest.committedAt().plus(delay).isBefore(now));
-    }
-
-    /** When the work began that no safe version holds, be it one job's or that of many short ones. */
-    private static Optional<Instant> unsafeSince(Snapshot snapshot, Model model) {
-        Optional<Version> safe = Versions.all(snapshot, model).reversed().stream()
-                .filter(Version::isSafe)
-                .findFirst();
-        Instant safeUntil = safe.map(Version::committedAt).orElse(model.createdAt());
-        return Jobs.all(snapshot).stream()
-                .filter(job -> job.terms().model().equals(model.name()))
-                .filter(job -> job.isActive() || !job.terms().startedAt().isBefore(safeUntil))
-                .map(job -> Comparators.max(job.terms().startedAt(), safeUntil))
-                .min(Comparator.naturalOrder());
+                .ifPresent(latest -> Versions.hold(transaction, model, latest, lease));
+        return transaction.build();
     }
 
     /** A spare copy must never be what fills a disk. */
@@ -62,17 +36,9 @@ public final class Safekeeping {
         }
     }
 
-    /**
-     * A job that commits often has dropped the version by now. It comes back, as long as that job, and so its recipe, is there.
-     *
-     * @param manifest names the same bits as the version's own, in files that have three copies
-     */
+    /** @param manifest names the same bits as the version's own, in files that have three copies */
     public static Transaction record(Snapshot snapshot, Model model, Version version, FileRef manifest, Lease lease) {
-        boolean stillWanted = Versions.find(snapshot, model, version.number())
-                .map(version::equals)
-                .orElseGet(() ->
-                        Jobs.find(snapshot, version.job()).filter(Job::isActive).isPresent());
-        if (!stillWanted) {
+        if (!Versions.find(snapshot, model, version.number()).equals(Optional.of(version))) {
             throw new ClusterException("Version %d was dropped or changed meanwhile".formatted(version.number()));
         }
         Transaction.Builder transaction = lease.guardAndEnd(Transaction.on(snapshot));

@@ -19,7 +19,6 @@ import dev.weft.trainer.model.Model;
 import dev.weft.trainer.version.Recipe;
 import dev.weft.trainer.version.Version;
 import dev.weft.trainer.version.Versions;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -146,51 +145,60 @@ final class JobsTest {
     }
 
     @Test
-    void aVersionThatWasDroppedWhileItWasCopiedComesBackUntilANewerOneIsSafe() {
-        RunId run = startJob();
-        commit(run, -1, 0);
-        commit(run, 0, 10);
-        commit(run, 10, 20);
-        commit(run, 20, 30);
-        secure(run, 10);
-        commit(run, 30, 40);
+    void aVersionIsKeptWhileItIsCopiedAndThenUntilANewerOneIsSafe() {
+        RunId first = startJob();
+        commit(first, -1, 0);
+        commit(first, 0, 10);
+        Lease copying = beginCopy();
+        apply(Jobs.end(now(), first, Optional.empty(), Instant.EPOCH));
+        RunId second = startJob();
+        commit(second, 10, 20);
+        commit(second, 20, 30);
+        finishCopy(10, copying);
+        commit(second, 30, 40);
         assertThat(Versions.all(now(), MODEL)).extracting(Version::number).containsExactly(10L, 30L, 40L);
+        assertThat(Versions.recipe(now(), MODEL, 10).map(Recipe::after)).contains(-1L);
 
-        secure(run, 20);
-        assertThat(Versions.all(now(), MODEL)).extracting(Version::number).containsExactly(20L, 30L, 40L);
-
-        apply(Jobs.end(now(), run, Optional.empty(), Instant.EPOCH));
-        assertThatThrownBy(() -> secure(run, 10)).hasMessageContaining("dropped");
+        finishCopy(40, beginCopy());
+        assertThat(Versions.all(now(), MODEL)).extracting(Version::number).containsExactly(30L, 40L);
     }
 
     @Test
-    void manyShortJobsAreSafeguardedLikeOneLongOne() {
-        Duration delay = Duration.ofMinutes(5);
-        Instant later = Instant.EPOCH.plus(Duration.ofMinutes(31));
-        RunId first = startJob();
-        commit(first, -1, 0);
-        assertThat(Safekeeping.due(now(), MODEL, later.minusSeconds(120), delay))
-                .isEmpty();
-        apply(Jobs.end(now(), first, Optional.empty(), Instant.EPOCH));
+    void aCopyThatIsGivenUpKeepsNothingAndCannotBeRecorded() {
+        RunId run = startJob();
+        commit(run, -1, 0);
+        Lease copying = beginCopy();
+        commit(run, 0, 10);
+        apply(Transaction.on(now()).delete(copying.key()).build());
+        commit(run, 10, 20);
 
-        apply(submission(later));
-        assertThat(Safekeeping.due(now(), MODEL, later, delay)).isPresent();
+        assertThat(Versions.all(now(), MODEL)).extracting(Version::number).containsExactly(10L, 20L);
+        assertThatThrownBy(() -> finishCopy(0, copying)).hasMessageContaining("dropped");
     }
 
-    private void secure(RunId run, long number) {
-        Lease lease = new Lease("lease/2", 1);
+    @Test
+    void aCommitThatDidNotKnowOfACopyIsRefused() {
+        RunId run = startJob();
+        commit(run, -1, 0);
+        Transaction unaware = Jobs.commit(now(), run, 0, version(10), LEASE);
+        beginCopy();
+        assertRefused(unaware);
+    }
+
+    private Lease beginCopy() {
+        Lease lease = new Lease("lease/" + now().revision() + "/copy", 1);
         apply(Transaction.on(now()).put(lease.key(), "held").build());
-        Version version = new Version(number, Instant.EPOCH, "bits", 2, 4, Optional.empty(), run.job(), file(9));
-        apply(Safekeeping.record(now(), MODEL, version, file(200 + number), lease));
+        apply(Safekeeping.begin(now(), MODEL, lease));
+        return lease;
+    }
+
+    private void finishCopy(long number, Lease lease) {
+        apply(Safekeeping.record(now(), MODEL, version(number), file(200 + number), lease));
         catalog.update(snapshot -> Safekeeping.dropOlder(snapshot, MODEL));
     }
 
     private Transaction submission() {
-        return submission(Instant.EPOCH);
-    }
-
-    private Transaction submission(Instant at) {
-        Order order = new Order(new Order.Iterations(100), 0, 0, "test", "query", at);
+        Order order = new Order(new Order.Iterations(100), 0, 0, "test", "query", Instant.EPOCH);
         Source source = new Source(QUERY, "", List.of(file(2).toString()), List.of(), 0);
         return Jobs.submit(now(), Jobs.draft(now(), MODEL, order, source)).build();
     }
