@@ -67,8 +67,8 @@ final class PendingFile implements AutoCloseable {
         return heapBytes;
     }
 
-    long writtenBytes() {
-        return writer == null ? 0 : writer.writtenBytes();
+    boolean isFull() {
+        return writer != null && writer.isFull();
     }
 
     ManifestEntry finish() {

@@ -33,7 +33,6 @@ import java.util.stream.IntStream;
  * commits, and the files of a writer that fails are collected when the statement's lease ends.
  */
 final class TableSink implements ConnectorPageSink {
-    private static final long FILE_BYTES = 128 << 20;
     private static final long LOCAL_BYTES = 2L << 30;
     private static final long SMALL_FILE_BYTES = 1 << 20;
     /** A table's small files gather on one copy group until the table has grown by this much. */
@@ -85,7 +84,7 @@ final class TableSink implements ConnectorPageSink {
             long before = file.heapBytes();
             file.add(page, positions.elements(), positions.size());
             heapBytes += file.heapBytes() - before;
-            if (file.writtenBytes() >= FILE_BYTES) {
+            if (file.isFull()) {
                 finishFile(slot);
             }
         });

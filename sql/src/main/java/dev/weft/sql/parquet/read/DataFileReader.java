@@ -58,6 +58,9 @@ public final class DataFileReader implements ConnectorPageSource {
             .withMaxReadBlockSize(DataSize.of(4, DataSize.Unit.MEGABYTE))
             .withMaxMergeDistance(DataSize.of(64, DataSize.Unit.KILOBYTE))
             .withSmallFileThreshold(DataSize.of(256, DataSize.Unit.KILOBYTE))
+            // Trino's limits guard against strangers' files. Ours hold confirmed rows, which must never be refused.
+            .withMaxFooterReadSize(DataSize.ofBytes(Integer.MAX_VALUE))
+            .withMaxPageReadSize(DataSize.ofBytes(Integer.MAX_VALUE))
             .build();
 
     /** Pages of vectors are kept this small, so that they stay in the processor's cache while they are used. */

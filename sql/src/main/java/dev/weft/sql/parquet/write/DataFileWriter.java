@@ -41,8 +41,9 @@ public final class DataFileWriter implements AutoCloseable {
         }
     }
 
-    public long writtenBytes() {
-        return encoder.writtenBytes();
+    /** Whether further rows should go to another file. */
+    public boolean isFull() {
+        return encoder.isFull();
     }
 
     public long heapBytes() {
@@ -51,7 +52,7 @@ public final class DataFileWriter implements AutoCloseable {
 
     /** Returns once every copy is synced. */
     public FileRef finish() {
-        sizeIfComplete = writtenBytes();
+        sizeIfComplete = encoder.writtenBytes();
         try {
             encoder.finish();
         } catch (IOException e) {

@@ -10,12 +10,27 @@ interface Encoder {
 
     int GROUP_ROWS = 131_072;
 
+    long FILE_BYTES = 128 << 20;
+
+    /**
+     * The footer spends up to 4 KB on each column of each row group, however little that holds, and every reader loads all
+     * of it. This also keeps a row's position within an {@code int}.
+     */
+    int FILE_CHUNKS = 8192;
+
     void write(Page page) throws IOException;
 
     /** Including those that are still in memory. */
     long writtenBytes();
 
     long heapBytes();
+
+    /** About how many row groups have been ended, times the columns in each. */
+    long chunks();
+
+    default boolean isFull() {
+        return writtenBytes() >= FILE_BYTES || chunks() >= FILE_CHUNKS;
+    }
 
     void finish() throws IOException;
 }

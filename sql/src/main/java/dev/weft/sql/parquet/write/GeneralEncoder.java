@@ -1,5 +1,6 @@
 package dev.weft.sql.parquet.write;
 
+import com.google.common.io.CountingOutputStream;
 import dev.weft.sql.parquet.FileColumn;
 import dev.weft.sql.parquet.StoredType;
 import io.airlift.units.DataSize;
@@ -21,7 +22,11 @@ import org.apache.parquet.schema.MessageType;
 final class GeneralEncoder implements Encoder {
     private final List<StoredType> types;
     private final MessageType schema;
+    private final int leaves;
+    private final CountingOutputStream out;
     private final ParquetWriter writer;
+    private long rows;
+    private long flushes;
 
     GeneralEncoder(List<FileColumn> columns, long groupBytes, OutputStream out) {
         types = columns.stream().map(column -> new StoredType(column.type())).toList();
@@ -31,8 +36,10 @@ final class GeneralEncoder implements Encoder {
                 false,
                 false);
         schema = converter.getMessageType();
+        leaves = schema.getColumns().size();
+        this.out = new CountingOutputStream(out);
         writer = new ParquetWriter(
-                out,
+                this.out,
                 schema,
                 converter.getPrimitiveTypes(),
                 ParquetWriterOptions.builder()
@@ -49,7 +56,16 @@ final class GeneralEncoder implements Encoder {
     public void write(Page page) throws IOException {
         Block[] blocks = new Block[types.size()];
         Arrays.setAll(blocks, channel -> types.get(channel).encode(page.getBlock(channel)));
+        long before = out.getCount();
         writer.write(new Page(page.getPositionCount(), blocks));
+        rows += page.getPositionCount();
+        flushes += out.getCount() > before ? 1 : 0;
+    }
+
+    /** Trino's writer does not say when it ends a row group. It puts out bytes only then, but holds back a few thousand. */
+    @Override
+    public long chunks() {
+        return leaves * Math.max(flushes, rows / GROUP_ROWS);
     }
 
     @Override

@@ -106,6 +106,11 @@ final class VectorEncoder implements Encoder {
     }
 
     @Override
+    public long chunks() {
+        return groups.isEmpty() ? 0 : (long) groups.size() * groups.getFirst().getColumnsSize();
+    }
+
+    @Override
     public void finish() throws IOException {
         if (group != null) {
             endGroup();

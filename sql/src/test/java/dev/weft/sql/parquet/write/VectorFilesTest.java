@@ -7,10 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weft.sql.parquet.FileColumn;
 import dev.weft.sql.parquet.VectorHash;
 import dev.weft.sql.parquet.Vectors;
-import dev.weft.sql.parquet.read.DataFileReader;
 import dev.weft.sql.parquet.read.VectorStubs;
-import dev.weft.store.FileId;
-import dev.weft.store.FileRef;
 import io.trino.memory.context.AggregatedMemoryContext;
 import io.trino.parquet.AbstractParquetDataSource;
 import io.trino.parquet.Column;
@@ -28,13 +25,10 @@ import io.trino.spi.PageBuilder;
 import io.trino.spi.block.ArrayBlockBuilder;
 import io.trino.spi.block.Block;
 import io.trino.spi.block.BlockBuilder;
-import io.trino.spi.connector.MemoryContext;
 import io.trino.spi.connector.SourcePage;
-import io.trino.spi.predicate.TupleDomain;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -237,30 +231,5 @@ final class VectorFilesTest {
                         REAL.writeFloat(elements, value);
                     }
                 }));
-    }
-
-    private static final class StoredBytes implements DataFileReader.Bytes {
-        private final byte[] content;
-        private long bytesRead;
-
-        StoredBytes(byte[] content) {
-            this.content = content;
-        }
-
-        @Override
-        public void read(FileRef file, long position, ByteBuffer into) {
-            bytesRead += into.remaining();
-            into.put(content, (int) position, into.remaining());
-        }
-
-        void scan(long start, long length, List<FileColumn> columns, Consumer<Page> consumer) {
-            var file = new FileRef(new FileId(1, 1), 0, content.length, 0, false);
-            try (var reader =
-                    new DataFileReader(this, file, start, length, columns, TupleDomain.all(), MemoryContext.NO_LIMIT)) {
-                for (SourcePage page = reader.getNextSourcePage(); page != null; page = reader.getNextSourcePage()) {
-                    consumer.accept(page.getPage());
-                }
-            }
-        }
     }
 }
