@@ -3,7 +3,9 @@ package dev.weft.server.admin;
 import static dev.weft.server.cli.Quoting.literal;
 
 import dev.weft.server.cli.CommandException;
+import dev.weft.server.cli.Gateway;
 import dev.weft.server.cli.GatewayOptions;
+import java.io.IOException;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -31,21 +33,30 @@ public final class DrainCommand implements Callable<Integer> {
     @Option(names = "--cancel", description = "Keep the node after all.")
     private boolean cancel;
 
+    /** The node's, once a gateway has taken the order. Another then only has to wait. */
+    private String id;
+
     @Override
-    public Integer call() throws SQLException, InterruptedException {
-        try (Connection connection = server.gateway().connect();
+    public Integer call() throws IOException, SQLException {
+        return server.inTurn(this::drain);
+    }
+
+    private int drain(Gateway gateway) throws SQLException, InterruptedException {
+        try (Connection connection = gateway.connect();
                 Statement statement = connection.createStatement()) {
-            String id = firstValue(statement, (cancel ? "UNDRAIN" : "DRAIN") + " NODE " + literal(node));
-            System.out.println(node + (cancel ? " stays." : " is draining."));
+            if (id == null) {
+                id = firstValue(statement, (cancel ? "UNDRAIN" : "DRAIN") + " NODE " + literal(node));
+                System.out.println(node + (cancel ? " stays." : " is draining."));
+            }
             if (!cancel && !noWait) {
-                awaitRemoval(statement, id);
+                awaitRemoval(statement);
                 System.out.println(node + " has left the cluster, and its machine can be switched off.");
             }
             return 0;
         }
     }
 
-    private void awaitRemoval(Statement statement, String id) throws SQLException, InterruptedException {
+    private void awaitRemoval(Statement statement) throws SQLException, InterruptedException {
         String query = "SELECT state FROM weft.system.nodes WHERE node_id = " + literal(id);
         for (String state; (state = firstValue(statement, query)) != null; Thread.sleep(POLL_INTERVAL)) {
             if (!state.equals("draining")) {

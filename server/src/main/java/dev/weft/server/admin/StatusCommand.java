@@ -1,9 +1,11 @@
 package dev.weft.server.admin;
 
+import dev.weft.server.cli.Gateway;
 import dev.weft.server.cli.GatewayOptions;
 import dev.weft.server.cli.Size;
 import dev.weft.server.shell.AlignedTable;
 import dev.weft.server.shell.TrainingWatch;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -26,13 +28,17 @@ public final class StatusCommand implements Callable<Integer> {
     private final PrintWriter out = new PrintWriter(System.out, true);
 
     @Override
-    public Integer call() throws SQLException {
-        try (Connection connection = server.gateway().connect();
+    public Integer call() throws IOException, SQLException {
+        return server.inTurn(this::print) ? 0 : 1;
+    }
+
+    private boolean print(Gateway gateway) throws SQLException {
+        try (Connection connection = gateway.connect();
                 Statement statement = connection.createStatement()) {
             boolean healthy =
                     printNodes(statement.executeQuery("SELECT * FROM weft.system.nodes ORDER BY NOT gateway, address"));
             printJobs(statement.executeQuery("SELECT * FROM weft.system.jobs WHERE ended_at IS NULL ORDER BY model"));
-            return healthy ? 0 : 1;
+            return healthy;
         }
     }
 

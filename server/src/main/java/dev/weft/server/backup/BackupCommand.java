@@ -6,6 +6,7 @@ import dev.weft.cluster.base.DurableFiles;
 import dev.weft.cluster.base.Json;
 import dev.weft.server.backup.BackupFolder.Index;
 import dev.weft.server.cli.CommandException;
+import dev.weft.server.cli.Gateway;
 import dev.weft.server.cli.GatewayOptions;
 import dev.weft.server.cli.Size;
 import dev.weft.sql.backup.Listing;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -42,10 +44,18 @@ public final class BackupCommand implements Callable<Integer> {
     private final AtomicLong fetchedBytes = new AtomicLong();
 
     @Override
-    public Integer call() throws IOException, InterruptedException {
+    public Integer call() throws IOException, SQLException {
+        Index index = server.inTurn(this::backUp);
+        System.out.printf(
+                "Backed up to %s (%s; fetched: %s).%n", root, index.summary(), Size.readable(fetchedBytes.get()));
+        return 0;
+    }
+
+    private Index backUp(Gateway gateway) throws IOException, InterruptedException {
+        checksums.clear();
         var folder = new BackupFolder(root);
-        try (var transfer = new Transfer(server.gateway(), "backups", "");
-                var _ = folder.claim()) {
+        try (var _ = folder.claim();
+                var transfer = new Transfer(gateway, "backups", "")) {
             Optional<Index> earlier = folder.index();
             Listing listing = Json.read(transfer.get("listing"), Listing.class);
             earlier.ifPresent(index -> checkMayReplace(index.listing(), listing));
@@ -53,10 +63,7 @@ public final class BackupCommand implements Callable<Integer> {
                 transfer.forEach(
                         level, file -> checksums.put(file.toString(), obtain(file, transfer, folder, earlier)));
             }
-            System.out.printf(
-                    "Backed up to %s (%s; fetched: %s).%n",
-                    root, folder.commit(listing, checksums).summary(), Size.readable(fetchedBytes.get()));
-            return 0;
+            return folder.commit(listing, checksums);
         }
     }
 

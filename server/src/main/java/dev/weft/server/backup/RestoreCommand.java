@@ -3,6 +3,7 @@ package dev.weft.server.backup;
 import dev.weft.cluster.base.Json;
 import dev.weft.server.backup.BackupFolder.Index;
 import dev.weft.server.cli.CommandException;
+import dev.weft.server.cli.Gateway;
 import dev.weft.server.cli.GatewayOptions;
 import dev.weft.sql.backup.Renaming;
 import dev.weft.store.FileRef;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.time.temporal.ChronoUnit;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -27,17 +29,25 @@ public final class RestoreCommand implements Callable<Integer> {
     private Path root;
 
     @Override
-    public Integer call() throws IOException, InterruptedException {
+    public Integer call() throws IOException, SQLException {
         var folder = new BackupFolder(root);
         Index index = folder.index().orElseThrow(() -> new CommandException(root + " holds no finished backup"));
-        try (var transfer = new Transfer(
-                server.gateway(), "restores", "?origin=" + index.listing().origin())) {
-            new Restoration(folder, index, transfer, new Renaming()).run();
-        }
+        server.once(
+                gateway -> restore(gateway, folder, index),
+                () -> "Restore again: that finishes it, or is refused if it was finished");
         System.out.printf(
                 "Restored the backup of %s (%s).%n",
                 index.listing().takenAt().truncatedTo(ChronoUnit.SECONDS), index.summary());
         return 0;
+    }
+
+    private static Void restore(Gateway gateway, BackupFolder folder, Index index)
+            throws IOException, InterruptedException {
+        try (var transfer =
+                new Transfer(gateway, "restores", "?origin=" + index.listing().origin())) {
+            new Restoration(folder, index, transfer, new Renaming()).run();
+            return null;
+        }
     }
 
     /** A manifest is sent after its children, whose new references it must hold. */

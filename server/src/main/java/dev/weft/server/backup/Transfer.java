@@ -58,13 +58,17 @@ final class Transfer implements AutoCloseable {
                 moving.get();
             }
         } catch (ExecutionException e) {
-            throw new CommandException(CommandException.describe(e.getCause()), e);
+            throw e.getCause() instanceof CommandException plain
+                    ? plain
+                    : new CommandException(CommandException.describe(e.getCause()), e);
         }
     }
 
+    /** Waits for the movers, so that none still writes when another attempt begins. */
     @Override
     public void close() {
         movers.shutdownNow();
+        movers.close();
         session.close();
     }
 }

@@ -8,7 +8,7 @@ import java.nio.file.NoSuchFileException;
 import java.sql.SQLException;
 
 /** A failure whose message is all that the user needs to read. */
-public final class CommandException extends RuntimeException {
+public sealed class CommandException extends RuntimeException permits GatewayLost {
     public CommandException(String message) {
         super(message);
     }

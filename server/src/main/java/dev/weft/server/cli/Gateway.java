@@ -3,6 +3,7 @@ package dev.weft.server.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Throwables;
+import com.google.common.primitives.Ints;
 import io.airlift.security.pem.PemReader;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -19,6 +20,7 @@ import java.util.Base64;
 import java.util.Optional;
 import java.util.Properties;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManagerFactory;
@@ -27,12 +29,19 @@ import javax.net.ssl.TrustManagerFactory;
  * A gateway, and who talks to it.
  *
  * @param certificate the one to trust, in place of this machine's usual authorities
+ * @param patienceSeconds for how long it may give no sign of life: see {@link Lookout}
  */
-public record Gateway(URI uri, String user, String schema, Optional<String> password, Optional<Path> certificate) {
+public record Gateway(
+        URI uri,
+        String user,
+        String schema,
+        Optional<String> password,
+        Optional<Path> certificate,
+        int patienceSeconds) {
     public static final int DEFAULT_PORT = 8080;
+    static final int DEFAULT_PATIENCE_SECONDS = 30;
 
     private static final int CONNECT_TIMEOUT_MILLIS = 5000;
-    private static final int HANDSHAKE_TIMEOUT_MILLIS = 30_000;
 
     public static Gateway onThisMachine(int port) {
         return new Gateway(
@@ -40,20 +49,34 @@ public record Gateway(URI uri, String user, String schema, Optional<String> pass
                 System.getProperty("user.name"),
                 "main",
                 Optional.empty(),
-                Optional.empty());
+                Optional.empty(),
+                DEFAULT_PATIENCE_SECONDS);
     }
 
-    /** The driver would retry a closed port for minutes, so knock first. */
-    public void checkReachable() {
-        int port = uri.getPort() >= 0 ? uri.getPort() : uri.getScheme().equals("https") ? 443 : 80;
-        try (var socket = new Socket()) {
+    public Gateway withPatience(int seconds) {
+        return new Gateway(uri, user, schema, password, certificate, seconds);
+    }
+
+    Socket open() {
+        boolean tls = uri.getScheme().equals("https");
+        int port = uri.getPort() >= 0 ? uri.getPort() : tls ? 443 : 80;
+        var socket = new Socket();
+        try {
             socket.connect(new InetSocketAddress(uri.getHost(), port), CONNECT_TIMEOUT_MILLIS);
-            if (uri.getScheme().equals("https")) {
-                checkTls(socket, port);
-            }
+            return tls ? secured(socket, port) : socket;
         } catch (IOException e) {
-            throw new CommandException("cannot reach a gateway at " + uri + " (" + e.getMessage() + ")", e);
+            throw unreachable(socket, e);
         }
+    }
+
+    /** Closes the socket. */
+    GatewayLost unreachable(Socket socket, IOException failure) {
+        try {
+            socket.close();
+        } catch (IOException e) {
+            failure.addSuppressed(e);
+        }
+        return new GatewayLost("cannot reach a gateway at " + uri + " (" + failure.getMessage() + ")", failure);
     }
 
     /** For what is not SQL. It trusts the same certificate. */
@@ -83,15 +106,16 @@ public record Gateway(URI uri, String user, String schema, Optional<String> pass
         }
     }
 
-    /** The driver would retry a failed handshake for minutes too. */
-    private void checkTls(Socket plain, int port) {
+    private Socket secured(Socket plain, int port) throws IOException {
         var sockets = certificate.map(file -> trusting(file).getSocketFactory()).orElseGet(() ->
                 (SSLSocketFactory) SSLSocketFactory.getDefault());
-        try (var socket = (SSLSocket) sockets.createSocket(plain, uri.getHost(), port, true)) {
-            socket.setSoTimeout(HANDSHAKE_TIMEOUT_MILLIS);
+        try {
+            var socket = (SSLSocket) sockets.createSocket(plain, uri.getHost(), port, true);
+            socket.setSoTimeout(Ints.saturatedCast(patienceSeconds * 1000L));
             socket.startHandshake();
-        } catch (IOException e) {
-            throw new CommandException(
+            return socket;
+        } catch (SSLException e) {
+            throw new GatewayLost(
                     Throwables.getRootCause(e) instanceof GeneralSecurityException
                             ? "the certificate of " + uri + " is not trusted; give the cluster's with --certificate"
                             : "cannot speak TLS with " + uri + " (" + e.getMessage() + ")",
@@ -105,7 +129,8 @@ public record Gateway(URI uri, String user, String schema, Optional<String> pass
     }
 
     public Connection connect() throws SQLException {
-        checkReachable();
+        // The driver would retry a closed port or a failed handshake for minutes, so knock first.
+        new Lookout(this).close();
         var properties = new Properties();
         properties.setProperty("user", user);
         properties.setProperty("source", "weft");

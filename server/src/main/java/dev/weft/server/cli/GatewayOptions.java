@@ -1,19 +1,25 @@
 package dev.weft.server.cli;
 
+import java.io.IOException;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import picocli.CommandLine.Option;
 
 /** The options of every command that is a client of a cluster. */
 public final class GatewayOptions {
     @Option(
             names = "--server",
-            paramLabel = "URL",
+            paramLabel = "URL[,URL]",
             defaultValue = "${env:WEFT_SERVER:-http://127.0.0.1:" + Gateway.DEFAULT_PORT + "}",
-            description = "Any gateway. Default: $WEFT_SERVER, or port " + Gateway.DEFAULT_PORT + " of this machine.")
-    private String server;
+            description = "Any gateway, or several to try in turn. Default: $WEFT_SERVER, or port "
+                    + Gateway.DEFAULT_PORT + " of this machine.")
+    private String servers;
 
     @Option(names = "--user", paramLabel = "NAME", defaultValue = "${sys:user.name}", description = "Default: you.")
     private String user;
@@ -28,9 +34,52 @@ public final class GatewayOptions {
             description = "The one to trust, from weft credentials. Default: $WEFT_CERTIFICATE.")
     private Path certificate;
 
+    @Option(
+            names = "--patience",
+            paramLabel = "SECONDS",
+            defaultValue = "" + Gateway.DEFAULT_PATIENCE_SECONDS,
+            description = "For a gateway that gives no sign of life. Default: ${DEFAULT-VALUE}.")
+    private int patienceSeconds;
+
     private Optional<String> password;
 
-    public Gateway gateway() {
+    /** The first that answers. */
+    public Gateway gateway() throws IOException, SQLException {
+        return inTurn(gateway -> gateway);
+    }
+
+    /** For work that is safe to repeat: if a gateway is lost, it starts again with the next. */
+    public <T> T inTurn(Lookout.Work<T> work) throws IOException, SQLException {
+        if (patienceSeconds < 1) {
+            throw new CommandException("--patience must be at least 1");
+        }
+        List<Gateway> gateways = Stream.of(servers.split(",", -1))
+                .map(server -> parse(server.strip()))
+                .toList();
+        for (int index = 0; ; index++) {
+            try (var lookout = new Lookout(gateways.get(index))) {
+                return lookout.guard(work);
+            } catch (GatewayLost e) {
+                if (index + 1 == gateways.size()) {
+                    throw e;
+                }
+                System.err.println("weft: " + e.getMessage() + "; trying "
+                        + gateways.get(index + 1).uri());
+            }
+        }
+    }
+
+    /** For work that is not. If the gateway is lost, the user gets the advice. */
+    public <T> T once(Lookout.Work<T> work, Supplier<String> advice) throws IOException, SQLException {
+        var lookout = new Lookout(gateway());
+        try (lookout) {
+            return lookout.guard(work);
+        } catch (GatewayLost e) {
+            throw e.advising(advice.get());
+        }
+    }
+
+    private Gateway parse(String server) {
         try {
             URI uri = new URI(server.contains("://") ? server : (certificate == null ? "http://" : "https://") + server)
                     .parseServerAuthority();
@@ -40,7 +89,8 @@ public final class GatewayOptions {
                     user,
                     schema,
                     tls ? password() : Optional.empty(),
-                    Optional.ofNullable(certificate).filter(_ -> tls));
+                    Optional.ofNullable(certificate).filter(_ -> tls),
+                    patienceSeconds);
         } catch (URISyntaxException e) {
             throw new CommandException("'" + server + "' is not a URL such as http://host:8080", e);
         }

@@ -11,15 +11,14 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
 
 /**
  * Something that a gateway holds open for this command: an upload, a backup or a restore. A POST begins it and returns
- * its id; under that id, a GET keeps it from expiring and a DELETE ends it.
+ * its id; under that id, a GET keeps it from expiring and a DELETE ends it. No request has a time limit: that is for a {@link Lookout}.
  */
 public final class HttpSession implements AutoCloseable {
-    private static final Duration REQUEST_LIMIT = Duration.ofMinutes(30);
     private static final int GOODBYE_SECONDS = 5;
 
     private final Gateway gateway;
@@ -34,7 +33,6 @@ public final class HttpSession implements AutoCloseable {
      * @param idleMax how long the gateway waits to hear from us
      */
     public HttpSession(Gateway gateway, String root, String query, Function<byte[], String> idIn, Duration idleMax) {
-        gateway.checkReachable();
         this.gateway = gateway;
         this.http = gateway.httpClient();
         this.root = root;
@@ -58,14 +56,15 @@ public final class HttpSession implements AutoCloseable {
     /** The body of the answer. A refusal or a lost connection is a {@link CommandException}. */
     public static byte[] await(CompletableFuture<byte[]> answer) {
         try {
-            return answer.join();
-        } catch (CompletionException e) {
+            return answer.get();
+        } catch (ExecutionException e) {
             String problem = CommandException.describe(e.getCause());
-            throw new CommandException(
-                    e.getCause() instanceof IOException
-                            ? "lost the connection to the gateway (" + problem + ")"
-                            : problem,
-                    e);
+            throw e.getCause() instanceof IOException
+                    ? GatewayLost.midway(problem, e)
+                    : new CommandException(problem, e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new CommandException("interrupted", e);
         }
     }
 
@@ -74,7 +73,7 @@ public final class HttpSession implements AutoCloseable {
     }
 
     private CompletableFuture<byte[]> request(String method, String path, BodyPublisher body) {
-        var request = gateway.request(path).method(method, body).timeout(REQUEST_LIMIT);
+        var request = gateway.request(path).method(method, body);
         return http.sendAsync(request.build(), BodyHandlers.ofByteArray()).thenApply(response -> {
             if (response.statusCode() != 200) {
                 throw new CommandException(new String(response.body(), UTF_8));
@@ -83,14 +82,15 @@ public final class HttpSession implements AutoCloseable {
         });
     }
 
-    /** If the gateway does not hear this, it ends the session by itself. */
     @Override
     public void close() {
         keepAlive.close();
-        request("DELETE", path(""), BodyPublishers.noBody())
-                .exceptionally(_ -> null)
-                .completeOnTimeout(null, GOODBYE_SECONDS, SECONDS)
-                .join();
-        http.shutdownNow();
+        try {
+            await(request("DELETE", path(""), BodyPublishers.noBody()).orTimeout(GOODBYE_SECONDS, SECONDS));
+        } catch (CommandException _) {
+            // The gateway will end the session by itself.
+        } finally {
+            http.shutdownNow();
+        }
     }
 }

@@ -5,6 +5,8 @@ import static com.google.common.io.MoreFiles.getFileExtension;
 import com.google.common.io.ByteStreams;
 import dev.weft.cluster.base.DurableFiles;
 import dev.weft.server.cli.CommandException;
+import dev.weft.server.cli.Gateway;
+import dev.weft.server.cli.GatewayLost;
 import dev.weft.server.cli.GatewayOptions;
 import dev.weft.server.cli.ProgressBar;
 import java.io.IOException;
@@ -13,6 +15,7 @@ import java.io.OutputStream;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -26,7 +29,7 @@ public final class ExportCommand implements Callable<Integer> {
     private static final int CHUNK_BYTES = 4 << 20;
 
     @Mixin
-    private GatewayOptions gateway;
+    private GatewayOptions server;
 
     @Option(names = "--model-version", paramLabel = "N", description = "Default: the latest.")
     private Long version;
@@ -39,21 +42,26 @@ public final class ExportCommand implements Callable<Integer> {
 
     /** The file appears whole or not at all. */
     @Override
-    public Integer call() throws IOException, InterruptedException {
+    public Integer call() throws IOException, SQLException {
         String format = getFileExtension(file).toLowerCase(Locale.ROOT);
         if (!Set.of("safetensors", "onnx").contains(format)) {
             throw new CommandException("the file's name must end in .safetensors or .onnx");
         }
         Path partial = file.resolveSibling(file.getFileName() + ".partial");
         partial.toFile().deleteOnExit();
-        try (OutputStream out = Files.newOutputStream(partial);
-                var transfer = new ModelTransfer(gateway.gateway())) {
-            save(transfer.send(transfer.request(format, model, version)), out);
-        }
+        long bytes = server.inTurn(gateway -> fetch(gateway, format, partial));
         DurableFiles.sync(partial);
         DurableFiles.rename(partial, file);
-        System.out.printf(Locale.ROOT, "Wrote %,d bytes to %s%n", Files.size(file), file);
+        System.out.printf(Locale.ROOT, "Wrote %,d bytes to %s%n", bytes, file);
         return 0;
+    }
+
+    private long fetch(Gateway gateway, String format, Path target) throws IOException, InterruptedException {
+        try (OutputStream out = Files.newOutputStream(target);
+                var transfer = new ModelTransfer(gateway)) {
+            save(transfer.send(transfer.request(format, model, version)), out);
+        }
+        return Files.size(target);
     }
 
     private static void save(HttpResponse<InputStream> response, OutputStream out) throws IOException {
@@ -72,7 +80,7 @@ public final class ExportCommand implements Callable<Integer> {
             ByteStreams.readFully(in, chunk);
             return chunk;
         } catch (IOException e) {
-            throw new CommandException("the export broke off: the gateway, or both copies of a block, went away", e);
+            throw new GatewayLost("the export broke off: the gateway, or both copies of a block, went away", e);
         }
     }
 }

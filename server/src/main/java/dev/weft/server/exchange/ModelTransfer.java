@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weft.server.cli.CommandException;
 import dev.weft.server.cli.Gateway;
+import dev.weft.server.cli.GatewayLost;
 import dev.weft.sql.exchange.ModelFiles;
 import java.io.IOException;
 import java.io.InputStream;
@@ -18,7 +19,6 @@ final class ModelTransfer implements AutoCloseable {
     private final HttpClient http;
 
     ModelTransfer(Gateway gateway) {
-        gateway.checkReachable();
         this.gateway = gateway;
         this.http = gateway.httpClient();
     }
@@ -30,7 +30,12 @@ final class ModelTransfer implements AutoCloseable {
     }
 
     HttpResponse<InputStream> send(HttpRequest.Builder request) throws IOException, InterruptedException {
-        HttpResponse<InputStream> response = http.send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
+        HttpResponse<InputStream> response;
+        try {
+            response = http.send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
+        } catch (IOException e) {
+            throw GatewayLost.midway(CommandException.describe(e), e);
+        }
         if (response.statusCode() != 200) {
             throw new CommandException(text(response));
         }

@@ -46,14 +46,17 @@ public final class LoadCommand implements Callable<Integer> {
 
     private final long startNanos = System.nanoTime();
     private long bytesRead;
+    private volatile boolean committing;
 
     @Override
     public Integer call() throws IOException, SQLException {
-        long totalBytes = 0;
-        for (Path file : files) {
-            totalBytes += Files.size(file);
-        }
-        String outcome = load(source(), totalBytes);
+        long totalBytes = totalBytes();
+        Source source = source();
+        String outcome = server.once(
+                gateway -> load(gateway, source, totalBytes),
+                () -> committing
+                        ? "All rows or none were loaded: look at the table before trying again"
+                        : "Nothing was loaded");
         System.out.printf(
                 Locale.ROOT,
                 "%s (%s in %.1f s, %s/s).%n",
@@ -64,13 +67,11 @@ public final class LoadCommand implements Callable<Integer> {
         return 0;
     }
 
-    private String load(Source source, long totalBytes) throws IOException, SQLException {
-        Gateway gateway = server.gateway();
+    private String load(Gateway gateway, Source source, long totalBytes) throws IOException, SQLException {
         try (Connection connection = gateway.connect();
                 var bar = new ProgressBar();
                 var upload = new Upload(gateway)) {
             var statements = new StatementRunner(connection, bar);
-            Runtime.getRuntime().addShutdownHook(new Thread(statements::cancel));
             Target target = Target.find(table, gateway.schema(), statements);
             target.checkHas(source.columns());
             source.send(upload, bytes -> {
@@ -78,23 +79,20 @@ public final class LoadCommand implements Callable<Integer> {
                 bar.show((double) bytesRead / totalBytes, "sending, " + Size.readable(bytesRead / seconds()) + "/s");
             });
             upload.finish();
-            long rows = commit(target.statement(source, upload, statements), statements);
+            String statement = target.statement(source, upload, statements);
+            committing = true;
+            long rows = statements.update("writing the table", statement);
             return String.format(
                     Locale.ROOT, "Loaded %,d rows into %s%s", rows, target.isNew() ? "the new table " : "", table);
         }
     }
 
-    private static long commit(String sql, StatementRunner statements) throws SQLException {
-        try {
-            return statements.update("writing the table", sql);
-        } catch (SQLException e) {
-            if (Gateway.isLostConnection(e)) {
-                throw new CommandException(
-                        Gateway.describe(e) + ". All rows or none were loaded: look at the table before trying again",
-                        e);
-            }
-            throw e;
+    private long totalBytes() throws IOException {
+        long bytes = 0;
+        for (Path file : files) {
+            bytes += Files.size(file);
         }
+        return bytes;
     }
 
     private Source source() throws IOException {

@@ -1,5 +1,6 @@
 package dev.weft.server.load;
 
+import dev.weft.server.cli.Canceller;
 import dev.weft.server.cli.ProgressBar;
 import io.trino.jdbc.TrinoStatement;
 import java.sql.Connection;
@@ -15,7 +16,7 @@ final class StatementRunner {
 
     private final Connection connection;
     private final ProgressBar bar;
-    private volatile TrinoStatement running;
+    private final Canceller canceller = new Canceller();
 
     StatementRunner(Connection connection, ProgressBar bar) {
         this.connection = connection;
@@ -36,22 +37,11 @@ final class StatementRunner {
         }
     }
 
-    /** May be called from any thread. */
-    void cancel() {
-        try {
-            if (running != null) {
-                running.cancel();
-            }
-        } catch (SQLException _) {
-            // It has ended by itself.
-        }
-    }
-
     private TrinoStatement create(String activity) throws SQLException {
-        running = connection.createStatement().unwrap(TrinoStatement.class);
-        running.setProgressMonitor(stats -> bar.show(
+        TrinoStatement statement = connection.createStatement().unwrap(TrinoStatement.class);
+        statement.setProgressMonitor(stats -> bar.show(
                 (double) stats.getCompletedSplits() / stats.getTotalSplits(),
                 activity + ", " + ProgressBar.clock(stats.getElapsedTimeMillis() / 1000)));
-        return running;
+        return canceller.follow(statement);
     }
 }

@@ -2,6 +2,8 @@ package dev.weft.server.shell;
 
 import dev.weft.server.cli.CommandException;
 import dev.weft.server.cli.Gateway;
+import dev.weft.server.cli.Lookout;
+import java.io.IOException;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -46,6 +48,15 @@ final class Completions implements Completer {
     }
 
     private Set<String> fetchNames() {
+        try (var lookout = new Lookout(gateway.withPatience(TIMEOUT_SECONDS))) {
+            return lookout.guard(Completions::namesAt);
+        } catch (IOException | SQLException | CommandException _) {
+            // Keywords still complete, and the next statement will say what is wrong.
+            return Set.of();
+        }
+    }
+
+    private static Set<String> namesAt(Gateway gateway) throws SQLException {
         Set<String> found = new TreeSet<>();
         try (Connection connection = gateway.connect();
                 Statement statement = connection.createStatement()) {
@@ -57,8 +68,6 @@ final class Completions implements Completer {
                 String schema = rows.getString(1);
                 found.addAll(List.of(schema, schema + "." + rows.getString(2), rows.getString(2), rows.getString(3)));
             }
-        } catch (SQLException | CommandException _) {
-            // Keywords still complete, and the next statement will say what is wrong.
         }
         return found;
     }

@@ -1,12 +1,14 @@
 package dev.weft.server.shell;
 
+import dev.weft.server.cli.Canceller;
 import dev.weft.server.cli.Gateway;
+import dev.weft.server.cli.GatewayLost;
+import dev.weft.server.cli.Lookout;
 import dev.weft.server.shell.Statements.Piece;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 
@@ -15,9 +17,8 @@ public final class Session implements AutoCloseable {
     private final Gateway gateway;
     private final Connection connection;
     private final RowOutput out = new RowOutput();
+    private final Canceller canceller = new Canceller();
     private Format format;
-    private volatile Statement running;
-    private volatile boolean cancelled;
 
     public Session(Gateway gateway, Format format) throws SQLException {
         this.gateway = gateway;
@@ -31,26 +32,22 @@ public final class Session implements AutoCloseable {
      * @param source the script's name for error messages, or empty
      */
     public boolean run(String script, String source) throws IOException {
-        List<Piece> statements = Statements.split(script).all();
-        for (Piece statement : statements) {
-            if (!run(statement, source)) {
-                return false;
+        try (var lookout = new Lookout(gateway)) {
+            for (Piece statement : Statements.split(script).all()) {
+                if (!run(statement, source, lookout)) {
+                    return false;
+                }
             }
+            return true;
+        } catch (GatewayLost e) {
+            System.err.println("Error: " + e.getMessage());
+            return false;
         }
-        return true;
     }
 
     /** May be called from any thread. */
     void cancel() {
-        Statement statement = running;
-        if (statement != null) {
-            cancelled = true;
-            try {
-                statement.cancel();
-            } catch (SQLException _) {
-                // It has just ended by itself.
-            }
-        }
+        canceller.cancel();
     }
 
     void format(Format format) {
@@ -65,15 +62,15 @@ public final class Session implements AutoCloseable {
         return connection.getSchema();
     }
 
-    private boolean run(Piece piece, String source) throws IOException {
-        cancelled = false;
+    private boolean run(Piece piece, String source, Lookout lookout) throws IOException {
         Optional<TrainingWatch> watch = TrainingWatch.of(piece.sql(), gateway);
         Runnable endWatch = () -> watch.ifPresent(TrainingWatch::close);
-        try (Statement statement = connection.createStatement()) {
-            running = statement;
+        String problem;
+        try {
             long startNanos = System.nanoTime();
-            String outcome = execute(statement, piece.sql(), endWatch);
-            if (cancelled) {
+            String outcome = lookout.guard(_ -> execute(piece.sql(), endWatch));
+            endWatch.run();
+            if (canceller.wasCancelled()) {
                 throw new SQLException("cancelled");
             }
             if (format == Format.ALIGNED) {
@@ -81,24 +78,29 @@ public final class Session implements AutoCloseable {
             }
             return true;
         } catch (SQLException e) {
-            endWatch.run();
-            out.flush();
-            System.err.println(cancelled ? cancellation(watch) : ErrorReport.of(Gateway.describe(e), piece, source));
-            return false;
+            problem =
+                    canceller.wasCancelled() ? cancellation(watch) : ErrorReport.of(Gateway.describe(e), piece, source);
+        } catch (GatewayLost e) {
+            problem =
+                    ErrorReport.of(e.getMessage() + ". The statement may or may not have taken effect", piece, source);
         } finally {
-            running = null;
+            endWatch.run();
         }
+        out.flush();
+        System.err.println(problem);
+        return false;
     }
 
-    private String execute(Statement statement, String sql, Runnable endWatch) throws SQLException, IOException {
-        if (statement.execute(sql)) {
-            long rows = format.print(statement.getResultSet(), out.writer(), endWatch);
-            out.flush();
-            return rows(rows);
+    private String execute(String sql, Runnable endWatch) throws SQLException, IOException {
+        try (Statement statement = canceller.follow(connection.createStatement())) {
+            if (statement.execute(sql)) {
+                long rows = format.print(statement.getResultSet(), out.writer(), endWatch);
+                out.flush();
+                return rows(rows);
+            }
+            long changed = statement.getLargeUpdateCount();
+            return changed > 0 ? rows(changed) + " changed" : "done";
         }
-        endWatch.run();
-        long changed = statement.getLargeUpdateCount();
-        return changed > 0 ? rows(changed) + " changed" : "done";
     }
 
     private static String rows(long count) {

@@ -52,7 +52,6 @@ public final class SqlCommand implements Callable<Integer> {
             throw new CommandException("some of the statement could not be read as text; put it in a file, as UTF-8");
         }
         try (var session = new Session(server.gateway(), format)) {
-            Runtime.getRuntime().addShutdownHook(new Thread(session::cancel));
             if (script.text != null) {
                 return session.run(script.text, "") ? 0 : 1;
             }

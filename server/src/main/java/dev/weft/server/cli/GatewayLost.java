@@ -1,0 +1,17 @@
+package dev.weft.server.cli;
+
+/** The gateway cannot be reached, or went away in the middle. Another may do better. */
+public final class GatewayLost extends CommandException {
+    public GatewayLost(String message, Throwable cause) {
+        super(message, cause);
+    }
+
+    public static GatewayLost midway(String how, Throwable cause) {
+        return new GatewayLost("lost the connection to the gateway (" + how + ")", cause);
+    }
+
+    /** For work that must not simply be repeated. */
+    public CommandException advising(String advice) {
+        return new CommandException(getMessage() + ". " + advice, this);
+    }
+}
