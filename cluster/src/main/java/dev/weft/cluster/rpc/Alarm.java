@@ -10,7 +10,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** A deadline for a blocking channel, which has none of its own: unless the alarm is closed first, the channel is. */
-final class Alarm implements AutoCloseable {
+public final class Alarm implements AutoCloseable {
     private static final ScheduledThreadPoolExecutor TIMER = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("rpc-deadlines").daemon().factory());
 
@@ -30,7 +30,7 @@ final class Alarm implements AutoCloseable {
         pending = TIMER.schedule(ring, NANOSECONDS.convert(after), NANOSECONDS);
     }
 
-    static Alarm closing(Closeable channel, Duration after) {
+    public static Alarm closing(Closeable channel, Duration after) {
         return new Alarm(channel, after);
     }
 

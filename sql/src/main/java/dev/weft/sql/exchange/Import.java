@@ -14,7 +14,7 @@ import dev.weft.tensor.Matrix;
 import dev.weft.trainer.feed.Feeds;
 import dev.weft.trainer.feed.Source;
 import dev.weft.trainer.feed.encoding.Encoding;
-import dev.weft.trainer.job.driver.Layouts;
+import dev.weft.trainer.job.seating.Layouts;
 import dev.weft.trainer.job.ledger.Definitions;
 import dev.weft.trainer.model.Model;
 import dev.weft.trainer.version.BlockShape;

@@ -4,7 +4,7 @@ import dev.weft.planner.explain.Explanation;
 import dev.weft.planner.explain.Shortage;
 import dev.weft.trainer.exec.Activity;
 import dev.weft.trainer.exec.Profile;
-import dev.weft.trainer.job.driver.NodeProfile;
+import dev.weft.trainer.job.seating.NodeProfile;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.ToDoubleFunction;

@@ -19,7 +19,7 @@ public enum Activity {
     DISPLACED,
     GARBAGE_COLLECTION;
 
-    static Activity of(Work work) {
+    public static Activity of(Work work) {
         return switch (work) {
             case Work.Multiply _, Work.MultiplyUnpacked _ -> PRODUCTS;
             case Work.Pack _ -> PACKING;

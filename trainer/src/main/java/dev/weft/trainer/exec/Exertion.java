@@ -8,7 +8,7 @@ package dev.weft.trainer.exec;
 public record Exertion(double elapsedSeconds, double busySeconds, double flops, long bytesMoved) {
     public static final Exertion NONE = new Exertion(0, 0, 0, 0);
 
-    static Exertion of(Profile profile) {
+    public static Exertion of(Profile profile) {
         return new Exertion(
                 profile.elapsedSeconds(),
                 profile.busySeconds(),

@@ -26,7 +26,7 @@ public record RunSpec(
         return Math.max(1, fromVersion + 1);
     }
 
-    long lastFixedIteration() {
+    public long lastFixedIteration() {
         return lastFixedIteration(fromVersion);
     }
 

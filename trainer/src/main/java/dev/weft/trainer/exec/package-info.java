@@ -1,5 +1,6 @@
 /**
- * The block executor. A {@link dev.weft.trainer.exec.Run} turns each frame's schedule into a dataflow of small
- * operations, runs them as their inputs arrive, and trades blocks directly with the other nodes.
+ * The block executor, as a job sees it: an {@link dev.weft.trainer.exec.Engine} starts this node's part in an epoch, and
+ * asks its {@link dev.weft.trainer.exec.Host} for state and batches. Behind that, {@code run} holds the threads and
+ * links, {@code flow} decides what they do next, and {@code memory} holds the blocks.
  */
 package dev.weft.trainer.exec;

@@ -11,7 +11,7 @@ import dev.weft.cluster.rpc.Address;
 import dev.weft.sql.access.Viewer;
 import dev.weft.sql.extension.table.ProvidedTable;
 import dev.weft.trainer.job.Training;
-import dev.weft.trainer.job.driver.NodeProfile;
+import dev.weft.trainer.job.seating.NodeProfile;
 import dev.weft.trainer.job.ledger.Job;
 import dev.weft.trainer.job.ledger.Jobs;
 import io.trino.spi.connector.ColumnMetadata;

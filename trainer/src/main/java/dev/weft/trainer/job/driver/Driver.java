@@ -6,8 +6,6 @@ import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.rpc.Peer;
 import dev.weft.planner.Plan;
-import dev.weft.planner.layout.Machine;
-import dev.weft.planner.layout.Workload;
 import dev.weft.store.Store;
 import dev.weft.trainer.feed.FeedException;
 import dev.weft.trainer.feed.Feeds;
@@ -18,28 +16,29 @@ import dev.weft.trainer.job.ledger.Jobs;
 import dev.weft.trainer.job.protocol.Assignment;
 import dev.weft.trainer.job.protocol.Report;
 import dev.weft.trainer.job.protocol.RunId;
+import dev.weft.trainer.job.seating.Layouts;
+import dev.weft.trainer.job.seating.NodeProfile;
+import dev.weft.trainer.job.seating.Seating;
+import dev.weft.trainer.job.seating.Sitting;
+import dev.weft.trainer.job.seating.Usher;
 import dev.weft.trainer.job.steering.Command;
 import dev.weft.trainer.job.steering.Event;
 import dev.weft.trainer.job.steering.Goal;
 import dev.weft.trainer.job.steering.Opening;
 import dev.weft.trainer.job.steering.Status;
 import dev.weft.trainer.job.steering.Steering;
-import dev.weft.trainer.job.steering.Worker;
 import dev.weft.trainer.model.Model;
 import dev.weft.trainer.model.ModelException;
 import dev.weft.trainer.score.Validator;
-import dev.weft.trainer.version.Recipe;
 import dev.weft.trainer.version.Trend;
 import dev.weft.trainer.version.Version;
-import dev.weft.trainer.version.Versions;
 import io.airlift.log.Logger;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
@@ -53,30 +52,24 @@ final class Driver implements AutoCloseable {
     private static final Logger LOG = Logger.get(Driver.class);
     private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
-    /** If nodes keep seeming to lag, it is not their fault. */
-    private static final int EVICTIONS_MAX = 5;
-
     /** An epoch's means of acting. */
     private record Attempt(
-            RunId run, Footing footing, Observations observations, Leases leases, Crew crew, Committer committer) {}
+            RunId run, Footing footing, Sitting sitting, Leases leases, Crew crew, Committer committer) {}
 
     private final ClusterNode cluster;
     private final Store store;
     private final Validator validator;
-    private final Layouts layouts;
+    private final Usher usher;
     private final Job job;
     private final Sampler sampler;
-    private final Speeds speeds;
+
     private final Goal goal;
     private final Steering steering;
     /** Not virtual threads: planning would keep a small gateway's only carrier, and with it the heartbeats, for seconds. */
     private final ExecutorService errands = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("job-driver").factory());
 
-    private volatile Optional<Observations> latest = Optional.empty();
-    private Optional<Seating> rebalanced = Optional.empty();
-    private volatile int evictions;
-    private Attempt outdated;
+    private volatile Optional<Sitting> latest = Optional.empty();
     private Attempt attempt;
     private volatile long epoch;
     private volatile boolean sampledEarly;
@@ -86,9 +79,9 @@ final class Driver implements AutoCloseable {
         this.validator = validator;
         this.cluster = cluster;
         this.store = store;
-        this.layouts = layouts;
+
         this.job = job;
-        this.speeds = new Speeds(cluster);
+        this.usher = new Usher(cluster, layouts, job);
         this.epoch = job.epoch();
         this.sampler = new Sampler(cluster.membership(), feeds, store);
         // The wall clock is consulted this once, so its later jumps do not matter.
@@ -116,7 +109,7 @@ final class Driver implements AutoCloseable {
     /** Returns whether the report's epoch goes on. */
     synchronized boolean hear(Report report) {
         if (attempt != null && attempt.run.equals(report.run())) {
-            attempt.observations.add(report.node(), report.profile(), report.exertion());
+            attempt.sitting.hear(report);
         }
         handle(new Event.Reported(report));
         return attempt != null && attempt.run.equals(report.run());
@@ -127,7 +120,7 @@ final class Driver implements AutoCloseable {
     }
 
     List<NodeProfile> profiles() {
-        return latest.map(Observations::steady).orElse(List.of());
+        return latest.map(Sitting::profiles).orElse(List.of());
     }
 
     private void carryOut(Command command) {
@@ -179,15 +172,16 @@ final class Driver implements AutoCloseable {
                 .filter(Job::isActive)
                 .orElseThrow(() -> new ClusterException("The job has ended"));
         cluster.membership().probeMajority(snapshot);
-        Footing footing = footing(snapshot, recorded.recipe().orElseThrow());
+        Footing footing =
+                Footing.find(cluster.catalog(), snapshot, recorded.recipe().orElseThrow(), store);
         Optional<Trend> trend = footing.trend(snapshot);
         if (trend.filter(Trend::stopped).isPresent()) {
             return new Event.Converged();
         }
         Model model = footing.recipe().model();
         sampleWhilePlanning(footing, model);
-        Seating seating = takeRebalanced(open.trusted())
-                .orElseGet(() -> layouts.seat(job, model, open.trusted(), open.suspects(), speedsFor(model)));
+        Sitting sitting = usher.seat(model, open.trusted(), open.suspects(), latest);
+        Seating seating = sitting.seating();
         RunId run = new RunId(job.id(), recorded.nextEpoch(snapshot));
         Committer committer = new Committer(cluster, store, validator, run, footing, trend);
         if (!cluster.catalog().commit(Jobs.openNextEpoch(snapshot, recorded)).committed()) {
@@ -198,14 +192,11 @@ final class Driver implements AutoCloseable {
         Assignment assignment =
                 new Assignment(run, self, model, seating.plan().layout(), seating.seats(), footing.from());
         Leases leases = new Leases(store, cluster.clock(), "TRAIN MODEL " + model.name());
-        Observations observations = new Observations(seating);
-        Balancer balancer = new Balancer(
-                model.program(), Layouts.geometryOf(model, job.terms().nodes()));
-        Crew crew = new Crew(cluster, assignment, leases, this::handle, from -> newShares(run, balancer, from));
+        Crew crew = new Crew(cluster, assignment, leases, this::handle, from -> newShares(run, sitting, from));
         synchronized (this) {
             epoch = run.epoch();
-            attempt = new Attempt(run, footing, observations, leases, crew, committer);
-            latest = Optional.of(observations);
+            attempt = new Attempt(run, footing, sitting, leases, crew, committer);
+            latest = Optional.of(sitting);
         }
         LOG.info(
                 "Job %d of model '%s' opens epoch %d from version %d, as a %s layout; nodes: %d",
@@ -226,33 +217,17 @@ final class Driver implements AutoCloseable {
     }
 
     /**
-     * Nothing pins the snapshot, and until our epoch is open an earlier one may still commit. The versions that it replaces
-     * are then collected, which must not be taken for their loss.
-     */
-    private Footing footing(Snapshot snapshot, Recipe recipe) {
-        try {
-            return Footing.find(snapshot, recipe, store);
-        } catch (ModelException loss) {
-            Model model = recipe.model();
-            if (Versions.all(cluster.catalog().snapshot(), model).equals(Versions.all(snapshot, model))) {
-                throw loss;
-            }
-            throw new ClusterException("The model's versions changed while an epoch was being opened");
-        }
-    }
-
-    /**
      * A job that is large enough to have its nodes measured takes seconds to plan, and they would stand idle meanwhile.
      * The epoch's own request then finds the spool, or waits for it.
      */
     private void sampleWhilePlanning(Footing footing, Model model) {
-        double flops = speeds.total(speedsFor(model));
+        OptionalDouble millis = usher.shortestIterationMillis(model);
         long from = footing.from().map(Version::number).orElse(0L) + 1;
-        if (flops == 0 || sampledEarly || footing.restoring().isPresent() || from > goal.version()) {
+        if (millis.isEmpty() || sampledEarly || footing.restoring().isPresent() || from > goal.version()) {
             return;
         }
         sampledEarly = true;
-        long until = goal.lastReachable(from, 1e3 * iterationFlops(model) / flops, now());
+        long until = goal.lastReachable(from, millis.getAsDouble(), now());
         errands.execute(() -> {
             try {
                 sampler.spool(footing.recipe(), from, until);
@@ -279,101 +254,32 @@ final class Driver implements AutoCloseable {
     }
 
     private void reconsider(Attempt current, Command.Reconsider reconsider) {
-        if (layouts.isWorthChanging(
-                job,
-                current.footing.recipe().model(),
-                current.observations.seating(),
-                reconsider.trusted(),
-                speedsFor(current.footing.recipe().model()),
-                secondsLeft())) {
-            handle(new Event.LayoutOutdated("more nodes are up"));
-        }
+        usher.reconsider(current.sitting, reconsider.trusted(), secondsLeft(), now())
+                .ifPresent(reseat -> reseat(current.run, reseat));
     }
 
-    /** Follows the nodes' speeds: within the epoch if it can, and otherwise by asking for another. */
-    private Optional<Plan> newShares(RunId run, Balancer balancer, long from) {
-        Optional<Attempt> running = running(run).filter(_ -> balancer.isDue(now()));
-        Optional<List<Machine>> forecast = running.flatMap(current -> current.observations.forecast());
-        if (forecast.isEmpty() || evictLaggards(running.get())) {
-            return Optional.empty();
-        }
-        Attempt current = running.get();
-        Seating present = current.observations.seating();
-
+    private Optional<Plan> newShares(RunId run, Sitting sitting, long from) {
         long started = now();
-        return balancer.propose(
-                        present, forecast.get(), layouts.bytesFree(job, present.workers()), secondsLeft(), now())
-                .flatMap(proposal -> {
-                    if (!proposal.live()) {
-                        replace(current, Optional.of(proposal.seating()), proposal.reason());
-                        return Optional.empty();
-                    }
-                    LOG.info(
-                            "Job %d shifts its shares from iteration %d: %s; planned in %d ms",
-                            job.id(), from, proposal.reason(), now() - started);
-                    current.observations.retiled(proposal.seating());
-                    return Optional.of(proposal.seating().plan());
-                });
+        return usher.review(sitting, secondsLeft(), started).flatMap(advice -> switch (advice) {
+            case Usher.Shift(var plan, var reason) -> {
+                LOG.info(
+                        "Job %d shifts its shares from iteration %d: %s; planned in %d ms",
+                        job.id(), from, reason, now() - started);
+                yield Optional.of(plan);
+            }
+            case Usher.Reseat reseat -> {
+                reseat(run, reseat);
+                yield Optional.empty();
+            }
+        });
+    }
+
+    private void reseat(RunId run, Usher.Reseat reseat) {
+        handle(new Event.LayoutOutdated(run.epoch(), reseat.reason()));
     }
 
     private double secondsLeft() {
         return status().millisLeft().orElse(Long.MAX_VALUE) / 1e3;
-    }
-
-    private synchronized Optional<Attempt> running(RunId run) {
-        return Optional.ofNullable(attempt).filter(current -> current.run.equals(run) && current != outdated);
-    }
-
-    private boolean evictLaggards(Attempt current) {
-        Map<String, Double> lasting = current.observations.lastingSpeeds();
-        List<Worker> workers = current.observations.seating().workers();
-        if (2 * lasting.size() <= workers.size()) {
-            return false;
-        }
-        speeds.learn(lasting);
-        Model model = current.footing.recipe().model();
-        if (evictions == EVICTIONS_MAX
-                || Layouts.withoutLaggards(job, model, workers, lasting).size() == workers.size()) {
-            return false;
-        }
-        evictions++;
-        replace(current, Optional.empty(), "a node is far slower than the rest");
-        return true;
-    }
-
-    /** @param next empty to lay out afresh */
-    private synchronized void replace(Attempt current, Optional<Seating> next, String reason) {
-        if (attempt == current && outdated != current) {
-            outdated = current;
-            rebalanced = next;
-
-            handle(new Event.LayoutOutdated(reason));
-        }
-    }
-
-    private Map<String, Double> speedsFor(Model model) {
-        return speeds.of(iterationFlops(model));
-    }
-
-    private static double iterationFlops(Model model) {
-        return Workload.of(model.program()).flops();
-    }
-
-    private synchronized Optional<Seating> takeRebalanced(List<Worker> trusted) {
-        Optional<Seating> seating =
-                rebalanced.filter(planned -> Set.copyOf(trusted).containsAll(planned.workers()));
-        rebalanced = Optional.empty();
-        return seating;
-    }
-
-    private void calibrate() {
-        try {
-            latest.flatMap(seen -> Calibration.learn(
-                            cluster.catalog().latest(), seen.seating().costs(), seen.steady()))
-                    .ifPresent(cluster.catalog()::commit);
-        } catch (ClusterException e) {
-            LOG.debug("The links' cost was not recorded: %s", e.getMessage());
-        }
     }
 
     private void end(Optional<String> error) {
@@ -382,7 +288,7 @@ final class Driver implements AutoCloseable {
                         "Job %d of model '%s' fails: %s", job.id(), job.terms().model(), reason),
                 () -> LOG.info(
                         "Job %d of model '%s' ends", job.id(), job.terms().model()));
-        calibrate();
+        latest.ifPresent(usher::calibrate);
         try {
             while (!closed && !recordEnd(error)) {
                 cluster.clock().sleep(RETRY_DELAY);

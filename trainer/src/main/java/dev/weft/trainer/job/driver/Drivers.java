@@ -13,6 +13,8 @@ import dev.weft.trainer.job.ledger.Job;
 import dev.weft.trainer.job.ledger.Jobs;
 import dev.weft.trainer.job.protocol.Calls;
 import dev.weft.trainer.job.protocol.Report;
+import dev.weft.trainer.job.seating.Layouts;
+import dev.weft.trainer.job.seating.NodeProfile;
 import dev.weft.trainer.job.steering.Event;
 import dev.weft.trainer.job.steering.Status;
 import dev.weft.trainer.score.Validator;

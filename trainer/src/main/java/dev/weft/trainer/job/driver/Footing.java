@@ -1,6 +1,7 @@
 package dev.weft.trainer.job.driver;
 
 import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.store.Store;
 import dev.weft.trainer.model.Model;
@@ -23,7 +24,21 @@ record Footing(Recipe recipe, Optional<Version> from, Optional<Version> restorin
      * @throws ClusterException if some file cannot be reached, but may yet be
      * @throws ModelException if the latest version is lost for good
      */
-    static Footing find(Snapshot snapshot, Recipe ofTheJob, Store store) {
+    static Footing find(Catalog catalog, Snapshot snapshot, Recipe ofTheJob, Store store) {
+        try {
+            return find(snapshot, ofTheJob, store);
+        } catch (ModelException loss) {
+            // Until our epoch is open an earlier one may still commit, and the versions that it replaces are then
+            // collected. A pin would not rule that out, since it lapses while its gateway is out of touch.
+            Model model = ofTheJob.model();
+            if (Versions.all(catalog.snapshot(), model).equals(Versions.all(snapshot, model))) {
+                throw loss;
+            }
+            throw new ClusterException("The model's versions changed while an epoch was being opened");
+        }
+    }
+
+    private static Footing find(Snapshot snapshot, Recipe ofTheJob, Store store) {
         Model model = ofTheJob.model();
         Optional<Version> lost = Optional.empty();
         Optional<String> firstLoss = Optional.empty();

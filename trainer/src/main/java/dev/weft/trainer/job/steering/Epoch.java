@@ -314,6 +314,10 @@ final class Epoch {
         return pace.committed() > opening.from();
     }
 
+    int size() {
+        return nodes.size();
+    }
+
     long number() {
         return opening.epoch();
     }

@@ -12,7 +12,7 @@ public sealed interface Event {
     record StopRequested() implements Event {}
 
     /** Asks for a commit, as soon as {@code commit_every} allows, and then a new epoch that is laid out afresh. */
-    record LayoutOutdated(String reason) implements Event {}
+    record LayoutOutdated(long epoch, String reason) implements Event {}
 
     record Opened(Opening opening) implements Event {}
 

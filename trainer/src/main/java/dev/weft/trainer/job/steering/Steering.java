@@ -23,6 +23,9 @@ public final class Steering {
     /** A new layout costs a commit and a reload, which a job that is about to end would not win back. */
     private static final long WORTH_A_LAYOUT_MILLIS = 10_000;
 
+    private static final long FIRST_LOOK_MILLIS = 30_000;
+    private static final long LOOK_GAP_MILLIS_MAX = 300_000;
+
     private sealed interface Phase {}
 
     private record Resting(long until) implements Phase {}
@@ -40,6 +43,8 @@ public final class Steering {
     private Optional<List<Worker>> alive = Optional.empty();
     private Set<Worker> considered = Set.of();
     private Optional<String> setback;
+    private long openedAt;
+    private long consideredAt;
     private long tickedAt;
     private boolean stopping;
     private Optional<String> layoutOutdated = Optional.empty();
@@ -82,10 +87,15 @@ public final class Steering {
                 tickedAt = now;
             }
             case Event.StopRequested _ -> stopping = true;
-            case Event.LayoutOutdated(var reason) ->
-                layoutOutdated = Optional.of(reason).filter(_ -> phase instanceof Running);
+            case Event.LayoutOutdated(long number, var reason) -> {
+                if (phase instanceof Running(var epoch) && epoch.number() == number) {
+                    layoutOutdated = Optional.of(reason);
+                }
+            }
             case Event.Opened(var opening) -> {
                 considered = Set.copyOf(((Awaiting) phase).offered());
+                openedAt = now;
+                consideredAt = now;
                 Epoch epoch = new Epoch(opening, goal, failuresInARow, now);
                 phase = new Running(epoch);
                 setback = setback.filter(_ -> failuresInARow >= FAILURES_THAT_ARE_A_STALL);
@@ -162,11 +172,17 @@ public final class Steering {
         }
     }
 
-    /** Gives the planner one look at each node that has joined, returned or served its ban since the epoch began. */
+    /**
+     * Gives the planner a look at each node that has joined, returned or served its ban since the epoch began. Spares get
+     * further looks, ever more rarely: a laggard may have recovered, or another job have given back its memory.
+     */
     private void reconsider(Epoch epoch, List<Worker> trusted, long now, List<Command> commands) {
-        if (epoch.millisLeft(now).orElse(0) > WORTH_A_LAYOUT_MILLIS && !considered.containsAll(trusted)) {
-
+        boolean sparesDue = trusted.size() > epoch.size()
+                && now - consideredAt >= Math.clamp(consideredAt - openedAt, FIRST_LOOK_MILLIS, LOOK_GAP_MILLIS_MAX);
+        if (epoch.millisLeft(now).orElse(0) > WORTH_A_LAYOUT_MILLIS
+                && (sparesDue || !considered.containsAll(trusted))) {
             considered = Set.copyOf(trusted);
+            consideredAt = now;
             commands.add(new Command.Reconsider(epoch.number(), trusted));
         }
     }

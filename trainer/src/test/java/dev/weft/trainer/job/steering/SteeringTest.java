@@ -58,6 +58,24 @@ final class SteeringTest {
     }
 
     @Test
+    void sparesGetFurtherLooksEverMoreRarely() {
+        World world = new World(3, ENDLESS);
+        world.iterationMillis = 1_000;
+        world.spares.add(world.alive.getLast());
+        world.runFor(1_200_000);
+        assertThat(world.looks.stream().map(at -> at / 60_000))
+                .as("minutes")
+                .containsExactly(0L, 1L, 2L, 4L, 8L, 13L, 18L);
+        assertThat(world.epoch).isEqualTo(1);
+
+        world.spares.clear();
+        world.runUntil(() -> world.crew.size() == 3);
+        world.looks.clear();
+        world.runFor(1_200_000);
+        assertThat(world.looks).isEmpty();
+    }
+
+    @Test
     void stopCommitsAllThatWasComputed() {
         World world = new World(2, new Goal(1_000_000, NONE, 100_000));
         world.runFor(5_000);
@@ -170,7 +188,7 @@ final class SteeringTest {
             case 0 -> world.alive.set(victim, new Worker(worker.id(), "boot at " + world.now, worker.name()));
             case 1 -> world.frozen.add(worker);
             case 2 -> world.loseNextCommitsAnswer = true;
-            case 3 -> world.tell(new Event.LayoutOutdated("a node is slow"));
+            case 3 -> world.tell(new Event.LayoutOutdated(world.epoch, "a node is slow"));
             default -> {
                 if (world.crew.contains(worker)) {
                     world.breakLink(world.crew.getLast(), worker);

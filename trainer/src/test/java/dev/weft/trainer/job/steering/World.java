@@ -31,6 +31,10 @@ final class World {
 
     final List<Worker> alive = new ArrayList<>();
     final Set<Worker> frozen = new HashSet<>();
+    /** Those that the planner has no use for. */
+    final Set<Worker> spares = new HashSet<>();
+
+    final List<Long> looks = new ArrayList<>();
     final List<Commit> commits = new ArrayList<>();
     long iterationMillis = 10;
     long commitMillis = 20;
@@ -115,11 +119,20 @@ final class World {
                         () -> tell(new Event.Fed(
                                 sample.epoch(), new Spool(sample.from(), sample.from() + SPOOL_ITERATIONS, null))));
             case Command.Commit commit -> after(commitMillis, () -> commit(commit));
-            case Command.Reconsider _ -> after(5, () -> tell(new Event.LayoutOutdated("more nodes are up")));
+            case Command.Reconsider(long number, var trusted) -> reconsider(number, trusted);
             case Command.Close _ -> crew = List.of();
             case Command.End ending -> end = Optional.of(ending);
             case Command.ReleaseSpools(long before) -> assertThat(before).isLessThanOrEqualTo(committed() + 1);
             case Command.DiscardSpools _ -> {}
+        }
+    }
+
+    private void reconsider(long number, List<Worker> trusted) {
+        looks.add(now);
+        if (!spares.containsAll(
+                        trusted.stream().filter(node -> !crew.contains(node)).toList())
+                || spares.isEmpty()) {
+            after(5, () -> tell(new Event.LayoutOutdated(number, "more nodes are up")));
         }
     }
 
@@ -128,7 +141,7 @@ final class World {
             tell(new Event.NotOpened("nobody is up"));
             return;
         }
-        crew = open.trusted();
+        crew = open.trusted().stream().filter(node -> !spares.contains(node)).toList();
         iteration = committed();
         grant = new Grant(iteration, List.of(), List.of());
         computing = false;
