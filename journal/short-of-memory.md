@@ -30,7 +30,7 @@ So a fast node recomputes the very product that a slow one spills. The disk is n
 A window cannot help a value that waits for a sum over the whole batch, and would deadlock on it. So an iteration has
 *phases*, parted by such sums, and each has its own window. What crosses from one to the next is what recomputing is for.
 
-**The executor spills on demand** (`exec.Pool`). When an allocation finds no room, the blocks that will be needed last go
+**The executor spills on demand** (`exec.memory.Pool`). When an allocation finds no room, the blocks that will be needed last go
 to an unnamed scratch file, with a checksum that stays in memory. A block that has not changed since is not written again.
 
 ## Options

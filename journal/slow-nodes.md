@@ -34,7 +34,27 @@ All of those changed shares by a commit and a new epoch, which cost about 6 s. T
 - From then on [tiles shift between iterations](shifting-tiles.md).
 - A node that stays below 0.3 of the median is left out altogether, unless `nodes = n` needs it. That exception came from a
   failed fault test: a node was taken for a laggard just after two had been restarted, and a job that had asked for 8 nodes
-  stayed on 7. Without `nodes`, a node that is left out is not measured again until the next job or the next leader.
+  stayed on 7.
+
+## Taking a laggard back
+
+At first a node that was left out stayed out until the next job, and a job could leave nodes out only five times. No benchmark showed
+either, since ours last minutes; we found them by reading the driver with a night in mind. A neighbour's ten busy minutes cost a node
+for eight hours, and so did one missed answer to the first measurement.
+
+| Option | Why not, or why |
+|---|---|
+| Ban it for a while, as a node whose links broke | Each trial of a node that is still slow costs two epochs, and the whole job crawls during it |
+| Believe its idle readings, which come with every heartbeat | They are the best of five, and said 237 GFLOP/s of a node that did 122 |
+| **Measure it again while it is a spare** | Costs the job nothing unless the node has recovered. Chosen |
+
+Spares get a look after 30 s, then at doubling intervals up to five minutes. A laggard returns if it reads 0.6 of the median, twice the
+mark at which it left, and if the time that remains repays an epoch. A node with bad links passes that test and lags again, so its wait grows
+fourfold each time: at most five round trips in a night. Evictions are rationed to five an hour, and a job that is nearly over makes none.
+In `LaggardTest`, on three local nodes, a node that had been slowed was back 32 s after it left. We have not run this on real machines.
+
+The same reading found that a layout planned for the next epoch was used even if a node had joined meanwhile, and that nobody then asked about
+the newcomer again; and that the layout planned for a returning node was thrown away, and planned again while all nodes stood idle.
 
 ## What is left
 

@@ -11,7 +11,6 @@ import dev.weft.harness.LocalNode;
 import dev.weft.harness.Sql;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
@@ -57,7 +56,7 @@ final class MeasuredSpeedsTest {
                         "new shares",
                         Await.PATIENCE,
                         () -> {
-                            stutter(cluster.node(2), STUTTER, STUTTER);
+                            stutter(cluster.node(2));
                             return SHIFT.matcher(cluster.node(0).log())
                                     .results()
                                     .map(shift -> Long.parseLong(shift.group(1)))
@@ -75,28 +74,6 @@ final class MeasuredSpeedsTest {
     }
 
     @Test
-    void aNodeThatCrawlsIsLeftOutAndTakenBackOnceItHasRecovered() {
-        sql.execute("""
-                CREATE MODEL patient WITH (label = 'kind', hidden = ARRAY[1024, 1024, 1024, 1024], batch_size = 4096,
-                    geometry = 'block = 32, layout = pipeline')
-                AS SELECT * FROM points""");
-        sql.run("TRAIN MODEL patient FOR 1000000 ITERATIONS WITH (wait = false)");
-        awaitJob(sql, "patient", "under way", job -> hasNodes(job, 3));
-
-        Await.value(
-                "an eviction",
-                Await.PATIENCE,
-                () -> {
-                    stutter(cluster.node(2), STUTTER.multipliedBy(3), STUTTER.dividedBy(5));
-                    return cluster.node(0).log();
-                },
-                log -> log.contains("a node is far slower than the rest"));
-        awaitJob(sql, "patient", "without the laggard", job -> hasNodes(job, 2));
-        awaitJob(sql, "patient", "with the node back", job -> hasNodes(job, 3));
-        sql.run("STOP TRAINING patient");
-    }
-
-    @Test
     void aJobThatSendsMuchLeavesTheCostOfAByteForTheNext() {
         sql.execute("""
                 CREATE MODEL chatty WITH (label = 'kind', hidden = ARRAY[1024, 1024, 1024], batch_size = 48, optimizer = 'sgd',
@@ -107,10 +84,6 @@ final class MeasuredSpeedsTest {
         sql.run("TRAIN MODEL chatty FOR %d ITERATIONS WITH (commit_every = %d)".formatted(iterations, iterations));
 
         assertThat(planned("flops_per_byte")).isNotEqualTo(assumed).isBetween(assumed / 2, assumed * 2);
-    }
-
-    private static boolean hasNodes(Map<String, Object> job, int nodes) {
-        return job.get("iteration") != null && number(job, "nodes") == nodes;
     }
 
     private static double planned(String figure) {
@@ -124,13 +97,13 @@ final class MeasuredSpeedsTest {
                 WHERE model = 'shifted' AND family = 'weights' AND version = %d ORDER BY 1, 2, 3""".formatted(version));
     }
 
-    /** Slows a node for a few seconds, in pauses too short to make it look dead. */
-    private static void stutter(LocalNode node, Duration paused, Duration running) throws InterruptedException {
+    /** Halves a node's speed for a few seconds, in pauses too short to make it look dead. */
+    private static void stutter(LocalNode node) throws InterruptedException {
         for (int round = 0; round < 10; round++) {
             node.pause();
-            Thread.sleep(paused);
+            Thread.sleep(STUTTER);
             node.resume();
-            Thread.sleep(running);
+            Thread.sleep(STUTTER);
         }
     }
 }
