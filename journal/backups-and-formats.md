@@ -2,6 +2,7 @@
 
 ## Backups
 
+**The problem.** A backup must show one moment of a database that is in use, and restore to a cluster of another size.
 Files never change, and a pinned snapshot keeps its files, so a consistent backup needs no pause: list one snapshot and follow its roots.
 The difficulty is the way back. A file's reference holds its lease, which is a revision of the old catalog, and its copy group.
 

@@ -2,7 +2,7 @@
 
 ## One call at a time on each connection
 
-Files of megabytes and heartbeats share a port, and the second must not wait for the first. The usual answer is to
+**The problem.** Files of megabytes and heartbeats share a port, and the second must not wait for the first. The usual answer is to
 multiplex one connection on an event loop, with priorities and flow control of our own. With virtual threads there is a
 smaller one: blocking sockets, one call on each at a time, and a pool. A slow call then holds up nobody, TCP does the
 flow control, and a deadline is the closing of a socket. We built only this, so there are no figures for the other.

@@ -42,7 +42,8 @@ By default the time between commits is the last commit's duration divided by 3%,
 wall time, most of which overlaps training, so the rule errs towards committing less often.
 
 400 iterations of a model with 25 MB of state, on five two-core processes. They shared a machine whose load average rose from 33
-to 65 on 32 cores, so only the first row stands clear of the noise, and the 3% is not confirmed by this.
+to 65 on 32 cores, so only the first row stands clear of the noise, and the 3% is not confirmed by this. A [better measurement](desk.md#what-a-commit-costs)
+later found 1.2%.
 
 | Commits | Seconds, two runs |
 |---|---|
@@ -65,11 +66,13 @@ node probe every other would be 160,000 calls on 400 nodes. Instead the executor
 failing node names a peer. A node that fails drops its other links, so the accusations spread; the driver listens for 300 ms and
 follows them to their end, a node that accuses nobody or a circle. That node is left out for 20 s, and twice as long each
 further time. If most nodes seem to fail at once, nobody is left out, since it was more likely the driver that was cut off.
-This has been tested in simulation and with paused processes, not yet with a real one-way partition.
+At first this was tested only in simulation and with paused processes. The [fault campaign](fault-campaign.md) has since put it through real
+one-way partitions and broken links.
 
 ## Lost versions
 
-Each job's first commit also records its *recipe*: the definition as it was then, and the source's snapshot. A recipe is kept
+**The problem:** both copies of a version may be lost, and going on from an older one would make versions go backwards.
+So each job's first commit also records its *recipe*: the definition as it was then, and the source's snapshot. A recipe is kept
 while any version that it made is. So a version whose files are gone can be replayed from the latest whole one before it, even
 after `ALTER MODEL`, and gets its new files only if the fingerprint is the same.
 

@@ -1,6 +1,6 @@
 # Consensus: Ratis for the log, and our own rules at its door
 
-The catalog needs one order of changes that survives the loss of a gateway. We did not want to write Raft. Apache Ratis
+**The problem.** The catalog needs one order of changes that survives the loss of a gateway. We did not want to write Raft. Apache Ratis
 is in Java, runs under Ozone and IoTDB, and shares a class path with Trino; in a trial before we began it committed in
 2.4 ms. The state machine on top is a generic versioned key-value map with conditional transactions, so that it stays
 small and pure, and tables, models and jobs keep their own rules.

@@ -1,10 +1,11 @@
 # Speed on one machine
 
-The aim is to match PyTorch DDP's steady rate with our whole statement. We about do on an AVX-512 Xeon, and are 6 to 16% short on an AVX2
+**The problem.** `desk` is the main job on eight cores of one machine, where it can be set beside PyTorch. The aim is to match PyTorch DDP's steady rate with our whole statement. We about do on an AVX-512 Xeon, and are 6 to 16% short on an AVX2
 EPYC, at 1.54 times the baseline. All runs are in [docs/benchmarks.md](../docs/benchmarks.md).
 
-**The baseline** is the tag `baseline`, c2c5b87. Its generator was not registered, so edbdd82 stands in: **1,088 samples a second**
-(1,070 to 1,138; 39% of peak) on the EPYC, against 1,483 (1,404 to 1,500) for ea40592 running beside it.
+**The baseline** is the tag `baseline`, c2c5b87. Its generator was not registered, so edbdd82 stands in. Alone on the EPYC it does **1,330 samples a second**,
+against 2,043 for d71ed1c, which is the 1.54 above. Our first comparison ran two builds side by side, which slows both: 1,088 (1,070 to 1,138; 39% of peak),
+against 1,483 (1,404 to 1,500) for ea40592.
 
 We expected packing and the wire codec to be the losses, and planned to fuse them. The breakdown showed each at 3 to 6% of an
 iteration, so we left them alone. These were larger.
@@ -20,7 +21,8 @@ with no slack. Larger tiles spilled, because C2 loads all of a step's factors fi
 | 6 x 2, rows split by branches that are never taken | 41 to 48 | not run | |
 
 The fence costs no instruction and keeps the loads in order. With six rows only 3 of 16 placements avoided a spill; with five, all three
-that we tried did. Shallower slabs, smaller blocks and reading ahead did not help.
+that we tried did. Shallower slabs, smaller blocks and reading ahead did not help. We took 5 x 2, until
+the [second pass](matrix-kernels.md#the-second-pass) made 6 x 2 work.
 
 **The compiler shared the core.** Twenty to sixty seconds into a run, C2 still took 4 to 8% of a gateway, on JSON, HTTP and streams, and
 the slowest node sets the pace. With its thresholds eight times higher, except for the kernels, a worker's compilers used 7 s from start to finish,
@@ -36,8 +38,8 @@ its pace promises. We found this by reading, and did not time it apart.
 **What did nothing.** Blocks of 32 instead of 128 gave 1,240 samples a second against 1,238, and micro-batches of 128 gave 1,215.
 Running three variants at once is no way to measure: with 24 cores busy, products fell to 54 GFLOP/s.
 
-**What was left.** Nodes waited 8 to 18% of an iteration, mostly for whichever core is slow just then. Rebalancing cannot follow that,
-and once froze a passing slowness into the layout (run EPYC 2). The first sampling takes 5 to 9 s. The gateways lose up to 7% more than the workers.
+**What was left.** Nodes waited 8 to 18% of an iteration, mostly for whichever core is slow just then. Changing shares by a new epoch, as we then did, could not follow that,
+and once froze a passing slowness into the layout (run EPYC 2 at c1c1f27). The first sampling takes 5 to 9 s. The gateways lose up to 7% more than the workers.
 
 ## Is the waiting ours?
 
@@ -57,11 +59,11 @@ about 5%, against 1 to 2% and 2% on a worker.
 
 ## A small batch
 
-Gradients waited for groups of 512 rows. At batch 512 that is the whole batch, so the first node could not begin its gradient until
+A weight's gradient is added up over *groups* of rows, each of several micro-batches, and a group had 512 rows. At batch 512 that is the whole batch, so the first node could not begin its gradient until
 everything was back, and all others waited for it. The cost model had counted that gradient as filling the wait. It now leaves out the
 last group's, and tries groups of half the size. The share of an iteration that went to products, on the Xeon, in three rounds:
 
-| Layout | Micro-batch | Group | | | |
+| Layout | Micro-batch | Group | Round 1 | Round 2 | Round 3 |
 |---|--:|--:|--:|--:|--:|
 | Pipeline, as it was | 64 | 512 | 47% | 41% | 47% |
 | **Pipeline** | 64 | 256 | 52% | 53% | 53% |

@@ -83,7 +83,7 @@ five runs gave the fingerprints that they gave before. On the same four nodes, n
 
 So a gigabyte takes 1.9 s of scanning, and at this size the compiler costs more than the scan.
 
-A filter meant to slow a test's scan to a few seconds (7.5 million SHA-512 calls in a lambda) made it take 103 s.
+One more wrong guess: a filter meant to slow a test's scan to a few seconds (7.5 million SHA-512 calls in a lambda) made it take 103 s.
 
 ## Drawing rows without reading them
 

@@ -1,6 +1,7 @@
 # Queries that fill the heap
 
-**The problem.** Six hungry queries once ended a worker with a heap of 512 MB. With the headroom of that time, eight did so at the first try, and we took a dump.
+**The problem.** Six hungry queries [once ended a worker](analysts.md#a-worker-that-ran-out-of-heap) with a heap of 512 MB. We guessed at pages that Trino had not yet counted, and
+kept more of the heap out of its pool. To see whether that was the cause, we went back to the old headroom: eight such queries ended a worker at the first try, and we took a heap dump.
 
 | Of 470 MB | |
 |---|---|

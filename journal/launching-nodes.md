@@ -5,7 +5,7 @@ idle under 500 MB, and five should serve SQL within 30 s.
 
 **Memory is one number.** `--memory` is the whole process. The launcher gives a third to the heap, for SQL; 400 MB is left
 to the JVM; the rest is training's budget, off the heap. A one-core node with `--memory 3G` peaked at 1.36 GB resident while
-it generated and stored 1 GB of a table, in 28 s. With the training budget of 1.6 GB that is just under 3 GB.
+it generated and stored 1 GB of a table, in 28 s. With the training budget, then 1.6 GB, that is just under 3 GB.
 
 **The collector.** With one or two cores and a heap of up to 2 GB we use the serial collector, which has no threads to compete with training.
 Otherwise G1. Its effect on training has not been measured. For five local nodes, one run each, on 24 cores that other work kept busy:
@@ -54,4 +54,5 @@ reference, 25 s after the last such task, and shrinks the heap once. The next qu
 | The same, and the heap shrunk to twice its live data | 704 to 765 | 416 to 426 | 335, 336 |
 | G1 | 821 to 903 | 426 to 485 | 341, 353 |
 
-The target's 500 MB are 477 MiB, so one gateway with G1 was still 2% over.
+The target's 500 MB are 477 MiB, so one gateway with G1 was still 2% over. At 9540b5a, `weft bench sql` found
+[348 to 443 MB](../docs/benchmarks.md#as-a-database).

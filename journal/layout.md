@@ -9,9 +9,9 @@ knowing what a layer is.
 
 ## How it works
 
-1. **Kin.** Matrices that meet element by element (a weight, its gradient, its moments, its next version) are tiled
-   alike. Each product is charged to the one of its three matrices that stays put.
-2. **Heavy kin** share out the nodes. Nodes stand in a line and matrices in another, both measured in work, so a node may
+1. **Kin.** Matrices that meet element by element (a weight, its gradient, its moments, its next version) are called
+   *kin*, and are tiled alike. Each product is charged to the one of its three matrices that stays put.
+2. **Heavy kin**, those with a large part of the work, share out the nodes. Nodes stand in a line and matrices in another, both measured in work, so a node may
    serve the end of one matrix and the start of the next. A matrix is cut into strips, and each strip into tiles.
 3. **Light kin** move in with whatever uses them: a bias with the end of its layer's chains, a thin last layer with the
    nodes that make its input, a thin first layer with the nodes that make its errors. On its own node, the first layer of
@@ -28,7 +28,7 @@ knowing what a layer is.
 
 The second saving is the one that is not obvious. Backward partial sums are dense, but the finished sum is seen only
 through `step(z)`, and every node of the chain already holds that layer's activation for its gradient. So the closed half
-is never sent. It is a general rule about `GATE`, and is lossless.
+is never sent. The planner applies this to any value that is seen only through such a gate, and it is lossless.
 
 Measured at the sockets, bytes were 0.3% below the prediction on `desk`, and 2 to 6% below it on 25 and 100 machines.
 

@@ -1,6 +1,6 @@
 # Matrix kernels
 
-Goodput is proportional to the speed of the product, and every kernel must give the same bits everywhere. So they are
+**The problem.** Goodput is proportional to the speed of the product, and every kernel must give the same bits everywhere. So they are
 Java, on the Vector API, with one chain of fused multiply-adds for each element. `weft bench kernels` times them.
 
 All figures are for one core under Temurin 25.0.3, and are medians within one run. The machines are shared: the same code
@@ -37,11 +37,11 @@ measured that way would double our share.
 
 - **Generated kernels.** A register tile needs a local variable for each vector, so `KernelWriter` emits its bytecode. With
   one constant segment for all memory and addresses masked to 60 bits, the compiled loop has no bounds check.
-- **Tile.** 6 rows by 4 vectors reached 171 in cache on the Xeon and about 190 on the EPYC. 12 by 2 reached 160 and at best
+- **Tile**, here the sums that are kept in registers. 6 rows by 4 vectors reached 171 in cache on the Xeon and about 190 on the EPYC. 12 by 2 reached 160 and at best
   158. Unrolling twice by hand fell to 125 to 145, and 93. A 2-row kernel finishes 64, 128 and 256 rows without waste. An
   8 by 1 kernel lifted n = 16 from 36 to 90 on the Xeon.
-- **AVX2** had a tile of 5 by 2; [desk.md](desk.md) tells why. It is now 6 by 2, as told [below](#the-second-pass).
-- **Slab depth.** At 128 rows on the Xeon, with reading ahead, 128, 256 and 512 gave 151, 158 and 167. Without it, 1024
+- **AVX2** has half the registers. Its tile was 4 by 2, then [5 by 2](desk.md), and has been 6 by 2 since the [second pass](#the-second-pass).
+- **Slab depth**, the stretch of the inner index that is packed and multiplied in one go. At 128 rows on the Xeon, with reading ahead, 128, 256 and 512 gave 151, 158 and 167. Without it, 1024
   gave the same as 512. On the EPYC 256, 384 and 512 were within the noise.
 - **The loss is in waiting for memory,** and Java has no prefetch. We tried, at 128 rows:
 

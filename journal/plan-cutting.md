@@ -8,7 +8,7 @@ the overlap of work on its two sides.
 
 ## The cutters
 
-All four are in `planner.frame.cut`. `FramesTest` checks that the frames of the first three give the bits of plain steps.
+All four are in `planner.frame.cut`; the greedy and the exact one only among its tests, as yardsticks. `FramesTest` checks that the frames of the first three give the bits of plain steps.
 
 - **Ours.** Take whole iterations while they fit (2,000 operators, 4 iterations). At an iteration's end only state crosses,
   and a version needs that anyway. Cut inside an iteration only if it does not fit: for one order of the operators, dynamic

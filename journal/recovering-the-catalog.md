@@ -40,7 +40,7 @@ minutes since 2026.
 
 ## Moves that were lost
 
-A reader saw later that a lost change may have moved a copy group. The recovered catalog then names holders that have
+Someone reading the code saw later that a lost change may have moved a copy group. The recovered catalog then names holders that have
 deleted their copies, and the real holders delete theirs as strays. Three cases in `StoreNodeTest` put a group's entry back
 and begin a lineage; in each the file could no longer be read.
 
@@ -59,4 +59,5 @@ third holder drained. It has since been [mended](copy-placement.md#moving-a-grou
 All five cases of `RecoveryTest` failed before the change. Once, by hand, we also recovered five real processes while a job
 was training, after losing one of its epochs. It went on to the same fingerprint as a run without faults.
 
-The simulations have no Raft, and so no forced recovery; nor has `weft faults`.
+The simulations have no Raft, and so no forced recovery. `weft faults` had none at the time, and has since
+[gained two kinds](fault-campaign.md#the-second-extension), `recover` and `recover-behind`.

@@ -92,7 +92,7 @@ At c35f956, seeds 0 to 199 passed. A run of seeds 10,000 to 13,999 was cut off a
 know how many it finished. **Seed 11557 failed**: a job never ended. Lost disks had taken every copy of a version's manifest,
 but the driver's gateway had it cached and so judged the version whole. The nodes could not load it, and the job opened
 epoch after epoch. `Damage` now asks for a copy of the manifest too. With that, seeds 11,500 to 11,699 pass; but the added
-calls change what each seed does, so `DamageTest` pins the case itself.
+calls change what each seed does, so `DamageTest` pins the case itself. [Another run](fault-campaign.md#the-simulation-found-a-bug) found a second bug.
 
 ## A thousand nodes
 

@@ -2,7 +2,7 @@
 
 **The problem.** Four targets were missed on real machines, and they looked unrelated.
 
-- The lookups' p99 was 1,135 ms, in the burst of 100.
+- In the [analysts' benchmark](../docs/analysts.md#the-benchmark), the lookups' p99 was 1,135 ms, because of its burst of 100 identical ones.
 - A trivial aggregate on 400 training workers took 1.27 s.
 - Reads stalled for up to 16.6 s after a pause, and for as long as a link was broken or a clock far off.
 - Scans that were under way when nodes were killed took up to 48 s.
@@ -55,7 +55,8 @@ The same for 60 s, with a worker and then a gateway killed and started again:
 | The slowest retry succeeded, after it was due | 5.7 s | 2.1 s |
 | The slowest query that did not fail | 7.9 s | 2.4 s |
 
-We could not bring about the 48 s here, so that it is cured is a guess.
+We could not bring about the 48 s here, so this does not show it cured. [On real machines](../docs/real-machines.md#analysts) the slowest statement
+under those faults later took 9.5 s, the lookups' p99 was 719 ms, and the aggregate on 400 workers 0.63 s.
 
 `--find-rate --seconds 10 --seed 12`, with one gateway on four cores and no training: the lookups' p99 held at 80 queries a second and not at 100
 before (load 85), and at 120 and not at 140 after (load 69). At 40 and 80 the old build's p99 was the lower, 165 and 408 ms against 242 and 834, while its

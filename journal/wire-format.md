@@ -1,13 +1,15 @@
 # Activations on the wire
 
-A byte sent and received costs the test machines 5.7 ns of the core that should be multiplying, so one bit saved is worth
-0.71 ns. The code must be lossless, or results would depend on where the model is cut.
+**The problem.** Before we began, a byte sent and received cost the test machines 5.7 ns of the core that should be multiplying, so one bit saved is worth
+0.71 ns. (In training it [turned out to be 12 ns](executor.md#what-did-not-help), which favours the tighter codes still more.) The code must be lossless, or results would depend on where the model is cut.
+
+There are three codes. *Plain* sends the floats as they are, *sparse* leaves out the zeros and sends a bitmap, and *tight* also packs signs and exponents.
 
 `weft bench kernels WIRE`, on messages of 128 x 1000 made from normal random numbers. Activations are half zeros. Errors
 are gated by them, and each row has its own scale. Times are for one core of an AMD EPYC, with the data in cache. The
 last column adds the bytes at 5.7 ns. Values from real training have not been measured here.
 
-| An element of | Effort | Bits | Encode, ns | Decode, ns | In all, ns |
+| An element of | Code | Bits | Encode, ns | Decode, ns | In all, ns |
 |---|---|--:|--:|--:|--:|
 | Activations | plain | 32 | 0.07 | 0.07 | 22.9 |
 | | sparse | 17.05 | 0.13 | 0.12 | 12.4 |
