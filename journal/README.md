@@ -1,0 +1,74 @@
+# The journal
+
+One file for each decision: the problem and how we knew of it, the options and their numbers, what failed, what we guessed wrongly, and
+why we chose as we did. The figures are those of their time, often from single runs on a busy machine, and each file says which. The
+current ones are in the [benchmarks](../docs/benchmarks.md). If you read only five, read those in bold.
+
+| Training | Decides |
+|---|---|
+| **[The recursive language](recursive-language.md)** | How joins over blocks become whole-matrix operators, and what is refused |
+| [Cutting the plan](plan-cutting.md) | Where an endless plan is cut into frames |
+| **[Chained sums](chained-sums.md)** | Why the bits do not depend on how a matrix is cut |
+| **[Layout](layout.md)** | Which node holds which weights |
+| **[The executor](executor.md)** | Why each node derives its own tasks, and runs them without a timetable |
+| **[Commits and recovery](commits-and-recovery.md)** | One cure for every fault |
+| [The feed](feed.md) | How a uniform, repeatable sample is drawn from the tables |
+| [Early stopping and schedules](early-stopping-and-schedules.md) | How the database decides by itself, alike after any failure |
+| [Scoring](scoring.md) | How a model that fits on no node predicts |
+
+| Speed and memory | |
+|---|---|
+| [Matrix kernels](matrix-kernels.md) | Products in Java that match native BLAS, and the JIT's traps |
+| [Activations on the wire](wire-format.md) | A lossless code for what nodes send each other |
+| [Slow nodes](slow-nodes.md), then [shifting tiles](shifting-tiles.md) | How shares of the work follow the nodes' speeds |
+| [Short of memory](short-of-memory.md) | What training gives up when it does not fit |
+| [Speed on one machine](desk.md) | What closed the gap to PyTorch, and what did nothing |
+
+| SQL | |
+|---|---|
+| [The SQL engine](sql-engine.md) | Why Trino runs the queries but not the training, and which of its parts we replaced |
+| [The table format](table-format.md) | How a table of a million files commits in one small record |
+| [Analysts beside training](analysts.md) | A ration of processor time, and queues |
+| [Tasks without HTTP](tasks-without-http.md) | Why queries run over our own links |
+| [Queries that fill the heap](full-heaps.md) | How a node survives memory that Trino does not count |
+| [Loading files](loading-files.md) | One commit for any number of CSV or Parquet files |
+| [Security](security.md) | Rights, passwords, certificates, and fuzzing |
+
+| The cluster | |
+|---|---|
+| [Consensus](consensus.md) | Ratis, and a gateway that may have forgotten its votes |
+| [Recovering the catalog](recovering-the-catalog.md) | Going on after most gateways are lost, under running workers |
+| [Calls and heartbeats](calls-and-heartbeats.md) | How nodes talk, and know who is up |
+| [Where copies go](copy-placement.md) | Fixed groups of machines, and how a group moves |
+| [Collecting files](collection.md) | Deleting within seconds, and never a file that is needed |
+| [Launching nodes](launching-nodes.md) | One number for memory, and the JVM's flags |
+| [Backups and formats](backups-and-formats.md) | A backup without a pause; what a release refuses to read |
+| [The console and model files](console-and-model-files.md) | A console that is only a client; export and import |
+
+| How we know | |
+|---|---|
+| [The fault campaign](fault-campaign.md) | Every run of the promise checker on real processes, and what it found |
+| [Simulation](simulation.md) | Whole clusters on a fake clock, from a seed, and 1,000 nodes |
+| [The suite](testing.md) | How the tests run, and the reviews of changed fault tests |
+
+## Words
+
+| | |
+|---|---|
+| `desk`, `rack`, `quarter`, `full` | The benchmark's one job at four sizes: 8 cores of one machine, then 25, 100 and 400 one-core machines |
+| Block, tile | Weights are stored and shown as blocks, by default 128 x 128. A tile is the rectangle of whole blocks that one node holds |
+| Share | The part of the work that a node is given |
+| Micro-batch | The rows of a batch that travel through the layers together |
+| Bubble | The time at the start and end of an iteration in which a pipeline's nodes wait for the first micro-batch to arrive, or the last to return |
+| Frame | A piece of the unrolled program that is planned as one, usually a few iterations |
+| Slot | One matrix of the state, such as the weights of layer 3 |
+| Driver | The part of the leading gateway that steers a job |
+| Epoch | One attempt at a job, on one set of nodes. It has nothing to do with passes over the data |
+| Fence | To make the catalog refuse whatever an older epoch still sends |
+| Spool | The examples that a job has drawn and encoded, as files |
+| Packing | Copying a product's operand into the order in which the kernel reads it |
+| Lease, pin | A lease keeps files that are written but not yet committed. A pin keeps those of a snapshot that is being read |
+| Steward | The part of the leading gateway that repairs and collects files |
+| Ration | The processor time that queries may use on a node that trains |
+| C1, C2 | The JVM's quick compiler, and its optimizing one |
+| Load | Linux's load average, on a machine of 32 cores unless said otherwise. Above that, wall times mean little |
