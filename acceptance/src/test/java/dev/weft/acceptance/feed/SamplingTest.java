@@ -151,6 +151,11 @@ final class SamplingTest {
         sql.execute("TRAIN MODEL timed FOR 2 ITERATIONS");
         String time = "SELECT DISTINCT id FROM TABLE(training_batch('timed', %d))";
         assertThat(sql.longValue(time.formatted(2))).isEqualTo(sql.longValue(time.formatted(1)));
+
+        sql.execute("TRAIN MODEL timed FOR 1 ITERATIONS");
+        assertThat(sql.longValue(time.formatted(3)))
+                .as("the next run's")
+                .isGreaterThan(sql.longValue(time.formatted(1)));
     }
 
     @Test

@@ -1,7 +1,9 @@
 package dev.weft.acceptance.tables;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.Resources;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
 import java.util.LinkedHashMap;
@@ -35,7 +37,9 @@ final class TpcdsTest {
         for (int number = 1; number <= 99; number++) {
             for (String part : IN_TWO_PARTS.contains(number) ? List.of("a", "b") : List.of("")) {
                 queries.put(
-                        "query " + number + part, inStandardSql(Resources.text("/tpcds/q" + number + part + ".sql")));
+                        "query " + number + part,
+                        inStandardSql(
+                                Resources.toString(Resources.getResource("tpcds/q" + number + part + ".sql"), UTF_8)));
             }
         }
         assertThat(failuresOf(queries)).isEmpty();

@@ -1,8 +1,10 @@
 package dev.weft.acceptance.tables;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import com.google.common.io.Resources;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
 import java.math.BigDecimal;
@@ -88,8 +90,9 @@ final class TpchTest {
     void answersAsDuckDbDoes(int number) throws Exception {
         List<List<Object>> actual = List.of();
         List<List<Object>> expected = List.of();
-        for (String statement :
-                Resources.text("/io/trino/tpch/queries/q" + number + ".sql").split(";\\s*\n")) {
+        for (String statement : Resources.toString(
+                        Resources.getResource("io/trino/tpch/queries/q" + number + ".sql"), UTF_8)
+                .split(";\\s*\n")) {
             if (!statement.isBlank()) {
                 actual = weft.rows(statement);
                 expected = askDuckDb(statement);
