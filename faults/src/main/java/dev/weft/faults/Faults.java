@@ -2,6 +2,8 @@ package dev.weft.faults;
 
 import dev.weft.faults.check.History;
 import dev.weft.faults.check.Report;
+import dev.weft.faults.client.Client;
+import dev.weft.faults.client.Gateway;
 import dev.weft.faults.nemesis.Kind;
 import dev.weft.faults.nemesis.Nemesis;
 import dev.weft.faults.record.Event;
@@ -9,7 +11,6 @@ import dev.weft.faults.record.FaultLog;
 import dev.weft.faults.record.Recorder;
 import dev.weft.faults.rig.Rig;
 import dev.weft.faults.rig.Sandbox;
-import dev.weft.faults.workload.Gateway;
 import dev.weft.faults.workload.Shape;
 import dev.weft.faults.workload.Workload;
 import java.io.IOException;
@@ -156,19 +157,17 @@ public final class Faults implements Callable<Integer> {
         }
         try (var rig = new Rig(nodes, folder, memory, possible.contains(Kind.CLOCK_JUMP))) {
             Workload workload =
-                    workload(IntStream.range(0, Rig.GATEWAYS).mapToObj(rig::url).toList(), recorder);
-            workload.runWithoutFaults(nodes);
+                    workload(IntStream.range(0, Rig.GATEWAYS).mapToObj(rig::url).toList(), nodes, recorder);
             start(workload, folder);
             workload.auditDisks(rig::disksHolding);
-            new Nemesis(rig, workload, recorder, seed, possible, stormShare)
+            new Nemesis(rig, workload.operator(), recorder, seed, possible, stormShare)
                     .run(faults, recorder.now() + seconds * 1000L);
             workload.finish();
         }
     }
 
     private void watchCluster(Path folder, Recorder recorder) throws InterruptedException {
-        Workload workload = workload(servers, recorder);
-        workload.runWithoutFaults(workload.countNodes());
+        Workload workload = workload(servers, countNodes(), recorder);
         start(workload, folder);
         System.out.println("READY: inject faults for " + seconds + " s, then leave every node up");
         Thread.sleep(Duration.ofSeconds(seconds));
@@ -177,17 +176,24 @@ public final class Faults implements Callable<Integer> {
     }
 
     private void start(Workload workload, Path folder) {
+        workload.runWithoutFaults();
         workload.start();
         if (backups) {
             workload.backUpTo(folder.resolve("backups"));
         }
     }
 
-    private Workload workload(List<URI> urls, Recorder recorder) {
+    private int countNodes() {
+        return Client.run(new Gateway("any", servers.getFirst()), "SELECT 1 FROM system.nodes")
+                .size();
+    }
+
+    private Workload workload(List<URI> urls, int size, Recorder recorder) {
         List<Gateway> gateways = IntStream.range(0, urls.size())
                 .mapToObj(index -> new Gateway("node-" + index, urls.get(index)))
                 .toList();
-        return new Workload(gateways, recorder, seed, new Shape(width, batchSize, iterations, commitEvery, bulkRows));
+        return new Workload(
+                gateways, size, recorder, seed, new Shape(width, batchSize, iterations, commitEvery, bulkRows));
     }
 
     private int check(Path file) throws IOException {

@@ -3,7 +3,7 @@ package dev.weft.faults.nemesis;
 import dev.weft.faults.record.Recorder;
 import dev.weft.faults.rig.Node;
 import dev.weft.faults.rig.Rig;
-import dev.weft.faults.workload.Workload;
+import dev.weft.faults.workload.Operator;
 import dev.weft.harness.Await;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -21,16 +21,16 @@ public final class Nemesis {
 
     private final Rig rig;
     private final List<Node> nodes;
-    private final Workload workload;
+    private final Operator operator;
     private final Recorder recorder;
     private final Random random;
     private final List<Kind> lottery;
     private final double stormShare;
 
-    public Nemesis(Rig rig, Workload workload, Recorder recorder, long seed, List<Kind> kinds, double stormShare) {
+    public Nemesis(Rig rig, Operator operator, Recorder recorder, long seed, List<Kind> kinds, double stormShare) {
         this.rig = rig;
         this.nodes = rig.nodes();
-        this.workload = workload;
+        this.operator = operator;
         this.recorder = recorder;
         this.stormShare = stormShare;
         random = new Random(seed);
@@ -56,7 +56,7 @@ public final class Nemesis {
     }
 
     private List<Strike> draw(int episode, int count) {
-        String leading = workload.leader().orElse("");
+        String leading = operator.leader().orElse("");
         Node leader = nodes.stream()
                 .filter(node -> node.name().equals(leading))
                 .findFirst()
@@ -82,7 +82,7 @@ public final class Nemesis {
             threads.add(Thread.ofPlatform()
                     .uncaughtExceptionHandler(
                             (_, failure) -> recorder.trouble("Could not inject " + strike.kind() + ": " + failure))
-                    .start(() -> strike.run(rig, workload)));
+                    .start(() -> strike.run(rig, operator)));
         }
         for (Thread thread : threads) {
             thread.join();
@@ -114,7 +114,7 @@ public final class Nemesis {
                     Strike.sleep(5000);
                 }
             }
-            if (workload.hasCommittedSince(healed) && workload.isWell()) {
+            if (operator.hasCommittedSince(healed) && operator.isWell()) {
                 System.out.printf("%tT  well after %.1f s%n", recorder.now(), (recorder.now() - healed) / 1e3);
                 return true;
             }

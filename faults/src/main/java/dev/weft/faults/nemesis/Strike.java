@@ -7,7 +7,7 @@ import dev.weft.faults.rig.Disk;
 import dev.weft.faults.rig.Network;
 import dev.weft.faults.rig.Node;
 import dev.weft.faults.rig.Rig;
-import dev.weft.faults.workload.Workload;
+import dev.weft.faults.workload.Operator;
 import dev.weft.harness.Await;
 import java.time.Duration;
 import java.util.List;
@@ -57,7 +57,7 @@ final class Strike {
                 && victims.stream().anyMatch(other.victims::contains);
     }
 
-    void run(Rig rig, Workload workload) {
+    void run(Rig rig, Operator operator) {
         switch (kind.harm) {
             case KILL -> whileDead(_ -> {});
             case WIPE -> whileDead(Disk::wipe);
@@ -75,13 +75,13 @@ final class Strike {
                 victims.forEach(Node::start);
             }
             case DRAIN -> {
-                hold(() -> workload.drain(victims.getFirst().name()));
+                hold(() -> operator.drain(victims.getFirst().name()));
                 Node.kill(victims);
                 onDisks(Disk::wipe);
                 victims.forEach(Node::start);
             }
-            case RECOVER -> recover(rig, workload);
-            case RECOVER_BEHIND -> workload.withoutRedefining(() -> recoverBehind(rig, workload));
+            case RECOVER -> recover(rig, operator);
+            case RECOVER_BEHIND -> operator.withoutRedefining(() -> recoverBehind(rig, operator));
             case POWER_LOSS -> {
                 // Frozen first, so that no node lives to see its disk go.
                 Node.pause(victims);
@@ -121,7 +121,7 @@ final class Strike {
                     Node.resume(victims);
                 });
             case CUT -> holdUntilHealed(cut(others, 100));
-            case SQUEEZE -> squeeze(workload);
+            case SQUEEZE -> squeeze(operator);
             case CUT_ONE_WAY ->
                 holdUntilHealed(
                         random.nextBoolean() ? Network.drop(victims, others, 100) : Network.drop(others, victims, 100));
@@ -137,21 +137,21 @@ final class Strike {
         }
     }
 
-    private void recover(Rig rig, Workload workload) {
+    private void recover(Rig rig, Operator operator) {
         Node dead = victims.getFirst();
         Node.kill(victims);
         holdFrom(recorder.now(), () -> {});
         victims.getLast().start();
-        recoverCatalog(rig, workload);
+        recoverCatalog(rig, operator);
         dead.disk().wipe();
         dead.start();
     }
 
     /** The survivor comes first among the others. It must have caught up with all that is not to be forgotten. */
-    private void recoverBehind(Rig rig, Workload workload) {
+    private void recoverBehind(Rig rig, Operator operator) {
         Node survivor = others.getFirst();
         long behindFrom = recorder.now();
-        workload.awaitAnswerFrom(survivor.name());
+        operator.awaitAnswerFrom(survivor.name());
         Node.kill(List.of(survivor));
         sleep(millis);
         Node.kill(victims);
@@ -162,23 +162,23 @@ final class Strike {
         holdFrom(lostAt, () -> {});
         survivor.start();
         victims.forEach(Node::start);
-        recoverCatalog(rig, workload);
+        recoverCatalog(rig, operator);
     }
 
-    private static void recoverCatalog(Rig rig, Workload workload) {
+    private static void recoverCatalog(Rig rig, Operator operator) {
         Await.until("the catalog is recovered", () -> {
             rig.recoverCatalog();
-            return workload.hasCatalog();
+            return operator.hasCatalog();
         });
     }
 
-    private void squeeze(Workload workload) {
+    private void squeeze(Operator operator) {
         List<Node> early = others.subList(1, others.size());
         List<Node> late =
                 Stream.concat(victims.stream(), Stream.of(others.getFirst())).toList();
         Runnable healEarly = early.isEmpty() ? () -> {} : cut(late, early, 100);
         long cutAt = recorder.now();
-        while (!workload.hasCommittedSince(cutAt + SETTLING_MILLIS) && recorder.now() < cutAt + SQUEEZE_MILLIS_MAX) {
+        while (!operator.hasCommittedSince(cutAt + SETTLING_MILLIS) && recorder.now() < cutAt + SQUEEZE_MILLIS_MAX) {
             sleep(400);
         }
         holdUntilHealed(cut(others, 100));

@@ -1,5 +1,9 @@
 package dev.weft.faults.workload;
 
+import dev.weft.faults.client.Client;
+import dev.weft.faults.client.Crew;
+import dev.weft.faults.client.Gateway;
+import dev.weft.faults.client.Statement;
 import dev.weft.faults.record.Ask;
 import dev.weft.faults.record.Event.Call;
 import dev.weft.faults.record.Recorder;

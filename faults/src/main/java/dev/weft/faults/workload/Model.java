@@ -1,5 +1,6 @@
 package dev.weft.faults.workload;
 
+import dev.weft.faults.client.Statement;
 import dev.weft.faults.record.Ask;
 import dev.weft.faults.record.Event.Call;
 import java.util.Optional;
@@ -13,7 +14,7 @@ import java.util.stream.Stream;
  * started. So every round must train to the same bits, and one that looked at its source again after a fault would not.
  */
 record Model(Table source, int round, Shape shape) {
-    private static final int KEPT_VERSIONS = 30;
+    static final int KEPT_VERSIONS = 30;
 
     String name() {
         return source.name() + "_model" + round;
@@ -117,6 +118,10 @@ record Model(Table source, int round, Shape shape) {
 
     Statement losses() {
         return new Statement(Ask.LOSSES, name(), "SELECT iteration, loss FROM %s.history ORDER BY 1".formatted(name()));
+    }
+
+    Stream<Statement> readsOfEverything() {
+        return Stream.of(versions(), blocks(Call.NO_ARGUMENT), predict(Call.NO_ARGUMENT), losses());
     }
 
     Statement placement() {

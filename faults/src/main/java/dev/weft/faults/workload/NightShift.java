@@ -1,5 +1,7 @@
 package dev.weft.faults.workload;
 
+import dev.weft.faults.client.Client;
+import dev.weft.faults.client.Crew;
 import dev.weft.faults.record.Recorder;
 import dev.weft.harness.Await;
 import java.time.Duration;

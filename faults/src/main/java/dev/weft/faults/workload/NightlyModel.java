@@ -1,5 +1,6 @@
 package dev.weft.faults.workload;
 
+import dev.weft.faults.client.Statement;
 import dev.weft.faults.record.Ask;
 import dev.weft.faults.record.Nights;
 

@@ -1,4 +1,4 @@
-package dev.weft.faults.workload;
+package dev.weft.faults.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;

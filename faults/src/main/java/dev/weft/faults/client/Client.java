@@ -1,4 +1,4 @@
-package dev.weft.faults.workload;
+package dev.weft.faults.client;
 
 import dev.weft.faults.record.Ask;
 import dev.weft.faults.record.Event.Call;
@@ -17,7 +17,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 
 /** Sends statements one at a time, to each of its gateways in turn, and records every outcome. */
-final class Client {
+public final class Client {
     /** Longer than any fault and the recovery from it. A statement that takes this long hangs. */
     private static final Duration STATEMENT_LIMIT = Duration.ofMinutes(3);
 
@@ -38,7 +38,7 @@ final class Client {
         this.recorder = recorder;
     }
 
-    Call send(Statement statement) {
+    public Call send(Statement statement) {
         Gateway gateway = gateways.get(turn++ % gateways.size());
         Duration limit = statement.ask() == Ask.TRAIN ? INSISTING_LIMIT : STATEMENT_LIMIT;
         long start = recorder.now();
@@ -87,7 +87,7 @@ final class Client {
     }
 
     /** Sends a statement that is safe to repeat until it succeeds. */
-    Call insist(Statement statement) {
+    public Call insist(Statement statement) {
         long deadline = recorder.now() + INSISTING_LIMIT.toMillis();
         while (true) {
             Call call = send(statement);
@@ -102,7 +102,7 @@ final class Client {
     }
 
     /** For statements that have no excuse to fail. */
-    Call demand(Statement statement) {
+    public Call demand(Statement statement) {
         Call call = send(statement);
         if (!call.succeeded()) {
             throw new IllegalStateException("Without any fault, " + statement.sql() + " failed: " + call.error());
@@ -110,7 +110,7 @@ final class Client {
         return call;
     }
 
-    static List<List<String>> run(Gateway gateway, String text) {
+    public static List<List<String>> run(Gateway gateway, String text) {
         try (Sql sql = Sql.connect(
                 gateway.jdbcUrl() + (ThreadLocalRandom.current().nextBoolean() ? ON_ALL_NODES : ""),
                 System.getProperty("user.name"))) {

@@ -1,4 +1,4 @@
-package dev.weft.faults.workload;
+package dev.weft.faults.client;
 
 import java.net.URI;
 

@@ -1,4 +1,4 @@
-package dev.weft.faults.workload;
+package dev.weft.faults.client;
 
 import dev.weft.faults.record.Recorder;
 import java.time.Duration;
@@ -9,8 +9,8 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 
 /** The clients' threads. One that dies of an exception is recorded as trouble. */
-final class Crew {
-    static final Duration THINKING = Duration.ofMillis(400);
+public final class Crew {
+    public static final Duration THINKING = Duration.ofMillis(400);
 
     private final List<Gateway> gateways;
     private final Recorder recorder;
@@ -18,26 +18,33 @@ final class Crew {
     private final ReadWriteLock definitions = new ReentrantReadWriteLock(true);
     private volatile boolean over;
 
-    Crew(List<Gateway> gateways, Recorder recorder) {
+    public Crew(List<Gateway> gateways, Recorder recorder) {
         this.gateways = gateways;
         this.recorder = recorder;
     }
 
-    List<Gateway> gateways() {
+    public List<Gateway> gateways() {
         return gateways;
     }
 
+    public Gateway gateway(String name) {
+        return gateways.stream()
+                .filter(gateway -> gateway.name().equals(name))
+                .findFirst()
+                .orElseThrow();
+    }
+
     /** A client that changes gateway at every statement. */
-    Client client(String name) {
+    public Client client(String name) {
         return new Client(name, gateways, recorder);
     }
 
-    Client client(String name, Gateway gateway) {
+    public Client client(String name, Gateway gateway) {
         return new Client(name, List.of(gateway), recorder);
     }
 
     /** Takes the step again and again, with a pause after each, until {@link #dismiss}. */
-    void repeat(Duration pause, Runnable step) {
+    public void repeat(Duration pause, Runnable step) {
         repeating.add(spawn("client", () -> {
             while (!over) {
                 step.run();
@@ -46,7 +53,7 @@ final class Crew {
         }));
     }
 
-    Thread spawn(String name, Runnable work) {
+    public Thread spawn(String name, Runnable work) {
         return Thread.ofPlatform()
                 .name(name)
                 .daemon()
@@ -55,7 +62,7 @@ final class Crew {
     }
 
     /** For steps that create or drop models. The clients cannot cope with a catalog that forgets those. */
-    void redefine(Runnable step) {
+    public void redefine(Runnable step) {
         definitions.readLock().lock();
         try {
             step.run();
@@ -64,7 +71,7 @@ final class Crew {
         }
     }
 
-    void withoutRedefining(Runnable action) {
+    public void withoutRedefining(Runnable action) {
         definitions.writeLock().lock();
         try {
             action.run();
@@ -73,7 +80,7 @@ final class Crew {
         }
     }
 
-    void dismiss() throws InterruptedException {
+    public void dismiss() throws InterruptedException {
         over = true;
         for (Thread thread : repeating) {
             thread.join();

@@ -1,0 +1,2 @@
+/** Clients that record all that they send and get back. */
+package dev.weft.faults.client;

@@ -1,0 +1,75 @@
+package dev.weft.faults.workload;
+
+import dev.weft.faults.client.Client;
+import dev.weft.faults.client.Crew;
+import dev.weft.faults.client.Statement;
+import dev.weft.faults.record.Ask;
+import dev.weft.harness.Await;
+import java.util.List;
+import java.util.Optional;
+
+/** What whoever injects the faults asks of the cluster. */
+public final class Operator {
+    private static final String NAME = "operator";
+
+    private final Crew crew;
+    private final Client client;
+    private final Rounds rounds;
+    private final Table anyTable;
+    private final int nodes;
+
+    Operator(Crew crew, Rounds rounds, Table anyTable, int nodes) {
+        this.crew = crew;
+        this.rounds = rounds;
+        this.anyTable = anyTable;
+        this.nodes = nodes;
+        client = crew.client(NAME);
+    }
+
+    /** Whether every gateway says that all nodes are up and no copy is missing. */
+    public boolean isWell() {
+        Statement health =
+                aboutNodes("SELECT count_if(alive), count(*), coalesce(sum(missing_copies), 0) FROM system.nodes");
+        var well = List.of(List.of(String.valueOf(nodes), String.valueOf(nodes), "0"));
+        return crew.gateways().stream().allMatch(_ -> client.send(health).rows().equals(well));
+    }
+
+    public boolean hasCommittedSince(long time) {
+        return client.send(rounds.current().versions()).rows().stream()
+                .anyMatch(row -> Long.parseLong(row.get(3)) > time);
+    }
+
+    public boolean hasCatalog() {
+        return client.send(aboutNodes("SHOW SCHEMAS")).succeeded();
+    }
+
+    /** The machine of the leading gateway, if one is known. */
+    public Optional<String> leader() {
+        return client.send(aboutNodes("SELECT machine FROM system.nodes WHERE leader")).rows().stream()
+                .findFirst()
+                .map(List::getFirst);
+    }
+
+    /** Returns once the gateway has read the catalog. */
+    public void awaitAnswerFrom(String gateway) {
+        crew.client(NAME, crew.gateway(gateway)).insist(anyTable.lookup(0));
+    }
+
+    /** Returns once the node has left the cluster. */
+    public void drain(String machine) {
+        Statement member = aboutNodes("SELECT 1 FROM system.nodes WHERE machine = '%s'".formatted(machine));
+        Await.until(machine + " is drained", () -> {
+            client.send(aboutNodes("DRAIN NODE '%s'".formatted(machine)));
+            return client.insist(member).rows().isEmpty();
+        });
+    }
+
+    /** Runs the action while no model is created or dropped. */
+    public void withoutRedefining(Runnable action) {
+        crew.withoutRedefining(action);
+    }
+
+    private static Statement aboutNodes(String sql) {
+        return new Statement(Ask.OTHER, "nodes", sql);
+    }
+}

@@ -1,0 +1,100 @@
+package dev.weft.faults.workload;
+
+import dev.weft.faults.client.Client;
+import dev.weft.faults.client.Crew;
+import dev.weft.faults.client.Gateway;
+import dev.weft.faults.record.Event.Call;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Trains one definition again and again: once without faults, and then a new model in each round. */
+final class Rounds {
+    private final Crew crew;
+    private final long seed;
+    private final int nodes;
+    private final Model reference;
+    private Thread trainer;
+    private volatile Model current;
+    private volatile boolean last;
+
+    Rounds(Crew crew, Model reference, long seed, int nodes) {
+        this.crew = crew;
+        this.reference = reference;
+        this.seed = seed;
+        this.nodes = nodes;
+        current = reference;
+    }
+
+    /** The model that all others must equal. It stays, idle, through all the faults. */
+    Model reference() {
+        return reference;
+    }
+
+    Model current() {
+        return current;
+    }
+
+    /** Reads every version in every way, with the versions shared out among the gateways. */
+    void runWithoutFaults(Client client) {
+        Stream.of(
+                        reference.create(seed),
+                        reference.explain(nodes),
+                        reference.finish(nodes),
+                        reference.losses(),
+                        reference.placement())
+                .forEach(client::demand);
+        List<List<String>> versions = client.demand(reference.versions()).rows();
+        List<Gateway> gateways = crew.gateways();
+        gateways.parallelStream().forEach(gateway -> {
+            Client reader = crew.client(Call.REFERENCE, gateway);
+            for (int index = gateways.indexOf(gateway); index < versions.size(); index += gateways.size()) {
+                long version = Long.parseLong(versions.get(index).getFirst());
+                Stream.of(
+                                reference.blocks(version),
+                                reference.predict(version),
+                                reference.block(version),
+                                reference.export(version))
+                        .forEach(reader::demand);
+            }
+        });
+    }
+
+    /** Returns when the first round's job has started. */
+    void start() {
+        Client client = crew.client("trainer");
+        begin(client, reference.next());
+        trainer = crew.spawn("trainer", () -> train(client));
+    }
+
+    private void train(Client client) {
+        while (true) {
+            Model trained = current;
+            client.insist(trained.finish(nodes));
+            if (last) {
+                return;
+            }
+            crew.redefine(() -> {
+                // Once more, since a catalog that was recovered meanwhile may have lost the job's end.
+                client.insist(trained.finish(nodes));
+                begin(client, trained.next());
+                trained.readsOfEverything().forEach(client::insist);
+                client.insist(trained.drop());
+            });
+        }
+    }
+
+    private void begin(Client client, Model next) {
+        client.insist(next.create(seed));
+        client.insist(next.start(nodes));
+        current = next;
+    }
+
+    /** Makes this round the last. */
+    void wrapUp() {
+        last = true;
+    }
+
+    void join() throws InterruptedException {
+        trainer.join();
+    }
+}
