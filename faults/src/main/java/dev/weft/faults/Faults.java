@@ -2,13 +2,14 @@ package dev.weft.faults;
 
 import dev.weft.faults.check.History;
 import dev.weft.faults.check.Report;
-import dev.weft.faults.client.Client;
 import dev.weft.faults.client.Gateway;
+import dev.weft.faults.client.Login;
 import dev.weft.faults.nemesis.Kind;
 import dev.weft.faults.nemesis.Nemesis;
 import dev.weft.faults.record.Event;
 import dev.weft.faults.record.FaultLog;
 import dev.weft.faults.record.Recorder;
+import dev.weft.faults.rig.Blueprint;
 import dev.weft.faults.rig.Rig;
 import dev.weft.faults.rig.Sandbox;
 import dev.weft.faults.workload.Shape;
@@ -20,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
@@ -53,8 +55,17 @@ public final class Faults implements Callable<Integer> {
     @Option(names = "--faults", description = "Stop earlier, after this many faults.")
     private int faults = Integer.MAX_VALUE;
 
-    @Option(names = "--nodes", description = "Three of them are gateways.")
+    @Option(names = "--nodes", description = "With the gateways.")
     private int nodes = 7;
+
+    @Option(names = "--gateways", description = "Three or five.")
+    private int gateways = 3;
+
+    @Option(names = "--dedicated", description = "The gateways store and compute nothing.")
+    private boolean dedicated;
+
+    @Option(names = "--guarded", description = "Encrypt, ask for passwords, and grant and revoke rights throughout.")
+    private boolean guarded;
 
     @Option(names = "--memory", description = "Of each node. With 1G, a wide model is short of memory.")
     private String memory = "2G";
@@ -68,6 +79,9 @@ public final class Faults implements Callable<Integer> {
     @Option(names = "--backups", description = "Also make backups throughout, and restore some in the end.")
     private boolean backups;
 
+    @Option(names = "--chores", description = "Also load, delete, update, optimize and run weft export throughout.")
+    private boolean chores;
+
     @Option(names = "--dir", description = "A new folder for the logs and the record. Default: a temporary one.")
     private Path dir;
 
@@ -77,6 +91,9 @@ public final class Faults implements Callable<Integer> {
             paramLabel = "URL",
             description = "Use the gateways of a running cluster, and inject nothing.")
     private List<URI> servers;
+
+    @Option(names = "--secret-file", paramLabel = "FILE", description = "Of that cluster, if it asks for passwords.")
+    private Path secret;
 
     @Option(
             names = "--record",
@@ -143,7 +160,7 @@ public final class Faults implements Callable<Integer> {
         return check(file);
     }
 
-    private void breakOwnCluster(Path folder, Recorder recorder) throws InterruptedException {
+    private void breakOwnCluster(Path folder, Recorder recorder) throws IOException, InterruptedException {
         List<Kind> wanted = kinds == null ? Kind.usual() : kinds;
         List<Kind> possible = wanted.stream()
                 .filter(kind -> Sandbox.isInside() || !kind.needsSandbox())
@@ -151,14 +168,14 @@ public final class Faults implements Callable<Integer> {
         if (possible.size() < wanted.size()) {
             System.out.println("Without root, nftables and xfsprogs the only faults are " + possible);
         }
-        if (nodes <= Rig.GATEWAYS || possible.isEmpty()) {
+        if (nodes <= gateways || gateways < 3 || possible.isEmpty()) {
             throw new IllegalArgumentException(
-                    "A run needs four nodes or more, and a kind of fault that is possible here");
+                    "A run needs three gateways or more, a worker, and a kind of fault that is possible here");
         }
-        try (var rig = new Rig(nodes, folder, memory, possible.contains(Kind.CLOCK_JUMP))) {
-            Workload workload =
-                    workload(IntStream.range(0, Rig.GATEWAYS).mapToObj(rig::url).toList(), nodes, recorder);
-            start(workload, folder);
+        var blueprint = new Blueprint(nodes, gateways, dedicated, guarded, memory);
+        try (var rig = new Rig(blueprint, folder, possible.contains(Kind.CLOCK_JUMP))) {
+            List<URI> urls = IntStream.range(0, gateways).mapToObj(rig::url).toList();
+            Workload workload = start(gateways(urls, guarded ? rig.secret() : null, folder), nodes, folder, recorder);
             workload.auditDisks(rig::disksHolding);
             new Nemesis(rig, workload.operator(), recorder, seed, possible, stormShare)
                     .run(faults, recorder.now() + seconds * 1000L);
@@ -166,34 +183,38 @@ public final class Faults implements Callable<Integer> {
         }
     }
 
-    private void watchCluster(Path folder, Recorder recorder) throws InterruptedException {
-        Workload workload = workload(servers, countNodes(), recorder);
-        start(workload, folder);
+    private void watchCluster(Path folder, Recorder recorder) throws IOException, InterruptedException {
+        List<Gateway> given = gateways(servers, secret, folder);
+        Workload workload = start(
+                given, given.getFirst().query("SELECT 1 FROM system.nodes").size(), folder, recorder);
         System.out.println("READY: inject faults for " + seconds + " s, then leave every node up");
         Thread.sleep(Duration.ofSeconds(seconds));
         System.out.println("Finishing");
         workload.finish();
     }
 
-    private void start(Workload workload, Path folder) {
+    private Workload start(List<Gateway> servers, int size, Path folder, Recorder recorder) throws IOException {
+        var shape = new Shape(width, batchSize, iterations, commitEvery, bulkRows);
+        var workload = new Workload(servers, size, recorder, seed, shape, folder);
         workload.runWithoutFaults();
         workload.start();
         if (backups) {
-            workload.backUpTo(folder.resolve("backups"));
+            workload.addBackups();
         }
+        if (chores) {
+            workload.addChores();
+        }
+        if (servers.getFirst().login().isPresent()) {
+            workload.addGuests();
+        }
+        return workload;
     }
 
-    private int countNodes() {
-        return Client.run(new Gateway("any", servers.getFirst()), "SELECT 1 FROM system.nodes")
-                .size();
-    }
-
-    private Workload workload(List<URI> urls, int size, Recorder recorder) {
-        List<Gateway> gateways = IntStream.range(0, urls.size())
-                .mapToObj(index -> new Gateway("node-" + index, urls.get(index)))
+    private static List<Gateway> gateways(List<URI> urls, Path secret, Path folder) throws IOException {
+        Optional<Login> login = secret == null ? Optional.empty() : Optional.of(Login.fromSecret(secret, folder));
+        return IntStream.range(0, urls.size())
+                .mapToObj(index -> new Gateway("node-" + index, urls.get(index), login))
                 .toList();
-        return new Workload(
-                gateways, size, recorder, seed, new Shape(width, batchSize, iterations, commitEvery, bulkRows));
     }
 
     private int check(Path file) throws IOException {

@@ -42,7 +42,10 @@ final class CopyRules {
                 var commit = new Commit(call.subject(), number(row, 0));
                 int due = thirdCopies.getOrDefault(commit, Long.MAX_VALUE) < call.start() ? COPIES + 1 : COPIES;
                 Long committed = times.get(commit);
-                if (committed != null && number(row, 1) < due - copiesDestroyed(history, committed, call.end())) {
+                if (call.client().equals(Call.LAST) && number(row, 1) < COPIES) {
+                    violation.accept("a file of %s was left on %s disks in the end".formatted(commit, row.get(1)));
+                } else if (committed != null
+                        && number(row, 1) < due - copiesDestroyed(history, committed, call.end())) {
                     violation.accept("a file of %s was on %s disks, not %d".formatted(commit, row.get(1), due));
                 }
             }

@@ -29,11 +29,15 @@ final class ErrorRules {
         }
         for (Call write : history.sent(Ask.APPEND, Ask.MARK)) {
             Call read = seen.get(new Write(write.subject(), write.argument()));
-            if (read != null && !write.succeeded() && REFUSALS.contains(Advice.in(write.error()))) {
+            if (read != null && isRefused(write)) {
                 violation.accept(
                         "%s shows in %s, but was told: %s".formatted(write.describe(), read.describe(), write.error()));
             }
         }
+    }
+
+    static boolean isRefused(Call write) {
+        return !write.succeeded() && REFUSALS.contains(Advice.in(write.error()));
     }
 
     /** Nothing is wrong with the workload's queries, so each failure comes from a fault and will pass. */

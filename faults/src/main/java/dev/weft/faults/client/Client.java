@@ -3,14 +3,11 @@ package dev.weft.faults.client;
 import dev.weft.faults.record.Ask;
 import dev.weft.faults.record.Event.Call;
 import dev.weft.faults.record.Recorder;
-import dev.weft.harness.Sql;
-import java.sql.Timestamp;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
@@ -23,9 +20,6 @@ public final class Client {
 
     private static final Duration INSISTING_LIMIT = Duration.ofMinutes(15);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(300);
-
-    /** For half of the statements, since ours are so small that a gateway would run them alone, out of most faults' way. */
-    private static final String ON_ALL_NODES = "&sessionProperties=small_queries_on_gateway:false";
 
     private final String name;
     private final List<Gateway> gateways;
@@ -44,19 +38,17 @@ public final class Client {
         long start = recorder.now();
         List<List<String>> rows = List.of();
         String error = null;
+        var answer = new FutureTask<>(() -> statement.action().apply(gateway));
+        Thread.ofPlatform().daemon().start(answer);
         try {
-            rows = CompletableFuture.supplyAsync(
-                            () -> statement.ask() == Ask.EXPORT
-                                    ? Export.fetch(gateway, statement.sql())
-                                    : run(gateway, statement.sql()),
-                            task -> Thread.ofPlatform().daemon().start(task))
-                    .get(limit.toSeconds(), TimeUnit.SECONDS);
+            rows = answer.get(limit.toSeconds(), TimeUnit.SECONDS);
         } catch (ExecutionException e) {
             error = describe(e.getCause());
         } catch (TimeoutException _) {
+            answer.cancel(true);
             error = "No answer";
             recorder.trouble(
-                    "%s left this hanging for %d s: %s".formatted(gateway.name(), limit.toSeconds(), statement.sql()));
+                    "%s left this hanging for %d s: %s".formatted(gateway.name(), limit.toSeconds(), statement.text()));
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new IllegalStateException("Interrupted", e);
@@ -67,7 +59,7 @@ public final class Client {
                 statement.ask(),
                 statement.subject(),
                 statement.argument(),
-                statement.sql(),
+                statement.text(),
                 start,
                 recorder.now(),
                 rows,
@@ -105,26 +97,8 @@ public final class Client {
     public Call demand(Statement statement) {
         Call call = send(statement);
         if (!call.succeeded()) {
-            throw new IllegalStateException("Without any fault, " + statement.sql() + " failed: " + call.error());
+            throw new IllegalStateException("Without any fault, " + statement.text() + " failed: " + call.error());
         }
         return call;
-    }
-
-    public static List<List<String>> run(Gateway gateway, String text) {
-        try (Sql sql = Sql.connect(
-                gateway.jdbcUrl() + (ThreadLocalRandom.current().nextBoolean() ? ON_ALL_NODES : ""),
-                System.getProperty("user.name"))) {
-            return sql.rows(text).stream()
-                    .map(row -> row.stream().map(Client::text).toList())
-                    .toList();
-        }
-    }
-
-    private static String text(Object value) {
-        return switch (value) {
-            case null -> null;
-            case Timestamp time -> String.valueOf(time.getTime());
-            default -> value.toString();
-        };
     }
 }

@@ -61,7 +61,7 @@ public final class Crew {
                 .start(work);
     }
 
-    /** For steps that create or drop models. The clients cannot cope with a catalog that forgets those. */
+    /** For steps that create or drop models or users, or count on a row. The clients cannot cope with a catalog that forgets those. */
     public void redefine(Runnable step) {
         definitions.readLock().lock();
         try {
@@ -80,10 +80,17 @@ public final class Crew {
         }
     }
 
-    public void dismiss() throws InterruptedException {
+    public void dismiss() {
         over = true;
-        for (Thread thread : repeating) {
+        repeating.forEach(Crew::join);
+    }
+
+    public static void join(Thread thread) {
+        try {
             thread.join();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IllegalStateException("Interrupted", e);
         }
     }
 }

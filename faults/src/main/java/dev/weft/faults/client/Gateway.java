@@ -1,13 +1,112 @@
 package dev.weft.faults.client;
 
+import dev.weft.harness.Command;
+import dev.weft.harness.Distribution;
+import dev.weft.harness.Sql;
+import java.io.IOException;
+import java.net.Socket;
 import java.net.URI;
+import java.sql.Timestamp;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import jdk.net.ExtendedSocketOptions;
+import okhttp3.Credentials;
+import okhttp3.Interceptor;
+import okhttp3.OkHttpClient;
+import okhttp3.Protocol;
+import okhttp3.Request;
+import okhttp3.Response;
 
-/** A gateway, under the name by which faults refer to it. Parameters of the URL go to the JDBC driver. */
-public record Gateway(String name, URI url) {
+/** A gateway, under the name by which faults refer to it, and the three ways to talk to it: JDBC, HTTP and {@code weft}. */
+public record Gateway(String name, URI url, Optional<Login> login) {
     /** Left alone, the driver tries a dead or frozen gateway for two minutes. */
-    String jdbcUrl() {
-        return "jdbc:trino://" + url.getAuthority() + "/weft/main?timeout=8s"
-                + (url.getScheme().equals("https") ? "&SSL=true" : "")
-                + (url.getQuery() == null ? "" : "&" + url.getQuery());
+    private static final Duration CONNECTING = Duration.ofSeconds(8);
+
+    private static final int PROBE_SECONDS = 5;
+
+    /** For half of the statements, since ours are so small that a gateway would run them alone, out of most faults' way. */
+    private static final String ON_ALL_NODES = "&sessionProperties=small_queries_on_gateway:false";
+
+    /** It has no limit on reading and never asks twice, so a gateway that lives and does not answer shows as a hang. */
+    private static final OkHttpClient HTTP = new OkHttpClient.Builder()
+            .protocols(List.of(Protocol.HTTP_1_1))
+            .connectTimeout(CONNECTING)
+            .readTimeout(Duration.ZERO)
+            .retryOnConnectionFailure(false)
+            .addNetworkInterceptor(Gateway::probing)
+            .build();
+
+    public Gateway as(String user, String password) {
+        return new Gateway(name, url, login.map(own -> new Login(user, password, own.certificate())));
+    }
+
+    public List<List<String>> query(String text) {
+        String jdbcUrl = "jdbc:trino://%s/weft/main?timeout=%ds".formatted(url.getAuthority(), CONNECTING.toSeconds())
+                + login.map(own -> "&SSL=true&SSLTrustStorePath=" + own.certificate() + "&password=" + own.password())
+                        .orElse("")
+                + (ThreadLocalRandom.current().nextBoolean() ? ON_ALL_NODES : "");
+        try (Sql sql = Sql.connect(jdbcUrl, user())) {
+            return sql.rows(text).stream()
+                    .map(row -> row.stream().map(Gateway::text).toList())
+                    .toList();
+        }
+    }
+
+    private static String text(Object value) {
+        return switch (value) {
+            case null -> null;
+            case Timestamp time -> String.valueOf(time.getTime());
+            default -> value.toString();
+        };
+    }
+
+    public byte[] get(String path) {
+        var request = new Request.Builder().url(url.resolve(path).toString()).header("X-Trino-User", user());
+        login.ifPresent(own -> request.header("Authorization", Credentials.basic(own.user(), own.password())));
+        try (Response response = login.map(own -> own.trusting(HTTP))
+                .orElse(HTTP)
+                .newCall(request.build())
+                .execute()) {
+            if (response.code() != 200) {
+                throw new IllegalStateException(response.body().string());
+            }
+            return response.body().bytes();
+        } catch (IOException e) {
+            throw new IllegalStateException("No answer: " + e, e);
+        }
+    }
+
+    /** A machine without power closes no connection. Its kernel answers these probes for as long as the connection exists. */
+    private static Response probing(Interceptor.Chain chain) throws IOException {
+        Socket socket = chain.connection().socket();
+        socket.setKeepAlive(true);
+        socket.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, PROBE_SECONDS);
+        socket.setOption(ExtendedSocketOptions.TCP_KEEPINTERVAL, PROBE_SECONDS);
+        return chain.proceed(chain.request());
+    }
+
+    /** Runs a command as its users do, and throws what it said if it fails. */
+    public void weft(List<String> arguments) {
+        List<String> words = new ArrayList<>(arguments);
+        words.addAll(List.of("--server=" + url, "--user=" + user()));
+        Command command = Distribution.weft(
+                words,
+                login.map(own -> Map.of(
+                                "WEFT_PASSWORD",
+                                own.password(),
+                                "WEFT_CERTIFICATE",
+                                own.certificate().toString()))
+                        .orElse(Map.of()));
+        if (command.exitCode() != 0) {
+            throw new IllegalStateException(command.messages().strip());
+        }
+    }
+
+    private String user() {
+        return login.map(Login::user).orElse(System.getProperty("user.name"));
     }
 }

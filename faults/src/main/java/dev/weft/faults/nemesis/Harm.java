@@ -6,6 +6,10 @@ import dev.weft.faults.record.Effect;
 enum Harm {
     KILL(Effect.DOWN, false),
     POWER_LOSS(Effect.DOWN, true),
+    /** A gateway loses power while an export and a backup through it are part-way. */
+    POWER_LOSS_IN_TRANSFER(Effect.DOWN, true),
+    /** The same, but it stays silent until they have given up. */
+    OUTAGE_IN_TRANSFER(Effect.DOWN, true),
     PAUSE(Effect.PAUSED, false),
     SLOW(Effect.DEGRADED, false),
     SET_CLOCK(Effect.WRONG_TIME, false),
@@ -17,9 +21,9 @@ enum Harm {
     FLIP_CATALOG(Effect.ERASED, false),
     /** The node is drained, and then wiped. That must cost no copy, so it excuses nothing. */
     DRAIN(Effect.DEGRADED, false),
-    /** One gateway is dead for good and another restarts. {@code weft recover} must then lose nothing. */
+    /** One gateway is dead for good and others restart, so that they make a majority. {@code weft recover} must then lose nothing. */
     RECOVER(Effect.ERASED, false),
-    /** Two gateways lose the catalog, and {@code weft recover} goes on from the third, which is behind. */
+    /** All gateways but one lose the catalog, and {@code weft recover} goes on from that one, which is behind. */
     RECOVER_BEHIND(Effect.ERASED, false),
     FILL(Effect.DEGRADED, true),
     FAIL_DISK(Effect.CORRUPTED, true),

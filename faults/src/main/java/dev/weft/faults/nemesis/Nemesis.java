@@ -65,7 +65,7 @@ public final class Nemesis {
         for (int drawn = 0; drawn < count; drawn++) {
             Kind kind = lottery.get(random.nextInt(lottery.size()));
             var own = new Random(random.nextLong());
-            var strike = new Strike(kind, kind.victims.draw(nodes, leader, own), nodes, episode + 1, own, recorder);
+            var strike = new Strike(kind, kind.victims.draw(rig, leader, own), nodes, episode + 1, own, recorder);
             if (strikes.stream().noneMatch(strike::clashesWith)) {
                 strikes.add(strike);
             }

@@ -8,6 +8,7 @@ import dev.weft.faults.rig.Network;
 import dev.weft.faults.rig.Node;
 import dev.weft.faults.rig.Rig;
 import dev.weft.faults.workload.Operator;
+import dev.weft.faults.workload.Transfers;
 import dev.weft.harness.Await;
 import java.time.Duration;
 import java.util.List;
@@ -22,6 +23,9 @@ final class Strike {
 
     private static final long SETTLING_MILLIS = 2_000;
     private static final long SQUEEZE_MILLIS_MAX = 25_000;
+
+    /** Less than an export of the usual model. */
+    private static final int TRANSFERRED_BYTES = 150_000;
 
     private final Kind kind;
     private final List<Node> victims;
@@ -82,12 +86,8 @@ final class Strike {
             }
             case RECOVER -> recover(rig, operator);
             case RECOVER_BEHIND -> operator.withoutRedefining(() -> recoverBehind(rig, operator));
-            case POWER_LOSS -> {
-                // Frozen first, so that no node lives to see its disk go.
-                Node.pause(victims);
-                victims.parallelStream().forEach(node -> node.disk().halt());
-                whileDead(Disk::recover);
-            }
+            case POWER_LOSS -> losePower(() -> {});
+            case POWER_LOSS_IN_TRANSFER, OUTAGE_IN_TRANSFER -> losePowerInTransfer(operator);
             case FAIL_DISK -> {
                 onDisks(Disk::halt);
                 hold(() -> {});
@@ -137,11 +137,39 @@ final class Strike {
         }
     }
 
+    private void losePower(Runnable meanwhile) {
+        // Frozen first, so that no node lives to see its disk go.
+        Node.pause(victims);
+        Runnable plugIn = Network.unplug(victims);
+        victims.parallelStream().forEach(node -> node.disk().halt());
+        Node.kill(victims);
+        long start = recorder.now();
+        onDisks(Disk::recover);
+        meanwhile.run();
+        holdFrom(start, () -> {});
+        plugIn.run();
+        victims.forEach(Node::start);
+    }
+
+    private void losePowerInTransfer(Operator operator) {
+        Runnable unchoke = Network.choke(victims, TRANSFERRED_BYTES);
+        Transfers transfers = operator.startTransfers(victims.getFirst().name());
+        List<Long> bytes = transfers.awaitStandstill();
+        System.out.printf("%tT  an export and a backup stand at %s bytes%n", recorder.now(), bytes);
+        losePower(() -> {
+            unchoke.run();
+            if (kind.harm == Harm.OUTAGE_IN_TRANSFER) {
+                transfers.awaitEnd();
+            }
+        });
+        transfers.awaitEnd();
+    }
+
     private void recover(Rig rig, Operator operator) {
         Node dead = victims.getFirst();
         Node.kill(victims);
         holdFrom(recorder.now(), () -> {});
-        victims.getLast().start();
+        victims.stream().skip(1).forEach(Node::start);
         recoverCatalog(rig, operator);
         dead.disk().wipe();
         dead.start();
@@ -158,7 +186,7 @@ final class Strike {
         long lostAt = recorder.now();
         recorder.add(new Fault("forgotten", Effect.FORGOTTEN, List.of(survivor.name()), behindFrom, lostAt, storm));
         victims.getFirst().disk().wipe();
-        victims.getLast().disk().loseCatalog();
+        victims.stream().skip(1).forEach(node -> node.disk().loseCatalog());
         holdFrom(lostAt, () -> {});
         survivor.start();
         victims.forEach(Node::start);

@@ -11,39 +11,37 @@ import java.util.stream.Stream;
 /** Whom a fault hits. */
 enum Victims {
     WORKER,
+    GATEWAY,
     FOLLOWER,
     LEADER,
-    TWO_GATEWAYS,
+    MOST_GATEWAYS,
+    ALL_GATEWAYS_BUT_ONE,
     ANY,
     MINORITY,
     /** Every gateway, with as many workers as still leaves them short of a majority. */
     GATEWAYS_IN_MINORITY,
     ALL;
 
-    List<Node> draw(List<Node> nodes, Node leader, Random random) {
+    List<Node> draw(Rig rig, Node leader, Random random) {
+        List<Node> nodes = rig.nodes();
         List<Node> shuffled = new ArrayList<>(nodes);
         Collections.shuffle(shuffled, random);
-        Stream<Node> workers = shuffled.stream().filter(node -> node.index() >= Rig.GATEWAYS);
-        return switch (this) {
-            case WORKER -> workers.limit(1).toList();
-            case FOLLOWER ->
-                shuffled.stream()
-                        .filter(node -> node.index() < Rig.GATEWAYS && node != leader)
-                        .limit(1)
-                        .toList();
-            case LEADER -> List.of(leader);
-            case TWO_GATEWAYS ->
-                shuffled.stream()
-                        .filter(node -> node.index() < Rig.GATEWAYS)
-                        .limit(2)
-                        .toList();
-            case ANY -> shuffled.subList(0, 1);
-            case MINORITY -> shuffled.subList(0, (nodes.size() - 1) / 2);
+        int count = rig.gateways().size();
+        Stream<Node> gateways = shuffled.stream().filter(node -> node.index() < count);
+        Stream<Node> workers = shuffled.stream().filter(node -> node.index() >= count);
+        Stream<Node> victims = switch (this) {
+            case WORKER -> workers.limit(1);
+            case GATEWAY -> gateways.limit(1);
+            case FOLLOWER -> gateways.filter(node -> node != leader).limit(1);
+            case LEADER -> Stream.of(leader);
+            case MOST_GATEWAYS -> gateways.limit(count / 2 + 1);
+            case ALL_GATEWAYS_BUT_ONE -> gateways.limit(count - 1);
+            case ANY -> shuffled.stream().limit(1);
+            case MINORITY -> shuffled.stream().limit((nodes.size() - 1) / 2);
             case GATEWAYS_IN_MINORITY ->
-                Stream.concat(nodes.stream().limit(Rig.GATEWAYS), workers)
-                        .limit(Math.max(Rig.GATEWAYS, nodes.size() / 2))
-                        .toList();
-            case ALL -> nodes;
+                Stream.concat(rig.gateways().stream(), workers).limit(Math.max(count, nodes.size() / 2));
+            case ALL -> nodes.stream();
         };
+        return victims.toList();
     }
 }

@@ -30,6 +30,8 @@ public enum Ask {
     SCHEDULES,
     /** Writes the batch of rows that the argument numbers. It is sent once only. */
     APPEND,
+    /** Deletes the batch that the argument numbers, once it has been confirmed. */
+    DELETE,
     /** {@code batch, rows, distinct ids, intact rows} for batch 0 and all batches above the argument. */
     BATCHES,
     /** {@code id, label} of the row of batch 0 whose id is the argument. */
@@ -40,6 +42,12 @@ public enum Ask {
     MARKS,
     /** {@code weft backup}. What a restore of it shows is recorded as having been read while it ran. */
     BACKUP,
+    /** Gives the user who is the subject the right to read a table. It is sent once only. */
+    ADMIT,
+    /** Takes that right away for good. */
+    EXPEL,
+    /** A read of that table by that user. */
+    VISIT,
     DROP,
     /** Any other statement. No rule reads its answer. */
     OTHER;
@@ -49,7 +57,7 @@ public enum Ask {
         return switch (this) {
             case BLOCKS, PREDICT, BLOCK, VERSIONS, LOSSES, PLACEMENT, JOBS, RUNS, SCHEDULES, BATCHES, LOOKUP, MARKS ->
                 true;
-            case EXPORT, DISKS, TRAIN, STOP, APPEND, MARK, BACKUP, DROP, OTHER -> false;
+            case EXPORT, DISKS, TRAIN, STOP, APPEND, DELETE, MARK, BACKUP, ADMIT, EXPEL, VISIT, DROP, OTHER -> false;
         };
     }
 }

@@ -13,6 +13,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.stream.Stream;
 
@@ -82,9 +83,11 @@ public final class Disk {
         shell("rm '%s/filler'", root);
     }
 
-    /** A disk that cannot be looked at gets the benefit of the doubt, until it is back. */
-    synchronized boolean mayHold(String file) {
-        return halted || data().resolve("store").resolve(file).toFile().length() > 0;
+    /** 0 if there is no such file, and unknown while the disk is halted. */
+    synchronized OptionalLong lengthOf(String file) {
+        return halted
+                ? OptionalLong.empty()
+                : OptionalLong.of(data().resolve("store").resolve(file).toFile().length());
     }
 
     /** Flips one bit in each of some files under a folder of the node. Returns how many it hit. */

@@ -6,20 +6,22 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** A cluster on this machine that is there to be broken. Closing it leaves only the logs. */
 public final class Rig implements AutoCloseable {
-    public static final int GATEWAYS = 3;
-
+    private final Blueprint blueprint;
     private final List<Node> nodes = new ArrayList<>();
     private final PortRange ports;
     private final Path secret;
     private final String gateways;
     private boolean closed;
 
-    public Rig(int size, Path dir, String memory, boolean settableClocks) {
+    public Rig(Blueprint blueprint, Path dir, boolean settableClocks) {
+        this.blueprint = blueprint;
+        int size = blueprint.nodes();
         Runtime.getRuntime().addShutdownHook(new Thread(this::close));
         if (Sandbox.isInside()) {
             Network.create(size);
@@ -27,29 +29,37 @@ public final class Rig implements AutoCloseable {
         ports = PortRange.claim(size);
         secret = dir.resolve("secret");
         Distribution.weft("secret", secret.toString()).orThrow();
-        gateways = IntStream.range(0, GATEWAYS)
+        gateways = IntStream.range(0, blueprint.gateways())
                 .mapToObj(index -> url(index).getAuthority())
                 .collect(Collectors.joining(","));
         for (int index = 0; index < size; index++) {
-            nodes.add(new Node(
-                    index,
-                    dir,
-                    List.of(
-                            "--gateways=" + gateways,
-                            "--host=" + url(index).getHost(),
-                            "--port=" + url(index).getPort(),
-                            "--secret-file=" + secret,
-                            "--trust-clients",
-                            "--memory=" + memory,
-                            "--threads=1"),
-                    settableClocks));
+            nodes.add(new Node(index, dir, options(index), settableClocks));
         }
         nodes.forEach(Node::start);
     }
 
+    private List<String> options(int node) {
+        List<String> options = new ArrayList<>(List.of(
+                "--gateways=" + gateways,
+                "--host=" + url(node).getHost(),
+                "--port=" + url(node).getPort(),
+                "--secret-file=" + secret,
+                blueprint.guarded() ? "--encrypt" : "--trust-clients",
+                "--memory=" + blueprint.memory(),
+                "--threads=1"));
+        if (blueprint.dedicated() && node < blueprint.gateways()) {
+            options.add("--dedicated");
+        }
+        return options;
+    }
+
+    public Path secret() {
+        return secret;
+    }
+
     public URI url(int node) {
-        return URI.create(
-                "http://" + (Sandbox.isInside() ? Network.address(node) : "127.0.0.1") + ":" + (ports.first() + node));
+        return URI.create((blueprint.guarded() ? "https://" : "http://")
+                + (Sandbox.isInside() ? Network.address(node) : "127.0.0.1") + ":" + (ports.first() + node));
     }
 
     /** The gateways come first. */
@@ -57,13 +67,23 @@ public final class Rig implements AutoCloseable {
         return List.copyOf(nodes);
     }
 
+    public List<Node> gateways() {
+        return nodes().subList(0, blueprint.gateways());
+    }
+
     public void recoverCatalog() {
         Distribution.weft("recover", "--gateways=" + gateways, "--secret-file=" + secret)
                 .orThrow();
     }
 
+    /** A copy that is shorter than another does not count. A disk that cannot be looked at does, until it is back. */
     public int disksHolding(String file) {
-        return (int) nodes.stream().filter(node -> node.disk().mayHold(file)).count();
+        List<OptionalLong> lengths =
+                nodes.stream().map(node -> node.disk().lengthOf(file)).toList();
+        long whole = Math.max(
+                1, lengths.stream().mapToLong(length -> length.orElse(0)).max().orElseThrow());
+        return (int)
+                lengths.stream().filter(length -> length.orElse(whole) == whole).count();
     }
 
     @Override

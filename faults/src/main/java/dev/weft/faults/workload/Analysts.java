@@ -36,8 +36,9 @@ final class Analysts {
         crew.repeat(THINKING, () -> read(roamer, rounds.current()));
         Client exporter = crew.client("exporter");
         crew.repeat(THINKING.multipliedBy(4), () -> {
-            exporter.send(rounds.current().export(NO_ARGUMENT));
-            exporter.send(rounds.reference().export(rounds.reference().shape().anyVersion()));
+            exporter.send(Exports.overHttp(rounds.current(), NO_ARGUMENT));
+            exporter.send(Exports.overHttp(
+                    rounds.reference(), rounds.reference().shape().anyVersion()));
         });
     }
 

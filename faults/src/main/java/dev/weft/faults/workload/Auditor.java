@@ -5,10 +5,12 @@ import dev.weft.faults.client.Crew;
 import dev.weft.faults.record.Ask;
 import dev.weft.faults.record.Event.Call;
 import dev.weft.faults.record.Recorder;
+import dev.weft.harness.Await;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 
@@ -30,6 +32,19 @@ final class Auditor {
                 Crew.THINKING.multipliedBy(5),
                 () -> recorder.add(audit(
                         client, ThreadLocalRandom.current().nextInt(4) == 0 ? rounds.reference() : rounds.current())));
+    }
+
+    /** Once the faults are over, repair must bring back every copy that they destroyed. The rule judges the last look. */
+    void auditRepair(Model model) {
+        Client client = crew.client(Call.LAST);
+        long deadline = recorder.now() + Await.PATIENCE.toMillis();
+        Call look = audit(client, model);
+        while (recorder.now() < deadline
+                && (look.rows().isEmpty() || look.rows().stream().anyMatch(row -> Integer.parseInt(row.get(1)) < 2))) {
+            LockSupport.parkNanos(Crew.THINKING.toNanos());
+            look = audit(client, model);
+        }
+        recorder.add(look);
     }
 
     private Call audit(Client client, Model model) {

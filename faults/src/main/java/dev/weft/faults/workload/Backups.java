@@ -9,13 +9,13 @@ import dev.weft.faults.record.Event.Call;
 import dev.weft.faults.record.Recorder;
 import dev.weft.harness.Await;
 import dev.weft.harness.Command;
-import dev.weft.harness.Distribution;
 import dev.weft.harness.LocalCluster;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -40,32 +40,22 @@ final class Backups {
 
     void start(Crew crew) {
         Command.run("mkdir", "-p", dir.toString()).orThrow();
-        crew.repeat(
-                PAUSE,
-                () -> backUp(crew.gateways().get(copies.size() % crew.gateways().size())));
+        Client backer = crew.client("backer");
+        crew.repeat(PAUSE, () -> backUp(backer));
     }
 
-    private void backUp(Gateway gateway) {
-        String folder = dir.resolve("current").toString();
-        long start = recorder.now();
-        Command backup = Distribution.weft("backup", "--server=" + gateway.url(), folder);
-        long end = recorder.now();
-        boolean failed = backup.exitCode() != 0;
-        recorder.add(new Call(
-                "backer",
-                gateway.name(),
-                Ask.BACKUP,
-                "all",
-                Call.NO_ARGUMENT,
-                "",
-                start,
-                end,
-                List.of(),
-                failed ? backup.messages() : null));
+    static Statement to(Path folder) {
+        return Statement.command(Ask.BACKUP, "all", Call.NO_ARGUMENT, List.of("backup", folder.toString()));
+    }
+
+    private void backUp(Client backer) {
+        Path folder = dir.resolve("current");
+        Call backup = backer.send(to(folder));
+        boolean failed = !backup.succeeded();
         if (!failed || !copies.isEmpty()) {
             Path copy = dir.resolve(String.valueOf(copies.size()));
-            Command.run("cp", "-al", folder, copy.toString()).orThrow();
-            copies.add(new Copy(copy, failed ? copies.getLast().start() : start, end, failed));
+            Command.run("cp", "-al", folder.toString(), copy.toString()).orThrow();
+            copies.add(new Copy(copy, failed ? copies.getLast().start() : backup.start(), backup.end(), failed));
         }
     }
 
@@ -73,7 +63,7 @@ final class Backups {
     void restore(List<Statement> tableReads, Model anyModel) {
         copies.sort(Comparator.comparingLong(copy -> copy.start() - copy.end()));
         try (var fresh = LocalCluster.of(2).threads(2).start()) {
-            var gateway = new Gateway("restored", fresh.server(0));
+            var gateway = new Gateway("restored", fresh.server(0), Optional.empty());
             Stream.of(true, false)
                     .flatMap(interrupted -> copies.stream()
                             .filter(copy -> copy.interrupted() == interrupted)
@@ -98,22 +88,22 @@ final class Backups {
                         read.ask(),
                         read.subject(),
                         read.argument(),
-                        read.sql(),
+                        read.text(),
                         copy.start(),
                         copy.end(),
-                        Client.run(gateway, read.sql()),
+                        gateway.query(read.text()),
                         null)));
     }
 
     /** A restored schedule may have started a job. */
     private static void empty(Gateway gateway) {
         for (String model : names(gateway, "SHOW MODELS")) {
-            Await.value(model + " is dropped", () -> Client.run(gateway, "DROP MODEL " + model));
+            Await.value(model + " is dropped", () -> gateway.query("DROP MODEL " + model));
         }
-        names(gateway, "SHOW TABLES").forEach(table -> Client.run(gateway, "DROP TABLE " + table));
+        names(gateway, "SHOW TABLES").forEach(table -> gateway.query("DROP TABLE " + table));
     }
 
     private static List<String> names(Gateway gateway, String listing) {
-        return Client.run(gateway, listing).stream().map(List::getFirst).toList();
+        return gateway.query(listing).stream().map(List::getFirst).toList();
     }
 }

@@ -58,6 +58,25 @@ final class HotKeys {
         });
     }
 
+    /** Adds a writer that follows each MERGE with an UPDATE of the row that it has made sure of. */
+    void startUpdates() {
+        Client updater = crew.client("updater");
+        crew.repeat(
+                BETWEEN_BURSTS,
+                () -> crew.redefine(() -> {
+                    Call merged = updater.send(nextMark());
+                    long mark = lastMark.incrementAndGet();
+                    if (merged.succeeded() && Rows.keyOf(mark) == Rows.keyOf(merged.argument())) {
+                        updater.send(new Statement(
+                                Ask.MARK,
+                                table,
+                                mark,
+                                "UPDATE %s SET marks = marks || ' %d' WHERE key = %d"
+                                        .formatted(table, mark, Rows.keyOf(mark))));
+                    }
+                }));
+    }
+
     private void amidCrowd(Gateway gateway, Supplier<Statement> question, Runnable work) {
         var done = new AtomicBoolean();
         long leaveAt = System.nanoTime() + BURST_MAX.toNanos();
@@ -71,13 +90,7 @@ final class HotKeys {
                 .toList();
         work.run();
         done.set(true);
-        try {
-            for (Thread thread : crowd) {
-                thread.join();
-            }
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
-        }
+        crowd.forEach(Crew::join);
     }
 
     private Statement nextMark() {
@@ -95,9 +108,5 @@ final class HotKeys {
 
     Statement everything() {
         return new Statement(Ask.MARKS, table, Call.NO_ARGUMENT, "SELECT key, marks FROM " + table);
-    }
-
-    Statement drop() {
-        return new Table(table).drop();
     }
 }

@@ -88,15 +88,6 @@ record Model(Table source, int round, Shape shape) {
                 WHERE layer = 1 AND row_offset = 0 AND col_offset = 0""".formatted(name(), asOf(version)));
     }
 
-    Statement export(long version) {
-        return new Statement(
-                Ask.EXPORT,
-                name(),
-                version,
-                "/weft/models/v1/safetensors?model=" + name()
-                        + (version == Call.NO_ARGUMENT ? "" : "&version=" + version));
-    }
-
     private static String asOf(long version) {
         return version == Call.NO_ARGUMENT ? "" : " FOR VERSION AS OF " + version;
     }

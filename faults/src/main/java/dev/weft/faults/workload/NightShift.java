@@ -72,7 +72,7 @@ final class NightShift {
         deadline = recorder.now() + Await.PATIENCE.toMillis();
     }
 
-    void join() throws InterruptedException {
-        thread.join();
+    void join() {
+        Crew.join(thread);
     }
 }

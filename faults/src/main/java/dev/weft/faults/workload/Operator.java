@@ -5,6 +5,7 @@ import dev.weft.faults.client.Crew;
 import dev.weft.faults.client.Statement;
 import dev.weft.faults.record.Ask;
 import dev.weft.harness.Await;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 
@@ -17,8 +18,10 @@ public final class Operator {
     private final Rounds rounds;
     private final Table anyTable;
     private final int nodes;
+    private final Path folder;
 
-    Operator(Crew crew, Rounds rounds, Table anyTable, int nodes) {
+    Operator(Crew crew, Rounds rounds, Table anyTable, int nodes, Path folder) {
+        this.folder = folder;
         this.crew = crew;
         this.rounds = rounds;
         this.anyTable = anyTable;
@@ -62,6 +65,10 @@ public final class Operator {
             client.send(aboutNodes("DRAIN NODE '%s'".formatted(machine)));
             return client.insist(member).rows().isEmpty();
         });
+    }
+
+    public Transfers startTransfers(String gateway) {
+        return new Transfers(crew, crew.gateway(gateway), rounds.reference(), folder.resolve(gateway));
     }
 
     /** Runs the action while no model is created or dropped. */

@@ -53,7 +53,7 @@ final class Rounds {
                                 reference.blocks(version),
                                 reference.predict(version),
                                 reference.block(version),
-                                reference.export(version))
+                                Exports.overHttp(reference, version))
                         .forEach(reader::demand);
             }
         });
@@ -94,7 +94,7 @@ final class Rounds {
         last = true;
     }
 
-    void join() throws InterruptedException {
-        trainer.join();
+    void join() {
+        Crew.join(trainer);
     }
 }

@@ -3,12 +3,15 @@ package dev.weft.faults.workload;
 import dev.weft.faults.client.Statement;
 import dev.weft.faults.record.Ask;
 import dev.weft.faults.record.Rows;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 
 /** The statements about one table. Every value of a row follows from its id, so a read can tell if it has changed. */
 record Table(String name) {
-    private static final String SIGNAL =
-            "transform(sequence(1, 32), j -> CAST((id * j * 7919 + j * j) % 1009 AS real))";
-
     Statement create() {
         return new Statement(
                 Ask.OTHER,
@@ -31,13 +34,41 @@ record Table(String name) {
                 name,
                 batch,
                 "INSERT INTO %s SELECT id, %d, %d, %s, %s FROM UNNEST(sequence(%d, %d)) t(id)"
-                        .formatted(name, batch, round, Rows.LABEL, SIGNAL, first, first + Rows.inBatch(batch) - 1));
+                        .formatted(
+                                name, batch, round, Rows.LABEL, Rows.SIGNAL, first, first + Rows.inBatch(batch) - 1));
+    }
+
+    /** The rows that {@link #append} would write, each in a file of its own. */
+    Statement load(long batch, Path folder) {
+        List<String> words = new ArrayList<>(List.of("load", name));
+        for (int row = 0; row < Rows.inBatch(batch); row++) {
+            long id = Rows.firstId(batch) + row;
+            Path file = folder.resolve(row + ".csv");
+            try {
+                Files.writeString(
+                        file,
+                        "id,batch,round,label,signal\n%d,%d,0,%d,\"%s\"\n"
+                                .formatted(id, batch, Rows.label(id), Rows.signal(id)));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            words.add(file.toString());
+        }
+        return Statement.command(Ask.APPEND, name, batch, words);
+    }
+
+    Statement delete(long batch) {
+        return new Statement(Ask.DELETE, name, batch, "DELETE FROM %s WHERE batch = %d".formatted(name, batch));
+    }
+
+    Statement optimize() {
+        return new Statement(Ask.OTHER, name, "ALTER TABLE %s EXECUTE optimize".formatted(name));
     }
 
     Statement batchesAbove(long batch) {
         return new Statement(Ask.BATCHES, name, batch, """
                 SELECT batch, count(*), count(DISTINCT id), count_if(label = %s AND signal = %s) \
-                FROM %s WHERE batch = 0 OR batch > %d GROUP BY batch""".formatted(Rows.LABEL, SIGNAL, name, batch));
+                FROM %s WHERE batch = 0 OR batch > %d GROUP BY batch""".formatted(Rows.LABEL, Rows.SIGNAL, name, batch));
     }
 
     Statement lookup(long id) {

@@ -11,7 +11,10 @@ import dev.weft.faults.record.Event.Setup;
 import dev.weft.faults.record.Recorder;
 import dev.weft.faults.record.Rows;
 import dev.weft.harness.Await;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
@@ -24,18 +27,23 @@ public final class Workload {
     private static final int RECENT_BATCHES = 60;
 
     private final Recorder recorder;
+    private final Path folder;
     private final Crew crew;
     private final Table source;
     private final Table ledger;
     private final Table archive;
+    private final Table marks;
+    private final List<Table> tables = new ArrayList<>();
     private final AtomicLong lastBatch = new AtomicLong();
     private final Rounds rounds;
     private final HotKeys hotKeys;
     private final NightShift nightShift;
     private final Operator operator;
     private Optional<Backups> backups = Optional.empty();
+    private Optional<Auditor> auditor = Optional.empty();
 
-    public Workload(List<Gateway> gateways, int nodes, Recorder recorder, long seed, Shape shape) {
+    public Workload(List<Gateway> gateways, int nodes, Recorder recorder, long seed, Shape shape, Path folder) {
+        this.folder = folder;
         this.recorder = recorder;
         recorder.add(new Setup(
                 Setup.FORMAT, seed, nodes, gateways.stream().map(Gateway::name).toList(), shape.target()));
@@ -44,9 +52,10 @@ public final class Workload {
         ledger = new Table(source.name() + "_ledger");
         archive = new Table(source.name() + "_archive");
         rounds = new Rounds(crew, new Model(source, 0, shape), seed, nodes);
-        hotKeys = new HotKeys(crew, source.name() + "_marks");
+        marks = new Table(source.name() + "_marks");
+        hotKeys = new HotKeys(crew, marks.name());
         nightShift = new NightShift(crew, recorder, archive, seed);
-        operator = new Operator(crew, rounds, archive, nodes);
+        operator = new Operator(crew, rounds, archive, nodes, folder.resolve("transfers"));
     }
 
     public Operator operator() {
@@ -57,10 +66,7 @@ public final class Workload {
     public void runWithoutFaults() {
         Await.until("the cluster is well", operator::isWell);
         Client client = crew.client(Call.REFERENCE);
-        for (Table table : List.of(source, ledger, archive)) {
-            client.demand(table.create());
-            client.demand(table.append(0, 0));
-        }
+        Stream.of(source, ledger, archive).forEach(this::create);
         int bulkRows = rounds.reference().shape().bulkRows();
         if (bulkRows > 0) {
             client.demand(rounds.reference().bulk().createInBulk(bulkRows));
@@ -68,6 +74,11 @@ public final class Workload {
         client.demand(hotKeys.create());
         nightShift.runWithoutFaults(client);
         rounds.runWithoutFaults(client);
+    }
+
+    private void create(Table table) {
+        Stream.of(table.create(), table.append(0, 0)).forEach(crew.client(Call.REFERENCE)::demand);
+        tables.add(table);
     }
 
     /** Returns when the first round's job has started. */
@@ -95,26 +106,40 @@ public final class Workload {
                 : table.lookup(random.nextInt(Rows.inBatch(0)));
     }
 
-    /** Adds an operator who makes backups in this folder. Some are restored on this machine in the end. */
-    public void backUpTo(Path dir) {
-        backups = Optional.of(new Backups(recorder, dir));
+    /** Adds an operator who makes backups throughout. Some are restored on this machine in the end. */
+    public void addBackups() {
+        backups = Optional.of(new Backups(recorder, folder.resolve("backups")));
         backups.get().start(crew);
+    }
+
+    /** Adds {@code weft load}, {@code weft export}, DELETE, UPDATE and {@code optimize}. */
+    public void addChores() throws IOException {
+        var churn = new Table(source.name() + "_churn");
+        create(churn);
+        new Chores(crew, churn, Files.createDirectories(folder.resolve("chores")))
+                .start(rounds, List.of(source, churn, marks));
+        hotKeys.startUpdates();
+    }
+
+    /** Adds users who gain and lose the right to read. The cluster must ask for passwords. */
+    public void addGuests() {
+        new Guests(crew, archive).start();
     }
 
     /** Adds a client that counts the copies of each version's files by looking at the disks. */
     public void auditDisks(ToIntFunction<String> disksHolding) {
-        new Auditor(crew, recorder, disksHolding).start(rounds);
+        auditor = Optional.of(new Auditor(crew, recorder, disksHolding));
+        auditor.get().start(rounds);
     }
 
     /** Lets the round finish, reads everything once more through every gateway, and drops it. */
-    public void finish() throws InterruptedException {
+    public void finish() {
         rounds.wrapUp();
         nightShift.wrapUp();
         rounds.join();
         nightShift.join();
         crew.dismiss();
         List<Model> models = List.of(rounds.current(), rounds.reference());
-        List<Table> tables = List.of(source, ledger, archive);
         List<Statement> tableReads = Stream.concat(
                         tables.stream().map(table -> table.batchesAbove(0)), Stream.of(hotKeys.everything()))
                 .toList();
@@ -126,10 +151,11 @@ public final class Workload {
             client.insist(rounds.current().jobs());
             tableReads.forEach(client::insist);
         }
+        auditor.ifPresent(own -> models.forEach(own::auditRepair));
         Client cleaner = crew.client("cleaner");
         models.stream().map(Model::drop).forEach(cleaner::insist);
         tables.stream().map(Table::drop).forEach(cleaner::insist);
-        Stream.of(rounds.reference().bulk().drop(), hotKeys.drop()).forEach(cleaner::insist);
+        Stream.of(rounds.reference().bulk().drop(), marks.drop()).forEach(cleaner::insist);
         backups.ifPresent(made -> made.restore(tableReads, rounds.current()));
     }
 }

@@ -92,6 +92,13 @@ final class PromiseTest {
     }
 
     @Test
+    void rejectsACopyThatIsNeverMadeAgain() {
+        events.add(new Fault("wipe", Effect.ERASED, List.of("node-4"), 103_000, 104_000));
+        answer(LAST, 210, Ask.DISKS, "m", NO_ARGUMENT, "20 1");
+        assertBroken(Promise.TWO_COPIES);
+    }
+
+    @Test
     void rejectsAThirdCopyThatIsOnlyClaimed() {
         read(110, Ask.DISKS, "20 2");
         read(111, Ask.VERSIONS, "20 f20 3 100000");
@@ -232,6 +239,54 @@ final class PromiseTest {
         assertBroken();
         answer("analyst", 300, Ask.BATCHES, "t", 3, "0 2000 2000 2000", "4 3 3 3");
         assertBroken(Promise.REFUSALS_CHANGE_NOTHING);
+    }
+
+    @Test
+    void rejectsRowsThatOutliveTheirDeletion() {
+        answer("deleter", 300, Ask.DELETE, "t", 1);
+        answer("analyst", 300, Ask.BATCHES, "t", 0, "0 2000 2000 2000", "1 3 3 3");
+        assertBroken();
+        answer("analyst", 301, Ask.BATCHES, "t", 0, "0 2000 2000 2000", "1 3 3 3");
+        assertBroken(Promise.DELETES_KEPT);
+    }
+
+    @Test
+    void letsAFailedDeletionHappenButNotBeUndone() {
+        fail(300, Ask.DELETE, "t", 1, "Error fetching results");
+        answer("analyst", 301, Ask.BATCHES, "t", 0, "0 2000 2000 2000");
+        assertBroken();
+        answer("analyst", 302, Ask.BATCHES, "t", 0, "0 2000 2000 2000", "1 3 3 3");
+        assertBroken(Promise.DELETES_KEPT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"300, nothing was changed", "302, Error fetching results"})
+    void rejectsRowsThatGoThoughTheirDeletionWasRefusedOrNotYetSent(int second, String error) {
+        fail(second, Ask.DELETE, "t", 1, error);
+        answer("analyst", 301, Ask.BATCHES, "t", 0, "0 2000 2000 2000");
+        assertBroken(Promise.WRITES_KEPT);
+    }
+
+    @Test
+    void rejectsAReadByAUserWhoHasLostTheRight() {
+        answer("host", 50, Ask.ADMIT, "ann", NO_ARGUMENT);
+        answer("host", 60, Ask.EXPEL, "ann", NO_ARGUMENT);
+        answer("visitor", 60, Ask.VISIT, "ann", NO_ARGUMENT, "0 0");
+        fail(61, Ask.VISIT, "ann", NO_ARGUMENT, "Access Denied");
+        assertBroken();
+        answer("visitor", 62, Ask.VISIT, "ann", NO_ARGUMENT, "0 0");
+        assertBroken(Promise.GRANTS_HOLD);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"56, Access Denied", "90, Authentication failed"})
+    void letsOnlyAGatewayInTroubleNotKnowAUser(int second, String error) {
+        answer("host", 50, Ask.ADMIT, "ann", NO_ARGUMENT);
+        events.add(new Fault("partition", Effect.CUT_OFF, List.of("node-0"), 49_000, 57_000));
+        fail(55, Ask.VISIT, "ann", NO_ARGUMENT, "Authentication failed");
+        assertBroken();
+        fail(second, Ask.VISIT, "ann", NO_ARGUMENT, error);
+        assertBroken(Promise.GRANTS_HOLD);
     }
 
     @Test
