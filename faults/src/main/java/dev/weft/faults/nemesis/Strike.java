@@ -154,8 +154,8 @@ final class Strike {
     private void losePowerInTransfer(Operator operator) {
         Runnable unchoke = Network.choke(victims, TRANSFERRED_BYTES);
         Transfers transfers = operator.startTransfers(victims.getFirst().name());
-        List<Long> bytes = transfers.awaitStandstill();
-        System.out.printf("%tT  an export and a backup stand at %s bytes%n", recorder.now(), bytes);
+        long caught = transfers.awaitStandstill();
+        System.out.printf("%tT  %d of an export and a backup are part-way%n", recorder.now(), caught);
         losePower(() -> {
             unchoke.run();
             if (kind.harm == Harm.OUTAGE_IN_TRANSFER) {

@@ -11,19 +11,15 @@ import java.util.concurrent.locks.LockSupport;
 
 /** A {@code weft export} and a {@code weft backup} through one gateway, for a fault to be aimed at. */
 public final class Transfers {
-    private static final Duration LOOK = Duration.ofSeconds(1);
-    private static final int LOOKS_MAX = 30;
+    private static final Duration LOOK = Duration.ofSeconds(2);
+    private static final int LOOKS_MAX = 10;
 
     private record Transfer(Path folder, Thread thread) {
-        /** Or -1 once the command has ended. */
-        long bytesArrived() {
+        String progress() {
             return thread.isAlive()
-                    ? Command.run("find", folder.toString(), "-type", "f", "-printf", "%s\n")
+                    ? Command.run("find", folder.toString(), "-type", "f", "-printf", "%s ")
                             .out()
-                            .lines()
-                            .mapToLong(Long::parseLong)
-                            .sum()
-                    : -1;
+                    : "ended";
         }
     }
 
@@ -45,17 +41,18 @@ public final class Transfers {
         }));
     }
 
-    /** Waits until each has received some bytes and gets no more, or has ended. Returns how many, for the export first. */
-    public List<Long> awaitStandstill() {
-        List<Long> before = List.of();
-        for (int look = 0; ; look++) {
+    /** Waits until each has begun to write and gets no further, or has ended. Returns how many are under way. */
+    public long awaitStandstill() {
+        List<String> before = List.of();
+        for (int look = 0; look < LOOKS_MAX; look++) {
             LockSupport.parkNanos(LOOK.toNanos());
-            List<Long> bytes = both.stream().map(Transfer::bytesArrived).toList();
-            if ((bytes.equals(before) && !bytes.contains(0L)) || look == LOOKS_MAX) {
-                return bytes;
+            List<String> now = both.stream().map(Transfer::progress).toList();
+            if (now.equals(before) && !now.contains("")) {
+                break;
             }
-            before = bytes;
+            before = now;
         }
+        return both.stream().filter(transfer -> transfer.thread().isAlive()).count();
     }
 
     /** A command that does not end in time is recorded as hanging, like any statement. */
