@@ -43,6 +43,26 @@ rate of monotonic clocks.
 The price: with one of three gateways dead, a restart of a second stalls until an operator acts. We prefer that to a
 silent loss. With the rule switched off, all three forgetting scenarios in `GatewayFailureTest` fail.
 
+## A voter that is there twice
+
+The rule above takes a gateway's earlier life to be over. After a machine is cloned it may only be paused, and then both answer to one
+address. `ClonedGatewayTest` gives each half of the other gateways: both halves had a majority, and one read a value that the other had replaced.
+
+| Option | Verdict |
+|---|---|
+| The clone looks for the original as it starts | Already done for another address. A paused or cut-off original is not found |
+| Vote by node id, or by a token on the disk | The clone has the same disk |
+| **Number the lives at each address, and count only the latest** | Built: `Lives` and `Voice`. The idea is that of crash vectors (Michael, Ports, Sharma and Szekeres, 2017) |
+
+A rejoining gateway already questions a majority of the others, so they learn of its life before it promises anything. Every vote, append and question
+carries all the lives that its sender knows, and the caller discards an answer if either end has a successor. With five gateways that is not enough: a candidate
+may count the original's vote first, and hear of the clone only with the next. So an election, a read's confirmation and a rejoin's questioning are void if a new life
+was heard of meanwhile. No test arranges that order. The lives are also kept on disk, since all the others might restart while both run.
+
+A superseded replica starts again as a new life. Stopping it for good would be tidier, but a delayed message of a dead life can outrank a living one that began on an empty disk.
+
+What cannot be fenced is a copy of the running process. Both then have the same life and the same memory, and no message of one differs from what the other could have sent.
+
 ## What we found in Ratis 3.3.0
 
 - **Its linearizable read can be stale.** We had planned to set `read.option=LINEARIZABLE` and be done. But the leader

@@ -31,7 +31,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Real nodes, with real sockets, disks and Ratis servers, in the test's process. Nodes are numbered, gateways first. */
-final class TestCluster implements AutoCloseable {
+public final class TestCluster implements AutoCloseable {
     static final Secret SECRET = Secret.of("the secret of a cluster under test");
 
     private static final Duration PATIENCE = Duration.ofSeconds(90);
@@ -180,7 +180,7 @@ final class TestCluster implements AutoCloseable {
         }
     }
 
-    static boolean succeeds(Runnable call) {
+    public static boolean succeeds(Runnable call) {
         try {
             call.run();
             return true;
@@ -189,7 +189,7 @@ final class TestCluster implements AutoCloseable {
         }
     }
 
-    static void await(String what, BooleanSupplier condition) {
+    public static void await(String what, BooleanSupplier condition) {
         Deadline deadline = Deadline.after(PATIENCE);
         while (!condition.getAsBoolean()) {
             if (deadline.passed()) {

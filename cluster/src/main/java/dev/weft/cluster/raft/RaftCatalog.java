@@ -2,6 +2,7 @@ package dev.weft.cluster.raft;
 
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Deadline;
+import dev.weft.cluster.base.Json;
 import dev.weft.cluster.base.Poll;
 import dev.weft.cluster.base.Registration;
 import dev.weft.cluster.catalog.Attempts;
@@ -12,11 +13,13 @@ import dev.weft.cluster.catalog.Publisher;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.membership.Roster;
+import dev.weft.cluster.raft.Voice.Stamp;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Endpoint;
 import dev.weft.cluster.rpc.Parcel;
 import dev.weft.cluster.rpc.Peer;
 import dev.weft.cluster.rpc.Rpc;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -31,6 +34,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -76,16 +80,19 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
         this.rpc = rpc;
         this.publisher = new Publisher(Snapshot.EMPTY, listenerThread);
         this.keeper = new ReplicaKeeper(directory, self, gateways, clusterId, rpc, threads, publisher);
-        rpc.handleParcels(
+        serve(
                 RatisTransport.VOTE,
-                in -> RatisTransport.parcel(replica().vote(RequestVoteRequestProto.parseFrom(in.data()))));
-        rpc.handleParcels(
+                (replica, in) ->
+                        replica.vote(RequestVoteRequestProto.parseFrom(in)).toByteArray());
+        serve(
                 RatisTransport.APPEND,
-                in -> RatisTransport.parcel(replica().append(AppendEntriesRequestProto.parseFrom(in.data()))));
-        rpc.handleParcels(
+                (replica, in) ->
+                        replica.append(AppendEntriesRequestProto.parseFrom(in)).toByteArray());
+        serve(
                 RatisTransport.INSTALL,
-                in -> RatisTransport.parcel(replica().install(InstallSnapshotRequestProto.parseFrom(in.data()))));
-        rpc.handle(Rejoiner.STANDING, _ -> replica().standing(clusterId.get()));
+                (replica, in) -> replica.install(InstallSnapshotRequestProto.parseFrom(in))
+                        .toByteArray());
+        serve(Standing.ASK, (replica, _) -> Json.toBytes(replica.standing(clusterId.get())));
         rpc.handle(READ_INDEX, _ -> confirmedCommitIndex());
         rpc.handleParcels(
                 SUBMIT,
@@ -94,6 +101,18 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
                         .orElse(null)));
         rpc.handle(ADMIT, this::admit);
         rpc.handle(FORCE, _ -> force());
+    }
+
+    private interface ReplicaHandler {
+        byte[] handle(Replica replica, ByteBuffer request) throws IOException, InterruptedException;
+    }
+
+    /** The replica that does the work is the one that signs the answer, even if another is opened meanwhile. */
+    private void serve(Endpoint<Stamp, Stamp> endpoint, ReplicaHandler handler) {
+        rpc.handleParcels(endpoint, request -> {
+            Replica replica = replica();
+            return replica.voice().answer(request, bytes -> handler.handle(replica, bytes));
+        });
     }
 
     @Override
@@ -135,20 +154,23 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
         };
         List<Address> others =
                 voters.all().stream().filter(voter -> !voter.equals(self)).toList();
-        if (!confirmed.test(Poll.gather(others, this::askStanding, confirmed, LEADER_TIMEOUT, threads))) {
+        BooleanSupplier answersCount = replica.voice().watchAnswers();
+        List<Standing> answers =
+                Poll.gather(others, other -> askStanding(replica, other), confirmed, LEADER_TIMEOUT, threads);
+        if (!confirmed.test(answers) || !answersCount.getAsBoolean()) {
             throw new ClusterException("No majority confirms that this gateway leads");
         }
         return index;
     }
 
     /** A frozen gateway would otherwise hold a thread and a connection for every read. */
-    private Standing askStanding(Address other) {
+    private Standing askStanding(Replica asker, Address other) {
         Semaphore permits = questionPermits.computeIfAbsent(other, _ -> new Semaphore(16));
         if (!permits.tryAcquire()) {
             throw new ClusterException("The gateway at " + other + " is not answering");
         }
         try {
-            return rpc.call(Peer.at(other), Rejoiner.STANDING, null, LEADER_TIMEOUT);
+            return Standing.ask(other, asker.voice(), LEADER_TIMEOUT);
         } finally {
             permits.release();
         }
@@ -193,7 +215,8 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
 
     /** If the leader does not count this gateway as a voter, asks for the seat of one that has been removed. */
     public void claimSeat(List<Address> gateways) {
-        for (Standing other : Poll.gather(gateways, this::askStanding, _ -> false, LEADER_TIMEOUT, threads)) {
+        for (Standing other : Poll.gather(
+                gateways, gateway -> askStanding(replica(), gateway), _ -> false, LEADER_TIMEOUT, threads)) {
             if (other.leader() && !other.voters().contains(self)) {
                 rpc.call(Peer.at(other.address()), ADMIT, self, ADMIT_TIMEOUT);
             }

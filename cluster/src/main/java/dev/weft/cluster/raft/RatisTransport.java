@@ -1,11 +1,9 @@
 package dev.weft.cluster.raft;
 
 import dev.weft.cluster.base.Deadline;
+import dev.weft.cluster.raft.Voice.Stamp;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Endpoint;
-import dev.weft.cluster.rpc.Parcel;
-import dev.weft.cluster.rpc.Peer;
-import dev.weft.cluster.rpc.Rpc;
 import dev.weft.cluster.rpc.RpcException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -16,6 +14,7 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.apache.ratis.conf.Parameters;
@@ -45,9 +44,9 @@ import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 
 /** Sends Ratis's messages as calls of ours. {@link Replica} receives them. */
 final class RatisTransport implements ServerFactory, RaftServerRpc {
-    static final Endpoint<Void, Void> VOTE = new Endpoint<>("raft.vote", Void.class, Void.class);
-    static final Endpoint<Void, Void> APPEND = new Endpoint<>("raft.append", Void.class, Void.class);
-    static final Endpoint<Void, Void> INSTALL = new Endpoint<>("raft.install", Void.class, Void.class);
+    static final Endpoint<Stamp, Stamp> VOTE = Voice.endpoint("raft.vote");
+    static final Endpoint<Stamp, Stamp> APPEND = Voice.endpoint("raft.append");
+    static final Endpoint<Stamp, Stamp> INSTALL = Voice.endpoint("raft.install");
 
     /** A vote counts only if it arrives this soon after its election began. See {@link Rejoiner}. */
     static final Duration ELECTION_WINDOW = Duration.ofMillis(1500);
@@ -55,13 +54,14 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
     private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration INSTALL_TIMEOUT = Duration.ofSeconds(20);
 
-    private final Rpc rpc;
+    private final Voice voice;
     private final Address self;
     private final Predicate<RequestVoteRequestProto> mayStand;
     private final LongSupplier termFloor;
     private final Map<RaftPeerId, LogAppender> appenders = new ConcurrentHashMap<>();
-    private long electionTerm;
-    private Deadline electionEnd;
+    private Election election;
+
+    private record Election(long term, Deadline end, BooleanSupplier answersCount) {}
 
     /** Ratis makes this by reflection, from its name, and asks it for the transport that we left in the parameters. */
     public static final class Type implements RpcType {
@@ -76,9 +76,9 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
         }
     }
 
-    RatisTransport(Rpc rpc, Address self, Predicate<RequestVoteRequestProto> mayStand, LongSupplier termFloor) {
+    RatisTransport(Voice voice, Address self, Predicate<RequestVoteRequestProto> mayStand, LongSupplier termFloor) {
         this.termFloor = termFloor;
-        this.rpc = rpc;
+        this.voice = voice;
         this.self = self;
         this.mayStand = mayStand;
     }
@@ -105,25 +105,26 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
             return refusal(
                     request, Math.max(request.getCandidateTerm(), request.getPreVote() ? 0 : termFloor.getAsLong()));
         }
-        Deadline end =
-                request.getPreVote() ? Deadline.after(ELECTION_WINDOW) : endOfElection(request.getCandidateTerm());
+        long term = request.getCandidateTerm();
+        Election held = request.getPreVote()
+                ? new Election(term, Deadline.after(ELECTION_WINDOW), () -> true)
+                : electionOf(term);
         RequestVoteReplyProto reply =
-                RequestVoteReplyProto.parseFrom(send(request.getServerRequest(), VOTE, request, end.remaining()));
-        if (end.passed()) {
+                RequestVoteReplyProto.parseFrom(send(request.getServerRequest(), VOTE, request, held.end.remaining()));
+        if (held.end.passed() || !held.answersCount.getAsBoolean()) {
             throw new IOException("The vote came too late");
         }
         return reply;
     }
 
-    private synchronized Deadline endOfElection(long term) throws IOException {
-        if (term < electionTerm) {
+    private synchronized Election electionOf(long term) throws IOException {
+        if (election == null || term > election.term) {
+            election = new Election(term, Deadline.after(ELECTION_WINDOW), voice.watchAnswers());
+        }
+        if (term < election.term) {
             throw new IOException("The election is over");
         }
-        if (term > electionTerm) {
-            electionTerm = term;
-            electionEnd = Deadline.after(ELECTION_WINDOW);
-        }
-        return electionEnd;
+        return election;
     }
 
     @Override
@@ -180,20 +181,16 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
     }
 
     private ByteBuffer send(
-            RaftRpcRequestProto header, Endpoint<Void, Void> endpoint, MessageLite message, Duration timeout)
+            RaftRpcRequestProto header, Endpoint<Stamp, Stamp> endpoint, MessageLite message, Duration timeout)
             throws IOException {
-        Peer peer = Peer.at(Voters.address(RaftPeerId.valueOf(header.getReplyId())));
+        Address peer = Voters.address(RaftPeerId.valueOf(header.getReplyId()));
         try {
-            return rpc.exchange(peer, endpoint, parcel(message), timeout).data();
+            return voice.call(peer, endpoint, message.toByteArray(), timeout);
         } catch (RpcException e) {
             throw Thread.currentThread().isInterrupted()
                     ? new InterruptedIOException()
                     : new IOException(e.getMessage());
         }
-    }
-
-    static Parcel<Void> parcel(MessageLite message) {
-        return new Parcel<>(null, ByteBuffer.wrap(message.toByteArray()));
     }
 
     static RequestVoteReplyProto refusal(RequestVoteRequestProto request, long term) {

@@ -7,24 +7,19 @@ import dev.weft.cluster.raft.RejoinRule.Bound;
 import dev.weft.cluster.raft.RejoinRule.Verdict;
 import dev.weft.cluster.raft.RejoinRule.Wait;
 import dev.weft.cluster.rpc.Address;
-import dev.weft.cluster.rpc.Endpoint;
-import dev.weft.cluster.rpc.Peer;
-import dev.weft.cluster.rpc.Rpc;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 
 /** Questions the other gateways on behalf of a replica that has just started, until {@link RejoinRule} is satisfied. */
 final class Rejoiner {
-    static final Endpoint<Void, Standing> STANDING = new Endpoint<>("raft.standing", Void.class, Standing.class);
-
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
     private final Replica replica;
-    private final Rpc rpc;
     private final Executor threads;
     private final Set<Address> known;
     private final Reminder reminder = new Reminder();
@@ -38,10 +33,9 @@ final class Rejoiner {
     private volatile Deadline forcedUntil = Deadline.after(Duration.ZERO);
     private volatile String reason = "it has only just started";
 
-    Rejoiner(Replica replica, List<Address> gateways, Rpc rpc, Executor threads) {
+    Rejoiner(Replica replica, List<Address> gateways, Executor threads) {
         this.replica = replica;
         this.known = new HashSet<>(gateways);
-        this.rpc = rpc;
         this.threads = threads;
     }
 
@@ -59,12 +53,16 @@ final class Rejoiner {
         known.addAll(self.voters());
         known.remove(self.address());
         boolean patient = !earlierElectionsOver.passed();
+        BooleanSupplier answersCount = replica.voice().watchAnswers();
         List<Standing> answers = Poll.gather(
                 List.copyOf(known),
-                other -> rpc.call(Peer.at(other), STANDING, null, TIMEOUT),
+                other -> Standing.ask(other, replica.voice(), TIMEOUT),
                 sofar -> !patient && RejoinRule.decide(self, sofar, false) instanceof Bound,
                 TIMEOUT,
                 threads);
+        if (!answersCount.getAsBoolean()) {
+            return;
+        }
         boolean everyoneAnswered = answers.size() == known.size();
         answers.forEach(answer -> known.addAll(answer.voters()));
         Verdict unforced = RejoinRule.decide(self, answers, false);

@@ -11,7 +11,6 @@ import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Outcome;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.rpc.Address;
-import dev.weft.cluster.rpc.Rpc;
 import io.airlift.log.Logger;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -59,6 +58,7 @@ final class Replica implements AutoCloseable {
     private static final Duration LOAD_TIMEOUT = Duration.ofSeconds(15);
 
     private final Address self;
+    private final Voice voice;
     private final VoterGate gate = new VoterGate();
     private final StallDetector stalls = new StallDetector(Clock.SYSTEM);
     private final ClientId clientId = ClientId.randomId();
@@ -67,10 +67,11 @@ final class Replica implements AutoCloseable {
     private final RaftServer.Division division;
 
     /** @param founders the voters, unless the log says otherwise */
-    Replica(Path directory, Address self, Collection<Address> founders, Rpc rpc, Consumer<Snapshot> onSnapshot)
+    Replica(Path directory, Address self, Collection<Address> founders, Voice voice, Consumer<Snapshot> onSnapshot)
             throws IOException {
         this.self = self;
-        RatisTransport transport = new RatisTransport(rpc, self, this::mayVote, gate::termFloor);
+        this.voice = voice;
+        RatisTransport transport = new RatisTransport(voice, self, this::mayVote, gate::termFloor);
         machine = new CatalogMachine(onSnapshot, index -> {
             stalls.progressed();
             transport.announceCommit(index);
@@ -107,9 +108,13 @@ final class Replica implements AutoCloseable {
         return gate;
     }
 
-    /** False once it has closed itself, as after a disk error, or has got stuck. */
+    Voice voice() {
+        return voice;
+    }
+
+    /** False once it has closed itself, as after a disk error, or has got stuck, or has been superseded. */
     boolean isWorking() {
-        return division.getInfo().isAlive() && !stalls.isStalled();
+        return division.getInfo().isAlive() && !stalls.isStalled() && !voice.isSuperseded();
     }
 
     /** Whether it leads, and has committed an entry of its own term. */
@@ -222,7 +227,7 @@ final class Replica implements AutoCloseable {
     }
 
     AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException {
-        if (isSuperseded(request.getLeaderTerm())) {
+        if (isDeposed(request.getLeaderTerm())) {
             return AppendEntriesReplyProto.newBuilder()
                     .setServerReply(RatisTransport.refusal(request.getServerRequest()))
                     .setResult(AppendResult.NOT_LEADER)
@@ -238,7 +243,7 @@ final class Replica implements AutoCloseable {
      */
     synchronized InstallSnapshotReplyProto install(InstallSnapshotRequestProto request)
             throws IOException, InterruptedException {
-        if (isSuperseded(request.getLeaderTerm())) {
+        if (isDeposed(request.getLeaderTerm())) {
             return InstallSnapshotReplyProto.newBuilder()
                     .setServerReply(RatisTransport.refusal(request.getServerRequest()))
                     .setResult(InstallSnapshotResult.NOT_LEADER)
@@ -256,7 +261,7 @@ final class Replica implements AutoCloseable {
         return reply;
     }
 
-    private boolean isSuperseded(long leaderTerm) throws IOException {
+    private boolean isDeposed(long leaderTerm) throws IOException {
         if (gate.isShut()) {
             throw new IOException("This gateway does not yet know which leaders it may follow");
         }

@@ -35,6 +35,7 @@ final class ReplicaKeeper implements AutoCloseable {
     private final Rpc rpc;
     private final Executor threads;
     private final Publisher publisher;
+    private final Lives lives;
     private final Loop loop;
     private volatile Replica replica;
     private volatile Rejoiner rejoiner;
@@ -57,6 +58,7 @@ final class ReplicaKeeper implements AutoCloseable {
         this.rpc = rpc;
         this.threads = threads;
         this.publisher = publisher;
+        this.lives = new Lives(directory.resolveSibling("lives.json"));
         open();
         this.loop = Loop.start("catalog-keeper", () -> TICK, this::tick);
     }
@@ -90,6 +92,11 @@ final class ReplicaKeeper implements AutoCloseable {
 
     private synchronized void reopen() {
         if (!closed && nextReopen.passed()) {
+            if (replica.voice().isSuperseded()) {
+                log.warn(
+                        "Another process has started as the gateway %s. If this line repeats, one is a clone: stop it",
+                        self);
+            }
             log.warn("The catalog's replica has stopped; starting it again");
             nextReopen = Deadline.after(REOPEN_PAUSE);
             replica.close();
@@ -108,7 +115,7 @@ final class ReplicaKeeper implements AutoCloseable {
         } catch (IOException | RuntimeException e) {
             opened = openAfresh(e);
         }
-        rejoiner = new Rejoiner(opened, gateways, rpc, threads);
+        rejoiner = new Rejoiner(opened, gateways, threads);
         replica = opened;
     }
 
@@ -137,7 +144,7 @@ final class ReplicaKeeper implements AutoCloseable {
     }
 
     private Replica newReplica() throws IOException {
-        return new Replica(directory, self, gateways, rpc, publisher::offer);
+        return new Replica(directory, self, gateways, new Voice(self, rpc, lives), publisher::offer);
     }
 
     @Override

@@ -1,6 +1,10 @@
 package dev.weft.cluster.raft;
 
+import dev.weft.cluster.base.Json;
+import dev.weft.cluster.raft.Voice.Stamp;
 import dev.weft.cluster.rpc.Address;
+import dev.weft.cluster.rpc.Endpoint;
+import java.time.Duration;
 import java.util.Set;
 
 /**
@@ -18,6 +22,12 @@ record Standing(
         Position last,
         boolean caughtUp,
         boolean leader) {
+    static final Endpoint<Stamp, Stamp> ASK = Voice.endpoint("raft.standing");
+
+    static Standing ask(Address other, Voice voice, Duration timeout) {
+        return Json.read(voice.call(other, ASK, new byte[0], timeout).array(), Standing.class);
+    }
+
     boolean blank() {
         return term == 0 && last.equals(Position.NONE);
     }

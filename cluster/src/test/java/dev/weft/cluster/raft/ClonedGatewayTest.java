@@ -1,0 +1,123 @@
+package dev.weft.cluster.raft;
+
+import static dev.weft.cluster.TestCluster.await;
+import static dev.weft.cluster.TestCluster.succeeds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.cluster.catalog.Catalog;
+import dev.weft.cluster.catalog.Transaction;
+import dev.weft.cluster.rpc.Address;
+import dev.weft.cluster.rpc.Dispatcher;
+import dev.weft.cluster.rpc.Endpoint;
+import dev.weft.cluster.rpc.Frame;
+import dev.weft.cluster.rpc.Parcel;
+import dev.weft.cluster.rpc.Peer;
+import dev.weft.cluster.rpc.Rpc;
+import dev.weft.cluster.rpc.Unreachable;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Two processes answer to one address, which sockets on one machine cannot show: here calls are passed in memory. */
+@Execution(ExecutionMode.CONCURRENT)
+final class ClonedGatewayTest {
+    private final List<Gateway> started = new CopyOnWriteArrayList<>();
+    private List<Address> addresses;
+
+    /** A call reaches whoever has the address on the caller's side. */
+    private volatile List<List<Gateway>> sides = List.of();
+
+    @TempDir
+    Path root;
+
+    @AfterEach
+    void stop() {
+        started.forEach(gateway -> gateway.catalog.close());
+    }
+
+    /** The original is frozen while its clone starts. Then each is with half of the others, and so with a majority. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void aGatewayAndItsCloneCannotBothMakeAMajority(int count) {
+        addresses = IntStream.range(0, count)
+                .mapToObj(number -> new Address("g" + number, 1))
+                .toList();
+        List<Gateway> others =
+                new ArrayList<>(addresses.stream().map(Gateway::new).toList());
+        sides = List.of(List.copyOf(others));
+        others.forEach(gateway -> put(gateway, "old"));
+        Gateway original = others.removeLast();
+        Gateway clone = new Gateway(original.address);
+        sides = List.of(with(others, clone));
+        put(clone, "old");
+
+        List<Gateway> withOriginal = with(others.subList(0, count / 2), original);
+        List<Gateway> withClone = with(others.subList(count / 2, count - 1), clone);
+        sides = List.of(withOriginal, withClone);
+        put(clone, "new");
+
+        assertThat(IntStream.range(0, 2).mapToObj(_ -> tryToRead(withOriginal.getFirst().catalog)))
+                .containsOnly(Optional.empty());
+
+        sides = List.of(with(others, original));
+        await("the original to catch up", () -> succeeds(original.catalog::snapshot));
+        assertThat(original.catalog.latest().get("key", String.class)).contains("new");
+    }
+
+    private static List<Gateway> with(List<Gateway> some, Gateway another) {
+        List<Gateway> all = new ArrayList<>(some);
+        all.add(another);
+        return all;
+    }
+
+    private static void put(Gateway gateway, String value) {
+        await(
+                "a commit",
+                () -> succeeds(() -> gateway.catalog.update(
+                        snapshot -> Transaction.on(snapshot).put("key", value).build())));
+    }
+
+    private static Optional<String> tryToRead(Catalog catalog) {
+        return succeeds(catalog::snapshot) ? catalog.latest().get("key", String.class) : Optional.empty();
+    }
+
+    private final class Gateway implements Rpc {
+        private final Address address;
+        private final Dispatcher dispatcher = new Dispatcher();
+        private final RaftCatalog catalog;
+
+        Gateway(Address address) {
+            this.address = address;
+            Path directory = root.resolve("process-" + started.size()).resolve("raft");
+            catalog = new RaftCatalog(directory, address, addresses, () -> "", this, Runnable::run);
+            started.add(this);
+        }
+
+        @Override
+        public <Q, R> void handleParcels(Endpoint<Q, R> endpoint, Handler<Parcel<Q>, Parcel<R>> handler) {
+            dispatcher.register(endpoint, handler);
+        }
+
+        @Override
+        public <Q, R> Parcel<R> exchange(Peer peer, Endpoint<Q, R> endpoint, Parcel<Q> request, Duration timeout) {
+            Gateway callee = sides.stream()
+                    .filter(side -> side.contains(this))
+                    .flatMap(List::stream)
+                    .filter(other -> other.address.equals(peer.address()))
+                    .findAny()
+                    .orElseThrow(() -> new Unreachable(peer, "the network is cut", null));
+            Frame response = callee.dispatcher.answer(Dispatcher.request(endpoint, request));
+            return Dispatcher.result(peer, endpoint, response);
+        }
+    }
+}
