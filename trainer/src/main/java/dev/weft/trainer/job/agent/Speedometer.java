@@ -26,7 +26,7 @@ final class Speedometer implements AutoCloseable {
         thread = Thread.ofPlatform().daemon().name("speedometer").start(() -> measure(idle));
     }
 
-    /** Zero until the first reading. */
+    /** Zero until the kernels are compiled. The first reading is taken then, idle or not. */
     double flops() {
         return flops;
     }
@@ -57,7 +57,7 @@ final class Speedometer implements AutoCloseable {
         Duration gap = FIRST_GAP;
         try {
             for (int count = 0; ; Thread.sleep(gap)) {
-                if (idle.getAsBoolean()) {
+                if (count == 0 || idle.getAsBoolean()) {
                     readings[count++ % READINGS] = Calibration.measureFlops();
                     flops = Arrays.stream(readings).max().orElseThrow();
                     gap = gap.multipliedBy(2).compareTo(GAP_MAX) < 0 ? gap.multipliedBy(2) : GAP_MAX;

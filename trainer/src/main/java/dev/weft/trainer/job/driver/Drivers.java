@@ -140,7 +140,7 @@ public final class Drivers implements AutoCloseable {
         if (active.isEmpty()) {
             return;
         }
-        Event tick = new Event.Tick(layouts.workers());
+        Event tick = new Event.Tick(layouts.workers(), layouts.coldWorkers());
         for (Job job : active) {
             Driver driver =
                     drivers.computeIfAbsent(job.id(), _ -> new Driver(cluster, store, feeds, validator, layouts, job));

@@ -1,5 +1,7 @@
 package dev.weft.trainer.job.seating;
 
+import static java.util.stream.Collectors.toSet;
+
 import dev.weft.algebra.Step;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.catalog.Catalog;
@@ -25,6 +27,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
@@ -49,6 +52,14 @@ public final class Layouts {
 
     public List<Worker> workers() {
         return candidates().stream().map(Candidate::worker).toList();
+    }
+
+    /** A node is first measured when its kernels have been compiled. */
+    public Set<Worker> coldWorkers() {
+        return candidates().stream()
+                .filter(candidate -> candidate.capacity.flops() == 0)
+                .map(Candidate::worker)
+                .collect(toSet());
     }
 
     /**

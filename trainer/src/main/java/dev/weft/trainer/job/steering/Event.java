@@ -3,11 +3,16 @@ package dev.weft.trainer.job.steering;
 import dev.weft.trainer.feed.Spool;
 import dev.weft.trainer.job.protocol.Report;
 import java.util.List;
+import java.util.Set;
 
 /** What a driver learns. */
 public sealed interface Event {
-    /** Comes several times a second, with the workers that are alive. */
-    record Tick(List<Worker> alive) implements Event {}
+    /**
+     * Comes several times a second.
+     *
+     * @param cold those of the living that have only just started, and whose kernels are not compiled yet
+     */
+    record Tick(List<Worker> alive, Set<Worker> cold) implements Event {}
 
     record StopRequested() implements Event {}
 

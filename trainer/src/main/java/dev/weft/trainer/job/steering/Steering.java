@@ -1,5 +1,7 @@
 package dev.weft.trainer.job.steering;
 
+import static java.util.function.Predicate.not;
+
 import dev.weft.trainer.job.protocol.Failure.Kind;
 import java.util.ArrayList;
 import java.util.List;
@@ -75,13 +77,13 @@ public final class Steering {
 
     private void learn(Event event, long now, List<Command> commands) {
         switch (event) {
-            case Event.Tick(var workers) -> {
+            case Event.Tick(var workers, var cold) -> {
                 if (phase instanceof Running(var epoch)) {
                     if (now - tickedAt > PAUSE_MILLIS) {
                         epoch.forgiveSilence(now);
                     }
                     epoch.watch(workers, now);
-                    reconsider(epoch, trusted(workers, now), now, commands);
+                    reconsider(epoch, trusted(workers, now), cold, now, commands);
                 }
                 alive = Optional.of(workers);
                 tickedAt = now;
@@ -176,11 +178,12 @@ public final class Steering {
      * Gives the planner a look at each node that has joined, returned or served its ban since the epoch began. Spares get
      * further looks, ever more rarely: a laggard may have recovered, or another job have given back its memory.
      */
-    private void reconsider(Epoch epoch, List<Worker> trusted, long now, List<Command> commands) {
-        boolean sparesDue = trusted.size() > epoch.size()
+    private void reconsider(Epoch epoch, List<Worker> trusted, Set<Worker> cold, long now, List<Command> commands) {
+        // All would wait for a node that is still compiling, which takes it ten seconds on a busy machine.
+        List<Worker> warm = trusted.stream().filter(not(cold::contains)).toList();
+        boolean sparesDue = warm.size() > epoch.size()
                 && now - consideredAt >= Math.clamp(consideredAt - openedAt, FIRST_LOOK_MILLIS, LOOK_GAP_MILLIS_MAX);
-        if (epoch.millisLeft(now).orElse(0) > WORTH_A_LAYOUT_MILLIS
-                && (sparesDue || !considered.containsAll(trusted))) {
+        if (epoch.millisLeft(now).orElse(0) > WORTH_A_LAYOUT_MILLIS && (sparesDue || !considered.containsAll(warm))) {
             considered = Set.copyOf(trusted);
             consideredAt = now;
             commands.add(new Command.Reconsider(epoch.number(), trusted));

@@ -58,6 +58,20 @@ final class SteeringTest {
     }
 
     @Test
+    void aNewNodeIsNotTakenInUntilItsKernelsAreCompiled() {
+        World world = new World(2, ENDLESS);
+        world.runFor(5_000);
+        world.alive.add(new Worker("n2", "first", "node 2"));
+        world.cold.add(world.alive.getLast());
+        world.runFor(60_000);
+        assertThat(world.epoch).isEqualTo(1);
+
+        world.cold.clear();
+        world.runFor(5_000);
+        assertThat(world.crew).hasSize(3);
+    }
+
+    @Test
     void sparesGetFurtherLooksEverMoreRarely() {
         World world = new World(3, ENDLESS);
         world.iterationMillis = 1_000;

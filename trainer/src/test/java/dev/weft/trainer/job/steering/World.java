@@ -31,6 +31,7 @@ final class World {
 
     final List<Worker> alive = new ArrayList<>();
     final Set<Worker> frozen = new HashSet<>();
+    final Set<Worker> cold = new HashSet<>();
     /** Those that the planner has no use for. */
     final Set<Worker> spares = new HashSet<>();
 
@@ -103,7 +104,7 @@ final class World {
     }
 
     private void tick() {
-        tell(new Event.Tick(List.copyOf(alive)));
+        tell(new Event.Tick(List.copyOf(alive), Set.copyOf(cold)));
         crew.stream().filter(this::isWell).forEach(node -> tell(report(node, List.of(), List.of(), Optional.empty())));
         after(100, this::tick);
     }
