@@ -90,6 +90,8 @@ CREATE MODEL enc_bad WITH (label = 'size') AS SELECT kg, size FROM parcels WHERE
 -- What cannot be scored or listed
 SELECT * FROM TABLE(predict('enc_all', TABLE(SELECT kg FROM parcels)));
 > ERROR: The model needs a column 'price', but there are only: kg
+SELECT * FROM TABLE(predict('enc_all', TABLE(SELECT *, kg * 2 AS kg FROM parcels)));
+> ERROR: The model needs one column 'kg', but there are 2
 SELECT * FROM TABLE(predict('enc_all', TABLE(SELECT carrier AS kg, price, carrier, fragile, sent, shocks, tags, contents FROM parcels)));
 > ERROR: The model needs column 'kg' to be a number, not varchar
 SELECT * FROM TABLE(predict('enc_all', TABLE(SELECT kg, price, carrier, fragile, sent, ARRAY[1e0] AS shocks, tags, contents FROM parcels)));

@@ -1,6 +1,7 @@
 package dev.weft.trainer.feed.encoding;
 
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** A column of a source or of an input to score, with its SQL type and what the encoding makes of that type. */
 public record Column(String name, String type, Kind kind) {
@@ -17,10 +18,14 @@ public record Column(String name, String type, Kind kind) {
     }
 
     public static int positionOf(String name, List<Column> columns) {
-        for (int position = 0; position < columns.size(); position++) {
-            if (columns.get(position).name().equalsIgnoreCase(name)) {
-                return position;
-            }
+        int[] found = IntStream.range(0, columns.size())
+                .filter(position -> columns.get(position).name().equalsIgnoreCase(name))
+                .toArray();
+        if (found.length == 1) {
+            return found[0];
+        }
+        if (found.length > 1) {
+            throw new EncodingException("The model needs one column '%s', but there are %d".formatted(name, found.length));
         }
         throw new EncodingException("The model needs a column '%s', but there are only: %s"
                 .formatted(
