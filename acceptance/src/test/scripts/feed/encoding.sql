@@ -109,6 +109,15 @@ SELECT * FROM TABLE(training_batch('enc_raw', 1));
 SELECT * FROM TABLE(feed_scan('guess', TABLE(parcels)));
 > ERROR: feed_scan is for the database's own use
 
+-- An input that overflows the arithmetic has no likeliest class, and is not right by luck.
+CREATE VIEW overflowing AS SELECT 1e300 AS kg, price, carrier, fragile, sent, shocks, tags, contents, size FROM parcels WHERE id = 2;
+SELECT prediction, probabilities FROM TABLE(predict('enc_all', TABLE(overflowing)));
+> prediction | probabilities
+> NULL | [NaN, NaN, NaN]
+SELECT row_count, accuracy, log_loss, confusion_matrix FROM TABLE(evaluate('enc_all', TABLE(overflowing)));
+> row_count | accuracy | log_loss | confusion_matrix
+> 1 | 0.0 | NULL | [[0, 0, 0], [0, 0, 0], [0, 0, 0]]
+
 -- No rows are a result too.
 SELECT row_count, accuracy FROM TABLE(evaluate('enc_all', TABLE(SELECT * FROM parcels WHERE id > 10)));
 > row_count | accuracy

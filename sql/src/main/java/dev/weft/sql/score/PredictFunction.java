@@ -90,8 +90,7 @@ public final class PredictFunction extends ScoringFunction<PredictFunction.Handl
             Target target = scorer.target().orElse(null);
             scorer.score(new FeatureEncoder(scorer.encoding(), input.columns()), input.rows(page), (row, values) -> {
                 if (target instanceof Target.Classes classes) {
-                    ScalarForm.of(predictionType)
-                            .write(predictionType, classes.values().get(Probabilities.likeliest(values)), predictions);
+                    writeLikeliest(classes, values, predictions);
                     writeNumbers(values, probabilities);
                 } else {
                     writeQuantities(values, predictions);
@@ -102,6 +101,15 @@ public final class PredictFunction extends ScoringFunction<PredictFunction.Handl
             rowsBefore += rows;
             var version = RunLengthEncodedBlock.create(BIGINT, subject.version().number(), rows);
             return Optional.of(new Page(predictions.build(), probabilities.build(), version, passThrough.build()));
+        }
+
+        private void writeLikeliest(Target.Classes classes, double[] probabilities, BlockBuilder out) {
+            if (Probabilities.areKnown(probabilities)) {
+                String likeliest = classes.values().get(Probabilities.likeliest(probabilities));
+                ScalarForm.of(predictionType).write(predictionType, likeliest, out);
+            } else {
+                out.appendNull();
+            }
         }
 
         @Override

@@ -24,6 +24,8 @@ public final class ClassifierMetrics implements Metrics {
     /** Keeps one confident mistake from making the log loss infinite. */
     private static final double PROBABILITY_MIN = 1e-15;
 
+    private static final int NO_GUESS = -1;
+
     @JsonProperty
     private long[] actual;
 
@@ -42,6 +44,9 @@ public final class ClassifierMetrics implements Metrics {
 
     @JsonProperty
     private ExactSum losses = new ExactSum();
+
+    @JsonProperty
+    private long rows;
 
     @JsonProperty
     private long unknownLabels;
@@ -70,8 +75,11 @@ public final class ClassifierMetrics implements Metrics {
             skippedRows++;
             return;
         }
-        int guess = Probabilities.likeliest(probabilities);
-        predicted[guess]++;
+        rows++;
+        int guess = Probabilities.areKnown(probabilities) ? Probabilities.likeliest(probabilities) : NO_GUESS;
+        if (guess != NO_GUESS) {
+            predicted[guess]++;
+        }
         if (label == LabelEncoder.UNKNOWN_CLASS) {
             unknownLabels++;
             return;
@@ -80,6 +88,9 @@ public final class ClassifierMetrics implements Metrics {
         actual[truth]++;
         correct[truth] += guess == truth ? 1 : 0;
         losses.add(-StrictMath.log(Math.max(probabilities[truth], PROBABILITY_MIN)));
+        if (guess == NO_GUESS) {
+            return;
+        }
         if (confusion.length > 0) {
             confusion[truth][guess]++;
         }
@@ -98,13 +109,14 @@ public final class ClassifierMetrics implements Metrics {
         IntStream.range(0, confusion.length).forEach(row -> addTo(confusion[row], other.confusion[row]));
         IntStream.range(0, rankings.size()).forEach(index -> rankings.get(index).add(other.rankings.get(index)));
         losses.add(other.losses);
+        rows += other.rows;
         unknownLabels += other.unknownLabels;
         skippedRows += other.skippedRows;
     }
 
     @Override
     public long rows() {
-        return Arrays.stream(predicted).sum();
+        return rows;
     }
 
     @Override

@@ -28,6 +28,11 @@ public final class Probabilities {
         }
     }
 
+    /** Whether normalized values mean anything. An input so large that the arithmetic overflows leaves them all NaN. */
+    public static boolean areKnown(double[] values) {
+        return !Double.isNaN(values[0]);
+    }
+
     /** A tie goes to the first class. */
     public static int likeliest(double[] values) {
         int best = 0;
