@@ -125,3 +125,17 @@ SELECT row_count, accuracy FROM TABLE(evaluate('enc_all', TABLE(SELECT * FROM pa
 SELECT count(*) AS predictions FROM TABLE(predict('enc_all', TABLE(SELECT * FROM parcels WHERE id > 10)));
 > predictions
 > 0
+
+-- A batch's ids have the type that they had in its run.
+CREATE TABLE renumbered AS SELECT 7 AS id, 1 AS x, true AS y;
+> changed: 1
+CREATE MODEL enc_ids WITH (label = 'y', id = 'id', hidden = ARRAY[2], batch_size = 1) AS SELECT * FROM renumbered;
+-- quiet
+TRAIN MODEL enc_ids TO VERSION 1;
+CREATE OR REPLACE TABLE renumbered AS SELECT 'seven' AS id, x, y FROM renumbered;
+> changed: 1
+-- quiet
+TRAIN MODEL enc_ids TO VERSION 2;
+SELECT (SELECT id + 1 FROM TABLE(training_batch('enc_ids', 1))) AS earlier, (SELECT id FROM TABLE(training_batch('enc_ids', 2))) AS later;
+> earlier | later
+> 8 | seven

@@ -81,7 +81,7 @@ public final class TrainingBatchFunction extends AbstractConnectorTableFunction 
                     .orElseThrow(() -> ModelException.invalid(
                             "Model '%s' has no batch %d: iterations count from 1, must be committed, and are forgotten with the last version of their run",
                             model.name(), iteration));
-            Type idType = types.apply(id.type());
+            Type idType = types.apply(feeds.idColumn(recipe.source(), id).type());
             return TableFunctionAnalysis.builder()
                     .returnedType(Descriptor.descriptor(List.of("position", "id"), List.of(BIGINT, idType)))
                     .handle(new Handle(Json.write(recipe), iteration, idType))

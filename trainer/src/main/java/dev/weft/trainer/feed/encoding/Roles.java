@@ -47,24 +47,28 @@ public record Roles(List<Column> columns, int label, int id, boolean regression)
         }
         for (int feature : features()) {
             if (columns.get(feature).kind() == Kind.UNSUPPORTED) {
-                throw wrongType("a feature", feature, "cast it to a number, text or an array of either");
+                throw wrongType("a feature", columns.get(feature), "cast it to a number, text or an array of either");
             }
         }
         if (hasLabel() && regression && columns.get(label).kind() != Kind.NUMBER) {
-            throw wrongType("the label of a regression", label, "it must be a number");
+            throw wrongType("the label of a regression", columns.get(label), "it must be a number");
         }
         if (hasLabel() && !LABEL_KINDS.contains(columns.get(label).kind())) {
-            throw wrongType("a label", label, "it must be text, a boolean, a number or a date");
+            throw wrongType("a label", columns.get(label), "it must be text, a boolean, a number or a date");
         }
-        if (hasId()
-                && Set.of(Kind.VECTOR, Kind.BAG, Kind.UNSUPPORTED)
-                        .contains(columns.get(id).kind())) {
-            throw wrongType("an id", id, "cast it to text or a number");
+        if (hasId()) {
+            checkedId(columns.get(id));
         }
     }
 
-    private EncodingException wrongType(String role, int position, String advice) {
-        Column column = columns.get(position);
+    public static Column checkedId(Column id) {
+        if (Set.of(Kind.VECTOR, Kind.BAG, Kind.UNSUPPORTED).contains(id.kind())) {
+            throw wrongType("an id", id, "cast it to text or a number");
+        }
+        return id;
+    }
+
+    private static EncodingException wrongType(String role, Column column, String advice) {
         return new EncodingException(
                 "Column '%s' of type %s cannot be %s: %s".formatted(column.name(), column.type(), role, advice));
     }

@@ -12,6 +12,7 @@ import dev.weft.trainer.feed.FeedSpec;
 import dev.weft.trainer.feed.Feeds;
 import dev.weft.trainer.feed.Source;
 import dev.weft.trainer.feed.SourceQuery;
+import dev.weft.trainer.feed.encoding.Column;
 import dev.weft.trainer.feed.encoding.Encoding;
 import dev.weft.trainer.feed.encoding.EncodingOptions;
 import dev.weft.trainer.feed.encoding.Fitting;
@@ -114,11 +115,14 @@ public final class ClusterFeeds implements Feeds, Validator {
         return (float) total.loss();
     }
 
+    /** On a gateway: the id's column in one run, whose tables may have been replaced since the model was created. */
+    public Column idColumn(Source source, Encoding.Id id) {
+        List<Column> columns = database.columns(source);
+        return Roles.checkedId(columns.get(Column.positionOf(id.column(), columns)));
+    }
+
     /** On a gateway: the text of each id in a batch, found by drawing that batch again. */
     public List<Optional<String>> ids(FeedSpec spec, long iteration) {
-        if (spec.encoding().id().isEmpty()) {
-            throw new FeedException("Only the batches of a model with an id column can be listed");
-        }
         return persistently(() -> {
             try (Feed feed = open(spec, Scan.Payload.ID);
                     SpoolReader reader = new SpoolReader(store, scratch)) {
