@@ -67,7 +67,8 @@ final class SourceDatabase implements Database {
         }
         for (String table : description.tables()) {
             String catalog = table.substring(0, table.indexOf('.'));
-            if (!GENERATED_CATALOGS.contains(catalog) && !isFrozen(table, frozen)) {
+            boolean stored = catalog.equals("weft") && frozen.versions().containsKey(table.substring(catalog.length() + 1));
+            if (!stored && !GENERATED_CATALOGS.contains(catalog)) {
                 throw new FeedException(
                         "A model's query cannot read %s, which has no snapshots; copy it into a table first"
                                 .formatted(table));
@@ -77,13 +78,6 @@ final class SourceDatabase implements Database {
                 .map(table -> table.getKey() + "@" + table.getValue())
                 .toList();
         return new Source(query, Json.write(frozen), frozen.roots(), tables, now.toEpochMilli());
-    }
-
-    private static boolean isFrozen(String table, FrozenTables frozen) {
-        String name = table.substring(table.indexOf('.') + 1);
-        return table.startsWith("weft.")
-                && (frozen.versions().containsKey(name)
-                        || frozen.records().containsKey("table/" + name.replaceFirst("\\.", "/")));
     }
 
     @Override
