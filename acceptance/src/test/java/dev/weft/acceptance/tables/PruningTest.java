@@ -35,6 +35,9 @@ final class PruningTest {
                 .isEqualTo(3 * sql.longValue("SELECT count(*) FROM tpch.tiny.orders WHERE custkey = 370"));
         assertThat(lookup.nodes()).isEqualTo(1);
         assertThat(lookup.splits()).as("one file of each write").isEqualTo(3);
+        assertThat(sql.longValue("SELECT max(row_count) FROM \"bucketed$files\""))
+                .as("rows in each such file")
+                .isLessThan(15_000 / 10);
         assertThat(lookup.rowsRead())
                 .as("the engine sees only the rows with the key")
                 .isEqualTo(lookup.answer());

@@ -67,7 +67,8 @@ final class SourceDatabase implements Database {
         }
         for (String table : description.tables()) {
             String catalog = table.substring(0, table.indexOf('.'));
-            boolean stored = catalog.equals("weft") && frozen.versions().containsKey(table.substring(catalog.length() + 1));
+            boolean stored =
+                    catalog.equals("weft") && frozen.versions().containsKey(table.substring(catalog.length() + 1));
             if (!stored && !GENERATED_CATALOGS.contains(catalog)) {
                 throw new FeedException(
                         "A model's query cannot read %s, which has no snapshots; copy it into a table first"

@@ -25,7 +25,8 @@ public record Column(String name, String type, Kind kind) {
             return found[0];
         }
         if (found.length > 1) {
-            throw new EncodingException("The model needs one column '%s', but there are %d".formatted(name, found.length));
+            throw new EncodingException(
+                    "The model needs one column '%s', but there are %d".formatted(name, found.length));
         }
         throw new EncodingException("The model needs a column '%s', but there are only: %s"
                 .formatted(
