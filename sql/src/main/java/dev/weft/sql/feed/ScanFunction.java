@@ -13,6 +13,7 @@ import dev.weft.sql.extension.function.Processors;
 import dev.weft.sql.extension.function.SelectiveHandle;
 import dev.weft.sql.extension.function.TableFunction;
 import dev.weft.sql.extension.statement.Rows;
+import dev.weft.sql.feed.cells.InputColumns;
 import dev.weft.sql.parquet.read.VectorStubs;
 import dev.weft.store.Store;
 import dev.weft.trainer.feed.scan.Lane;

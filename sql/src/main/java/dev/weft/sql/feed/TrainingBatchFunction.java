@@ -12,6 +12,7 @@ import dev.weft.sql.extension.function.Arguments;
 import dev.weft.sql.extension.function.Processors;
 import dev.weft.sql.extension.function.TableFunction;
 import dev.weft.sql.extension.statement.StatementScope;
+import dev.weft.sql.feed.cells.ScalarForm;
 import dev.weft.store.Store;
 import dev.weft.trainer.feed.encoding.Encoding;
 import dev.weft.trainer.feed.spool.ClusterFeeds;

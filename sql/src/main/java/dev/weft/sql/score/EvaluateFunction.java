@@ -5,7 +5,7 @@ import static io.trino.spi.type.VarbinaryType.VARBINARY;
 import dev.weft.cluster.base.Json;
 import dev.weft.sql.extension.function.TwoStepHandle;
 import dev.weft.sql.extension.statement.Rows;
-import dev.weft.sql.feed.InputColumns;
+import dev.weft.sql.feed.cells.InputColumns;
 import dev.weft.trainer.feed.encoding.Feature;
 import dev.weft.trainer.feed.encoding.FeatureEncoder;
 import dev.weft.trainer.feed.encoding.LabelEncoder;

@@ -4,7 +4,7 @@ import static io.trino.spi.type.BigintType.BIGINT;
 import static io.trino.spi.type.DoubleType.DOUBLE;
 
 import dev.weft.sql.extension.statement.Rows;
-import dev.weft.sql.feed.ScalarForm;
+import dev.weft.sql.feed.cells.ScalarForm;
 import dev.weft.trainer.feed.encoding.Target;
 import dev.weft.trainer.score.Scorers.Subject;
 import dev.weft.trainer.score.metrics.ClassifierMetrics;

@@ -4,8 +4,8 @@ import static io.trino.spi.type.BigintType.BIGINT;
 import static io.trino.spi.type.DoubleType.DOUBLE;
 
 import dev.weft.cluster.base.Json;
-import dev.weft.sql.feed.InputColumns;
-import dev.weft.sql.feed.ScalarForm;
+import dev.weft.sql.feed.cells.InputColumns;
+import dev.weft.sql.feed.cells.ScalarForm;
 import dev.weft.trainer.feed.encoding.Feature;
 import dev.weft.trainer.feed.encoding.FeatureEncoder;
 import dev.weft.trainer.feed.encoding.Target;

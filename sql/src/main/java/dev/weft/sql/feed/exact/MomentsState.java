@@ -2,8 +2,8 @@ package dev.weft.sql.feed.exact;
 
 import static io.trino.spi.type.VarbinaryType.VARBINARY;
 
-import dev.weft.trainer.feed.encoding.ExactSum;
-import dev.weft.trainer.feed.encoding.Moments;
+import dev.weft.trainer.feed.encoding.exact.ExactSum;
+import dev.weft.trainer.feed.encoding.exact.Moments;
 import io.airlift.slice.Slices;
 import io.trino.spi.block.Block;
 import io.trino.spi.block.BlockBuilder;

@@ -2,7 +2,7 @@ package dev.weft.sql.feed.exact;
 
 import static io.trino.spi.type.RealType.REAL;
 
-import dev.weft.trainer.feed.encoding.Moments;
+import dev.weft.trainer.feed.encoding.exact.Moments;
 import io.trino.spi.block.BlockBuilder;
 import io.trino.spi.function.AggregationFunction;
 import io.trino.spi.function.AggregationState;

@@ -4,7 +4,7 @@ import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.trainer.feed.Source;
 import dev.weft.trainer.feed.SourceQuery;
 import dev.weft.trainer.feed.encoding.Column;
-import dev.weft.trainer.feed.encoding.Roles;
+import dev.weft.trainer.feed.encoding.fit.Roles;
 import java.util.List;
 import java.util.Map;
 

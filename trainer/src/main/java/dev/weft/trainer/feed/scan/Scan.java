@@ -5,7 +5,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.weft.trainer.feed.encoding.Column;
 import dev.weft.trainer.feed.encoding.Encoding;
-import dev.weft.trainer.feed.encoding.Roles;
+import dev.weft.trainer.feed.encoding.fit.Roles;
 import dev.weft.trainer.feed.order.Repeats;
 import dev.weft.trainer.feed.order.Shuffle;
 import dev.weft.trainer.feed.order.Window;

@@ -2,9 +2,9 @@ package dev.weft.trainer.feed.scan;
 
 import dev.weft.cluster.base.Json;
 import dev.weft.trainer.feed.encoding.Column;
-import dev.weft.trainer.feed.encoding.Profile;
-import dev.weft.trainer.feed.encoding.Roles;
 import dev.weft.trainer.feed.encoding.Rows;
+import dev.weft.trainer.feed.encoding.fit.Profile;
+import dev.weft.trainer.feed.encoding.fit.Roles;
 import java.util.List;
 
 /** Reports a {@link Profile}. */

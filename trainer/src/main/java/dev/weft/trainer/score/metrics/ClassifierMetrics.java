@@ -2,8 +2,8 @@ package dev.weft.trainer.score.metrics;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
-import dev.weft.trainer.feed.encoding.ExactSum;
 import dev.weft.trainer.feed.encoding.LabelEncoder;
+import dev.weft.trainer.feed.encoding.exact.ExactSum;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;

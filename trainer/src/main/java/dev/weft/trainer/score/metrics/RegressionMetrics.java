@@ -1,7 +1,7 @@
 package dev.weft.trainer.score.metrics;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
-import dev.weft.trainer.feed.encoding.Moments;
+import dev.weft.trainer.feed.encoding.exact.Moments;
 
 /** The errors of a regression. */
 public final class RegressionMetrics implements Metrics {

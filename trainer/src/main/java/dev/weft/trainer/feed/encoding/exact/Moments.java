@@ -1,4 +1,4 @@
-package dev.weft.trainer.feed.encoding;
+package dev.weft.trainer.feed.encoding.exact;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;

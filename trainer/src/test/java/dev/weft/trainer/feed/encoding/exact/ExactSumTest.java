@@ -1,4 +1,4 @@
-package dev.weft.trainer.feed.encoding;
+package dev.weft.trainer.feed.encoding.exact;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

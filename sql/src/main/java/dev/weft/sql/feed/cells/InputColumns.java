@@ -1,4 +1,4 @@
-package dev.weft.sql.feed;
+package dev.weft.sql.feed.cells;
 
 import dev.weft.sql.parquet.read.VectorStubs;
 import dev.weft.trainer.feed.encoding.Cells;
@@ -41,7 +41,7 @@ public record InputColumns(List<String> names, List<Type> types, List<Integer> p
                 positions);
     }
 
-    static Column describe(String name, Type type) {
+    public static Column describe(String name, Type type) {
         return new Column(name, type.getDisplayName(), kindOf(type));
     }
 
@@ -56,7 +56,7 @@ public record InputColumns(List<String> names, List<Type> types, List<Integer> p
     }
 
     /** @param fetchers for the columns that came as stubs, by position */
-    Rows rows(Page page, Map<Integer, VectorStubs.Fetcher> fetchers) {
+    public Rows rows(Page page, Map<Integer, VectorStubs.Fetcher> fetchers) {
         List<Cells> cells = new ArrayList<>();
         for (int column = 0; column < types.size(); column++) {
             Block block = page.getBlock(column);

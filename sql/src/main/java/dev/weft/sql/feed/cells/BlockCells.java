@@ -1,4 +1,4 @@
-package dev.weft.sql.feed;
+package dev.weft.sql.feed.cells;
 
 import dev.weft.sql.parquet.VectorHash;
 import dev.weft.tensor.SplitMix;

@@ -1,7 +1,12 @@
-package dev.weft.trainer.feed.encoding;
+package dev.weft.trainer.feed.encoding.fit;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.weft.trainer.feed.encoding.Cells;
+import dev.weft.trainer.feed.encoding.Column;
+import dev.weft.trainer.feed.encoding.EncodingException;
+import dev.weft.trainer.feed.encoding.Rows;
+import dev.weft.trainer.feed.encoding.exact.Moments;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,6 +1,14 @@
-package dev.weft.trainer.feed.encoding;
+package dev.weft.trainer.feed.encoding.fit;
 
+import dev.weft.trainer.feed.encoding.Column;
+import dev.weft.trainer.feed.encoding.Cycle;
+import dev.weft.trainer.feed.encoding.Encoding;
+import dev.weft.trainer.feed.encoding.EncodingException;
+import dev.weft.trainer.feed.encoding.EncodingOptions;
+import dev.weft.trainer.feed.encoding.Feature;
 import dev.weft.trainer.feed.encoding.Feature.Scaling;
+import dev.weft.trainer.feed.encoding.Target;
+import dev.weft.trainer.feed.encoding.exact.Moments;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;

@@ -1,6 +1,9 @@
-package dev.weft.trainer.feed.encoding;
+package dev.weft.trainer.feed.encoding.fit;
 
+import dev.weft.trainer.feed.encoding.Column;
 import dev.weft.trainer.feed.encoding.Column.Kind;
+import dev.weft.trainer.feed.encoding.EncodingException;
+import dev.weft.trainer.feed.encoding.EncodingOptions;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;

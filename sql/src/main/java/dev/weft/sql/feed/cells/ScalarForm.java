@@ -1,4 +1,4 @@
-package dev.weft.sql.feed;
+package dev.weft.sql.feed.cells;
 
 import static io.trino.spi.type.BooleanType.BOOLEAN;
 import static io.trino.spi.type.DateType.DATE;
