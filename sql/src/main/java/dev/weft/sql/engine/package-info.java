@@ -1,2 +1,2 @@
-/** Runs Trino inside a node. This is the only package that uses Trino's internals. */
+/** Runs Trino inside a node. Only this package and those inside it use Trino's internals. */
 package dev.weft.sql.engine;

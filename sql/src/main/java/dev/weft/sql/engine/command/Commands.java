@@ -60,7 +60,6 @@ public final class Commands {
     }
 
     public void gatewayStarted(DispatchManager gatewayDispatcher) {
-
         dispatcher = gatewayDispatcher;
     }
 

@@ -9,7 +9,7 @@ import io.trino.tpch.TextPool;
 import jakarta.annotation.PostConstruct;
 import jakarta.annotation.PreDestroy;
 import java.lang.ref.Reference;
-import java.lang.reflect.Field;
+import dev.weft.sql.engine.reflect.PrivateField;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Set;
@@ -64,14 +64,8 @@ public final class SampleText {
 
     private static void release() {
         Object holder = TextPool.getDefaultTextPool();
-        try {
-            Field shared = holder.getClass().getDeclaredField("shared");
-            shared.setAccessible(true);
-            synchronized (holder) {
-                ((Reference<?>) shared.get(holder)).clear();
-            }
-        } catch (ReflectiveOperationException e) {
-            throw new IllegalStateException("This version of the TPC-H library is not supported", e);
+        synchronized (holder) {
+            PrivateField.<Reference<?>>of(holder.getClass(), "shared").get(holder).clear();
         }
     }
 }

@@ -12,7 +12,7 @@ import io.trino.operator.function.RegularTableFunctionPartition.PassThroughColum
 import io.trino.operator.function.TableFunctionOperator.TableFunctionOperatorFactory;
 import io.trino.spi.function.table.ConnectorTableFunctionHandle;
 import io.trino.sql.planner.plan.PlanNodeId;
-import java.lang.reflect.Field;
+import dev.weft.sql.engine.reflect.PrivateField;
 import java.util.List;
 
 /**
@@ -64,14 +64,7 @@ record StreamingFunctionFactory(TableFunctionOperatorFactory original) implement
         return this;
     }
 
-    @SuppressWarnings("unchecked")
     private <T> T field(String name) {
-        try {
-            Field field = TableFunctionOperatorFactory.class.getDeclaredField(name);
-            field.setAccessible(true);
-            return (T) field.get(original);
-        } catch (ReflectiveOperationException e) {
-            throw new IllegalStateException("This version of Trino has no " + name, e);
-        }
+        return PrivateField.<T>of(TableFunctionOperatorFactory.class, name).get(original);
     }
 }
