@@ -49,7 +49,7 @@ rule on minorities barely judges.
 4. **One broken link stalled reads** while it lasted: 13 s twice.
 
 The last two were mended by [running tasks over our own links](tasks-without-http.md). A gateway whose own clock jumps forward
-still drops running statements as abandoned.
+still dropped running statements as abandoned, until we [counted silence in rounds](tasks-without-http.md#a-second-reading).
 
 ## Planted bugs
 

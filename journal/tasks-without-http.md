@@ -91,6 +91,5 @@ With both changes (9187190, seed 7103, small queries spread out, 16 faults, a lo
 
 ## Not done
 
-- A gateway whose own clock jumps forward still drops a running statement as abandoned by its client, and that error gives no advice.
 - Gateways still ask for a node's memory over HTTP, with a token that a node with a far-off clock refuses. Its memory is then not watched.
 - The scans that feed training are restarted after the same five seconds of silence as any other, however far they have come.

@@ -1,5 +1,6 @@
 package dev.weft.sql.engine;
 
+import dev.weft.sql.engine.admission.Abandonment;
 import static io.airlift.jaxrs.JaxrsBinder.jaxrsBinder;
 
 import com.google.inject.Binder;
@@ -101,7 +102,8 @@ final class TrinoModules {
             binder.bind(ClusterNode.class).toInstance(node);
             binder.install(new TaskModule(node.self().gateway()));
             binder.bind(CpuRation.class).toInstance(ration);
-            binder.bind(HeapGuard.class).in(Singleton.class);
+            binder.bind(Abandonment.OfTasks.class).in(Singleton.class);
+binder.bind(HeapGuard.class).in(Singleton.class);
             binder.bind(SampleText.class).in(Singleton.class);
             binder.bind(FunctionManager.class).to(GuardedFunctions.class).in(Singleton.class);
             binder.bind(TaskExecutor.class).to(RationedExecutor.class).in(Singleton.class);
@@ -159,7 +161,8 @@ final class TrinoModules {
         binder.bind(PlanOptimizers.class).in(Singleton.class);
         binder.bind(SmallStatements.class).in(Singleton.class);
         binder.bind(Admission.class).in(Singleton.class);
-        binder.bind(Remains.class).in(Singleton.class);
+        binder.bind(Abandonment.OfStatements.class).in(Singleton.class);
+binder.bind(Remains.class).in(Singleton.class);
         binder.bind(QueryPreparer.class).to(LongStatements.class).in(Singleton.class);
         jaxrsBinder(binder).bind(BodyLimit.class);
         binder.bind(YoungestYields.class).in(Singleton.class);

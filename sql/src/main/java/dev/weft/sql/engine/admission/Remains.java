@@ -15,7 +15,7 @@ import java.util.concurrent.atomic.AtomicReference;
 
 /** Trino keeps the analysis and the plan of its last hundred queries, and has no public way to let go of them. */
 public final class Remains {
-    private static final PrivateField<QueryTracker<?>> TRACKER = PrivateField.of(QueryManager.class, "queryTracker");
+    static final PrivateField<QueryTracker<?>> TRACKER = PrivateField.of(QueryManager.class, "queryTracker");
     private static final PrivateField<?> ANALYSIS = PrivateField.of(SqlQueryExecution.class, "analysis");
     private static final PrivateField<AtomicReference<?>> PLAN = PrivateField.of(SqlQueryExecution.class, "queryPlan");
     private static final PrivateField<TaskStateMachine> TASK_STATE = PrivateField.of(SqlTask.class, "taskStateMachine");

@@ -47,8 +47,7 @@ final class Sightings {
 
     synchronized void saw(TaskStatus news) {
         long instance = status().taskInstanceId();
-        boolean another = instance != 0 && instance != news.taskInstanceId();
-        if (another || news.failures().stream().anyMatch(Sightings::isAbandonment)) {
+        if (instance != 0 && instance != news.taskInstanceId()) {
             lose(lost());
         } else if (news.state().isDone() || news.version() >= status().version()) {
             advanceTo(news);
@@ -91,11 +90,6 @@ final class Sightings {
             news.failures().forEach(onFailure);
             status.set(news);
         }
-    }
-
-    /** Its node thinks that nobody has asked after it for a minute: a clock jumped, or one of us was paused. */
-    private static boolean isAbandonment(ExecutionFailureInfo failure) {
-        return ABANDONED_TASK.toErrorCode().equals(failure.errorCode());
     }
 
     private Throwable lost() {
