@@ -111,7 +111,8 @@ public final class WeftConnector implements Connector {
                 directory.names(transaction, session),
                 definitions,
                 manifests,
-                committer);
+                committer,
+                directory.scopes().outcomes());
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.weft.sql.engine;
 
+import dev.weft.sql.engine.web.LateFailures;
 import dev.weft.sql.engine.admission.Abandonment;
 import static io.airlift.jaxrs.JaxrsBinder.jaxrsBinder;
 
@@ -118,7 +119,8 @@ binder.bind(HeapGuard.class).in(Singleton.class);
                 bindGateway(binder, node, exposure, scopes);
                 binder.install(WebResource.serving(extensions));
                 jaxrsBinder(binder).bindInstance(new LateColumns(commands));
-                jaxrsBinder(binder).bind(Porch.class);
+                jaxrsBinder(binder).bindInstance(new LateFailures(scopes.outcomes()));
+jaxrsBinder(binder).bind(Porch.class);
             } else {
                 binder.bind(InternalNodeManager.class).toInstance(new WorkerInternalNodeManager());
             }

@@ -10,7 +10,7 @@ import io.trino.spi.TrinoException;
 public enum WeftError implements ErrorCodeSupplier {
     /** No majority of the gateways answered. Nothing was changed, and the statement can be sent again. */
     CATALOG_UNAVAILABLE,
-    /** The gateways stopped answering during a commit. */
+    /** The gateways stopped answering during a commit, or the statement was interrupted then. */
     OUTCOME_UNKNOWN,
     /** A node failed too late for the statement to be restarted unseen. Nothing was changed, and it can be sent again. */
     NODE_FAILED;

@@ -7,6 +7,7 @@ import dev.weft.sql.connector.handle.ScanHandle;
 import dev.weft.sql.connector.handle.WeftColumn;
 import dev.weft.sql.connector.handle.WriteHandle;
 import dev.weft.sql.connector.scope.Names;
+import dev.weft.sql.connector.scope.Outcomes;
 import dev.weft.sql.connector.scope.Scope;
 import dev.weft.sql.connector.scope.Source;
 import dev.weft.sql.connector.write.Fragments;
@@ -50,9 +51,17 @@ public final class WeftMetadata extends DefiningMetadata {
     private static final WeftColumn ROW_ID =
             new WeftColumn(DataFileReader.ROW_ID.field(), DataFileReader.ROW_ID.field(), DataFileReader.ROW_ID.type());
 
+    private final Outcomes outcomes;
+
     public WeftMetadata(
-            Scope scope, Names names, TableDefinitions definitions, Manifests manifests, Committer committer) {
+            Scope scope,
+            Names names,
+            TableDefinitions definitions,
+            Manifests manifests,
+            Committer committer,
+            Outcomes outcomes) {
         super(scope, names, definitions, manifests, committer);
+        this.outcomes = outcomes;
     }
 
     @Override
@@ -100,16 +109,17 @@ public final class WeftMetadata extends DefiningMetadata {
             Collection<Slice> fragments,
             Collection<ComputedStatistics> statistics) {
         WriteHandle write = (WriteHandle) handle;
-        committer.create(
-                write.name(),
-                write.table(),
-                write.replace(),
-                write.lease(),
-                Fragments.decode(fragments),
-                claim(session, write.name())
-                        .andThen(change -> names.scanned(write.name())
-                                .ifPresent(
-                                        seen -> TableRules.requireUnwritten(change.snapshot(), write.name(), seen))));
+        committing(session)
+                .create(
+                        write.name(),
+                        write.table(),
+                        write.replace(),
+                        write.lease(),
+                        Fragments.decode(fragments),
+                        claim(session, write.name())
+                                .andThen(change -> names.scanned(write.name())
+                                        .ifPresent(seen ->
+                                                TableRules.requireUnwritten(change.snapshot(), write.name(), seen))));
         return Optional.empty();
     }
 
@@ -128,8 +138,14 @@ public final class WeftMetadata extends DefiningMetadata {
             Collection<Slice> fragments,
             Collection<ComputedStatistics> statistics) {
         WriteHandle write = (WriteHandle) handle;
-        committer.change(
-                write.name(), write.table(), Operation.INSERT, write.lease(), Fragments.decode(fragments), _ -> false);
+        committing(session)
+                .change(
+                        write.name(),
+                        write.table(),
+                        Operation.INSERT,
+                        write.lease(),
+                        Fragments.decode(fragments),
+                        _ -> false);
         return Optional.empty();
     }
 
@@ -167,13 +183,14 @@ public final class WeftMetadata extends DefiningMetadata {
             Collection<Slice> fragments,
             Collection<ComputedStatistics> statistics) {
         WriteHandle write = (WriteHandle) handle;
-        committer.change(
-                write.name(),
-                write.table(),
-                Operation.CHANGE,
-                write.lease(),
-                Fragments.decode(fragments),
-                write.scannedFiles());
+        committing(session)
+                .change(
+                        write.name(),
+                        write.table(),
+                        Operation.CHANGE,
+                        write.lease(),
+                        Fragments.decode(fragments),
+                        write.scannedFiles());
     }
 
     @Override
@@ -184,7 +201,7 @@ public final class WeftMetadata extends DefiningMetadata {
     @Override
     public OptionalLong executeDelete(ConnectorSession session, ConnectorTableHandle table) {
         Source.Stored stored = names.writable(table);
-        return OptionalLong.of(committer.truncate(stored.name(), stored.table()));
+        return OptionalLong.of(committing(session).truncate(stored.name(), stored.table()));
     }
 
     @Override
@@ -238,13 +255,19 @@ public final class WeftMetadata extends DefiningMetadata {
                 written.added(),
                 written.distinct(),
                 read.stream().map(ManifestEntry::ref).toList());
-        committer.change(write.name(), write.table(), Operation.OPTIMIZE, write.lease(), changes, write.scannedFiles());
+        committing(session)
+                .change(write.name(), write.table(), Operation.OPTIMIZE, write.lease(), changes, write.scannedFiles());
         return Map.of("files_read", (long) read.size(), "files_written", (long)
                 written.added().size());
     }
 
     private static long rows(List<ManifestEntry> files) {
         return files.stream().mapToLong(file -> file.tree().rows()).sum();
+    }
+
+    private Committer committing(ConnectorSession session) {
+        outcomes.beginCommit(session.getQueryId());
+        return committer;
     }
 
     private WriteHandle beginWrite(

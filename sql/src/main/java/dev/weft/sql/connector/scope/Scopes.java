@@ -18,9 +18,14 @@ public final class Scopes {
     private final Store store;
     private final Map<String, Scope> open = new ConcurrentHashMap<>();
     private final Map<String, Query> internalQueries = new ConcurrentHashMap<>();
+    private final Outcomes outcomes = new Outcomes();
 
     public Scopes(Store store) {
         this.store = store;
+    }
+
+    public Outcomes outcomes() {
+        return outcomes;
     }
 
     /** Does some work during which a secret token, used as a session's trace token, stands for an internal query. */

@@ -14,6 +14,7 @@ import dev.weft.sql.extension.statement.Command;
 import dev.weft.sql.table.Tables;
 import dev.weft.store.Store;
 import io.trino.dispatcher.DispatchManager;
+import io.trino.dispatcher.DispatchQuery;
 import io.trino.spi.QueryId;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ConnectorSession;
@@ -109,16 +110,23 @@ public final class Commands {
 
     /** If Trino restarts the query, the same call arrives again and joins the first. */
     CompletableFuture<List<List<Object>>> start(ConnectorSession session, Call call) {
+        DispatchQuery query = dispatcher.getQuery(new QueryId(session.getQueryId()));
         CompletableFuture<List<List<Object>>> result = new CompletableFuture<>();
         CompletableFuture<List<List<Object>>> earlier = running.putIfAbsent(call.id(), result);
         if (earlier != null) {
             return earlier;
         }
+        if (query.isDone()) {
+            // The first call may have come, and been forgotten.
+            running.remove(call.id());
+            result.completeExceptionally(new TrinoException(GENERIC_USER_ERROR, "The statement has ended"));
+            return result;
+        }
         Thread thread = Thread.ofPlatform()
                 .daemon()
                 .name("command-" + session.getQueryId())
                 .start(() -> run(session, call, result));
-        dispatcher.getQuery(new QueryId(session.getQueryId())).addStateChangeListener(state -> {
+        query.addStateChangeListener(state -> {
             if (state.isDone()) {
                 running.remove(call.id());
                 thread.interrupt();

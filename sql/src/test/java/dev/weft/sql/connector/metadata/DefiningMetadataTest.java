@@ -7,6 +7,7 @@ import com.google.common.reflect.Reflection;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.sql.access.ledger.Rights;
 import dev.weft.sql.connector.scope.Names;
+import dev.weft.sql.connector.scope.Outcomes;
 import dev.weft.sql.connector.scope.Scope;
 import dev.weft.sql.table.Committer;
 import dev.weft.sql.table.Relation;
@@ -43,7 +44,8 @@ final class DefiningMetadataTest {
         createAs("ann");
         scope = new Scope(store);
         scope.snapshot();
-        statement = new WeftMetadata(scope, new Names(scope, List.of(), null), null, manifests, committer);
+        statement =
+                new WeftMetadata(scope, new Names(scope, List.of(), null), null, manifests, committer, new Outcomes());
     }
 
     @AfterEach
