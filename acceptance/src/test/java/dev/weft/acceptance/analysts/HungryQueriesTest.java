@@ -71,7 +71,17 @@ final class HungryQueriesTest {
                 .hasMessageContaining("memory limit");
     }
 
-    /** No one allocation is large, so nothing but the guard stands between this and a full heap. */
+    /** The cast pads each of the 10,000 elements to 64 kB. */
+@ParameterizedTest
+@ValueSource(strings = {"0", "n"})
+void aCastThatRunsOutOfMemoryIsNotTakenForOneThatIsInvalid(String offset) {
+assertThatThrownBy(() -> sql.rows("""
+                SELECT TRY_CAST(transform(sequence(1, 10000), x -> CAST(CAST(x + %s AS varchar) AS char(65536))) AS array(varchar)) IS NULL
+                FROM TABLE(sequence(1, 1)) t(n)""".formatted(offset))).hasMessageContaining("memory limit");
+assertThat(sql.column("SELECT TRY_CAST(v AS integer) FROM (VALUES '1', 'x') t(v)")).containsExactly(1, null);
+}
+
+/** No one allocation is large, so nothing but the guard stands between this and a full heap. */
     @Test
     void aRowThatFillsTheHeapBitByBitIsStoppedAndTrainingGoesOn() {
         String columns = IntStream.range(0, 600)

@@ -1,5 +1,9 @@
 package dev.weft.sql.engine.heap;
 
+import static io.trino.operator.scalar.TryCastFunction.TRY_CAST_FUNCTION_NAME;
+import static io.trino.operator.scalar.json.JsonExistsFunction.JSON_EXISTS_FUNCTION_NAME;
+import static io.trino.operator.scalar.json.JsonQueryFunction.JSON_QUERY_FUNCTION_NAME;
+import static io.trino.operator.scalar.json.JsonValueFunction.JSON_VALUE_FUNCTION_NAME;
 import static java.lang.invoke.MethodType.methodType;
 
 import com.google.inject.Inject;
@@ -20,6 +24,7 @@ import java.lang.invoke.MethodHandles;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
@@ -30,9 +35,17 @@ public final class GuardedFunctions extends FunctionManager {
     /** The chance of a check is in proportion to the result's size, which needs no counter for each thread. */
     private static final int BYTES_PER_CHECK = 1 << 18;
 
+    /** These call other functions, and take any exception from them for a reason to return NULL or a default. */
+    private static final Set<String> FORGIVING = Set.of(
+            TRY_CAST_FUNCTION_NAME, JSON_VALUE_FUNCTION_NAME, JSON_QUERY_FUNCTION_NAME, JSON_EXISTS_FUNCTION_NAME);
+
+    private static final ThreadLocal<RuntimeException> LAST_REFUSAL = new ThreadLocal<>();
+
     private final Map<Class<?>, MethodHandle> checks = new HashMap<>();
     private final ParsedTexts texts = new ParsedTexts();
     private final MethodHandle refusal;
+    private final MethodHandle forgetRefusal;
+    private final MethodHandle repeatRefusal;
 
     @Inject
     GuardedFunctions(
@@ -50,14 +63,17 @@ public final class GuardedFunctions extends FunctionManager {
                             .bindTo(guard));
         }
         refusal = lookup.findStatic(GuardedFunctions.class, "refuse", methodType(Object.class, OutOfMemoryError.class));
+        forgetRefusal = lookup.findStatic(GuardedFunctions.class, "forgetRefusal", methodType(void.class));
+        repeatRefusal = lookup.findStatic(GuardedFunctions.class, "repeatRefusal", methodType(void.class));
     }
 
     @Override
     public ScalarFunctionImplementation getScalarFunctionImplementation(
             ResolvedFunction function, InvocationConvention convention) {
         ScalarFunctionImplementation plain = super.getScalarFunctionImplementation(function, convention);
+        MethodHandle call = guarded(texts.limited(function, plain.getMethodHandle()));
         return ScalarFunctionImplementation.builder()
-                .methodHandle(guarded(texts.limited(function, plain.getMethodHandle())))
+                .methodHandle(FORGIVING.contains(function.name().functionName()) ? unforgiving(call) : call)
                 .instanceFactory(plain.getInstanceFactory())
                 .lambdaInterfaces(plain.getLambdaInterfaces())
                 .build();
@@ -71,6 +87,26 @@ public final class GuardedFunctions extends FunctionManager {
         MethodHandle refusing = MethodHandles.catchException(
                 call, OutOfMemoryError.class, refusal.asType(methodType(result, OutOfMemoryError.class)));
         return MethodHandles.filterReturnValue(refusing, checks.get(result));
+    }
+
+    /** A want of memory must fail the query. It is no property of the value. */
+    private MethodHandle unforgiving(MethodHandle call) {
+        Class<?> result = call.type().returnType();
+        return MethodHandles.filterReturnValue(
+                MethodHandles.foldArguments(call, forgetRefusal),
+                result == void.class
+                        ? repeatRefusal
+                        : MethodHandles.foldArguments(MethodHandles.identity(result), repeatRefusal));
+    }
+
+    private static void forgetRefusal() {
+        LAST_REFUSAL.set(null);
+    }
+
+    private static void repeatRefusal() {
+        if (LAST_REFUSAL.get() != null) {
+            throw LAST_REFUSAL.get();
+        }
     }
 
     private static Slice checked(HeapGuard guard, Slice value) {
@@ -100,7 +136,8 @@ public final class GuardedFunctions extends FunctionManager {
 
     /** The planner would swallow a bare {@link TrinoException} from a constant, and evaluate it again at each pass. */
     private static RuntimeException fatal(TrinoException reason) {
-        return Appetite.CURRENT.isBound() ? reason : new RuntimeException(reason.getMessage(), reason);
+        LAST_REFUSAL.set(Appetite.CURRENT.isBound() ? reason : new RuntimeException(reason.getMessage(), reason));
+        return LAST_REFUSAL.get();
     }
 
     /** One call asked for more than is free. That harms nobody else, since it got none of it. */
