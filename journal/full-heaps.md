@@ -46,7 +46,8 @@ estimate of 300 bytes a token, and what is left of them is cleared when the next
 300 clients at once asked a gateway of 512 MB for 7 MB each, by a query that is light by its plan, and read none of it. The gateway stood still for over a minute, and `FullHeap` with it,
 since its own look at the collector needed memory; it now has a second watcher that needs none. A check on each arriving page was too late, with hundreds of reads under way.
 So a result needs one of a few slots for more than its first 256 kB, and the sender withholds pages until it has one. With that, 16 of the 300 got rows, the rest waited, and
-small queries went on. The price is one more round trip for each large result. One user may have three quarters of the slots, so it takes two who read slowly to hold up everyone's large results.
+small queries went on. The price is one more round trip for each large result. At first one user could have three quarters of the slots, so two who read slowly held up everyone's large results.
+Now the last quarter is for users who hold none, and it takes five.
 
 ## Not done
 

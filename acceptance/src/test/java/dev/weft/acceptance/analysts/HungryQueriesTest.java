@@ -71,17 +71,18 @@ final class HungryQueriesTest {
                 .hasMessageContaining("memory limit");
     }
 
-    /** The cast pads each of the 10,000 elements to 64 kB. */
-@ParameterizedTest
-@ValueSource(strings = {"0", "n"})
-void aCastThatRunsOutOfMemoryIsNotTakenForOneThatIsInvalid(String offset) {
-assertThatThrownBy(() -> sql.rows("""
-                SELECT TRY_CAST(transform(sequence(1, 10000), x -> CAST(CAST(x + %s AS varchar) AS char(65536))) AS array(varchar)) IS NULL
+    /** JSON takes six bytes for each of these 60 million characters. */
+    @ParameterizedTest
+    @ValueSource(strings = {"0", "n"})
+    void aCastThatRunsOutOfMemoryIsNotTakenForOneThatIsInvalid(String offset) {
+        assertThatThrownBy(() -> sql.rows("""
+                SELECT TRY_CAST(transform(sequence(1, 60), x -> rpad(CAST(x + %s AS varchar), 1000000, chr(1))) AS json) IS NULL
                 FROM TABLE(sequence(1, 1)) t(n)""".formatted(offset))).hasMessageContaining("memory limit");
-assertThat(sql.column("SELECT TRY_CAST(v AS integer) FROM (VALUES '1', 'x') t(v)")).containsExactly(1, null);
-}
+        assertThat(sql.column("SELECT TRY_CAST(v AS integer) FROM (VALUES '1', 'x') t(v)"))
+                .containsExactly(1, null);
+    }
 
-/** No one allocation is large, so nothing but the guard stands between this and a full heap. */
+    /** No one allocation is large, so nothing but the guard stands between this and a full heap. */
     @Test
     void aRowThatFillsTheHeapBitByBitIsStoppedAndTrainingGoesOn() {
         String columns = IntStream.range(0, 600)
@@ -118,19 +119,31 @@ assertThat(sql.column("SELECT TRY_CAST(v AS integer) FROM (VALUES '1', 'x') t(v)
     void largeResultsThatNobodyReadsTakeTurnsWhileSmallOnesGoAhead() throws SQLException {
         sql.execute("CREATE TABLE seeds AS SELECT CAST(n AS varchar) AS seed FROM UNNEST(sequence(1, 400)) t(n)");
         String large = "SELECT rpad(seed, 2500, 'x') FROM seeds";
-        try (Sql other = Sql.connect(cluster.jdbcUrl(0), "other")) {
+        List<Sql> others = IntStream.range(0, 4)
+                .mapToObj(user -> Sql.connect(cluster.jdbcUrl(0), "other" + user))
+                .toList();
+        try {
             List<Statement> unread = new ArrayList<>(leaveUnread(sql, 12));
             CompletableFuture<Integer> overOwnShare = waitingForRows("test", large);
-            assertThat(other.rows(large)).hasSize(400);
 
-            unread.addAll(leaveUnread(other, 4));
-            CompletableFuture<Integer> overAll = waitingForRows("third", large);
+            // Streamed in another way, but through the same slots.
+            others.getFirst().execute("SET SESSION retry_policy = 'NONE'");
+            unread.addAll(leaveUnread(others.getFirst(), 1));
+            CompletableFuture<Integer> secondOfTheLastQuarter = waitingForRows("other0", large);
+            for (Sql other : others.subList(1, 4)) {
+                assertThat(other.rows(large)).hasSize(400);
+                unread.addAll(leaveUnread(other, 1));
+            }
+            CompletableFuture<Integer> overAll = waitingForRows("last", large);
             assertThat(sql.column("SELECT seed FROM seeds")).hasSize(400);
 
             for (Statement statement : unread) {
                 statement.close();
             }
-            assertThat(List.of(overOwnShare.join(), overAll.join())).containsOnly(400);
+            assertThat(List.of(overOwnShare.join(), secondOfTheLastQuarter.join(), overAll.join()))
+                    .containsOnly(400);
+        } finally {
+            others.forEach(Sql::close);
         }
         // Each gives its slot back.
         IntStream.range(0, 20).forEach(_ -> assertThat(sql.rows(large)).hasSize(400));

@@ -28,6 +28,9 @@ import java.util.concurrent.ScheduledExecutorService;
  * needs an external store for large results.
  */
 public final class Exchanges implements DirectExchangeClientSupplier {
+    /** How Trino names the reader from which a client is served. */
+    private static final String OF_A_CLIENT = "query-results-exchange-";
+
     private final String self;
     private final DirectExchangeClientConfig config;
     private final Hosts hosts;
@@ -69,7 +72,8 @@ public final class Exchanges implements DirectExchangeClientSupplier {
         DirectExchangeBuffer buffer = outlivesRestarts
                 ? new ResultBuffer(scheduler, config.getMaxBufferSize().toBytes())
                 : new StreamingDirectExchangeBuffer(scheduler, config.getMaxBufferSize());
-        ResultSlots.Claim claim = slots.claim(outlivesRestarts ? Optional.of(owners.of(query)) : Optional.empty());
+        ResultSlots.Claim claim = slots.claim(
+                exchange.getId().startsWith(OF_A_CLIENT) ? Optional.of(owners.of(query)) : Optional.empty());
         var calls =
                 new PageCalls(hosts, heap, claim, config.getMaxResponseSize().toBytes() / 2);
         // Wire checks the pages, and each read acknowledges the one before.

@@ -31,14 +31,14 @@ public final class ResultSlots {
         slots = (int) Math.max(SLOTS_MIN, Runtime.getRuntime().maxMemory() / 3 / (3 * bufferBytes));
     }
 
-    /** @param user empty for the exchanges between tasks, which Trino counts, and which need no slot */
+    /** @param user empty for the readers that need no slot: tasks, whose pages Trino counts, and the system, which reads at once */
     Claim claim(Optional<String> user) {
         return new Claim(user);
     }
 
-    /** A quarter is left for others, however slowly one user reads. */
+    /** The last quarter is for users who hold none, so that a few who read slowly cannot shut the others out. */
     private boolean hasRoomFor(String user) {
-        return held.size() < slots && held.count(user) < slots * 3 / 4;
+        return held.contains(user) ? held.size() < slots * 3 / 4 : held.size() < slots;
     }
 
     /** One result's. Many reads use it at once. */
