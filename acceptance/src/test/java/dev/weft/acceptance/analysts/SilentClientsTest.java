@@ -21,7 +21,9 @@ final class SilentClientsTest {
     @Test
     void aStatementIsDroppedForItsClientsSilenceButNotForItsGatewaysOwn() throws SQLException {
         String limits = "-Dweft.trino.query.client.timeout=%ds -Dweft.trino.task.client.timeout=%1$ds";
-        try (LocalCluster cluster = LocalCluster.of(1).javaOptions(limits.formatted(LIMIT_SECONDS)).start();
+        try (LocalCluster cluster = LocalCluster.of(1)
+                        .javaOptions(limits.formatted(LIMIT_SECONDS))
+                        .start();
                 Sql sql = cluster.connect()) {
             ResultSet heldUp = begin(sql);
             cluster.node(0).pause();

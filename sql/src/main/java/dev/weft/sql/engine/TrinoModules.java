@@ -1,7 +1,5 @@
 package dev.weft.sql.engine;
 
-import dev.weft.sql.engine.web.LateFailures;
-import dev.weft.sql.engine.admission.Abandonment;
 import static io.airlift.jaxrs.JaxrsBinder.jaxrsBinder;
 
 import com.google.inject.Binder;
@@ -12,6 +10,7 @@ import com.google.inject.multibindings.OptionalBinder;
 import com.google.inject.util.Modules;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.sql.connector.scope.Scopes;
+import dev.weft.sql.engine.admission.Abandonment;
 import dev.weft.sql.engine.admission.Admission;
 import dev.weft.sql.engine.admission.CpuRation;
 import dev.weft.sql.engine.admission.LongStatements;
@@ -37,6 +36,7 @@ import dev.weft.sql.engine.plan.Optimizers;
 import dev.weft.sql.engine.plan.RepeatableProperty;
 import dev.weft.sql.engine.plan.StreamingPlanner;
 import dev.weft.sql.engine.task.TaskModule;
+import dev.weft.sql.engine.web.LateFailures;
 import dev.weft.sql.engine.web.Porch;
 import dev.weft.sql.engine.web.Probes;
 import dev.weft.sql.engine.web.WebResource;
@@ -104,7 +104,7 @@ final class TrinoModules {
             binder.install(new TaskModule(node.self().gateway()));
             binder.bind(CpuRation.class).toInstance(ration);
             binder.bind(Abandonment.OfTasks.class).in(Singleton.class);
-binder.bind(HeapGuard.class).in(Singleton.class);
+            binder.bind(HeapGuard.class).in(Singleton.class);
             binder.bind(SampleText.class).in(Singleton.class);
             binder.bind(FunctionManager.class).to(GuardedFunctions.class).in(Singleton.class);
             binder.bind(TaskExecutor.class).to(RationedExecutor.class).in(Singleton.class);
@@ -120,7 +120,7 @@ binder.bind(HeapGuard.class).in(Singleton.class);
                 binder.install(WebResource.serving(extensions));
                 jaxrsBinder(binder).bindInstance(new LateColumns(commands));
                 jaxrsBinder(binder).bindInstance(new LateFailures(scopes.outcomes()));
-jaxrsBinder(binder).bind(Porch.class);
+                jaxrsBinder(binder).bind(Porch.class);
             } else {
                 binder.bind(InternalNodeManager.class).toInstance(new WorkerInternalNodeManager());
             }
@@ -164,7 +164,7 @@ jaxrsBinder(binder).bind(Porch.class);
         binder.bind(SmallStatements.class).in(Singleton.class);
         binder.bind(Admission.class).in(Singleton.class);
         binder.bind(Abandonment.OfStatements.class).in(Singleton.class);
-binder.bind(Remains.class).in(Singleton.class);
+        binder.bind(Remains.class).in(Singleton.class);
         binder.bind(QueryPreparer.class).to(LongStatements.class).in(Singleton.class);
         jaxrsBinder(binder).bind(BodyLimit.class);
         binder.bind(YoungestYields.class).in(Singleton.class);

@@ -2,6 +2,7 @@ package dev.weft.sql.engine.admission;
 
 import com.google.inject.Inject;
 import com.google.inject.Provider;
+import dev.weft.sql.engine.reflect.PrivateField;
 import io.trino.execution.QueryManager;
 import io.trino.execution.QueryTracker;
 import io.trino.execution.SqlQueryExecution;
@@ -9,7 +10,6 @@ import io.trino.execution.SqlTask;
 import io.trino.execution.SqlTaskManager;
 import io.trino.execution.TaskStateMachine;
 import io.trino.spi.QueryId;
-import dev.weft.sql.engine.reflect.PrivateField;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 
@@ -19,7 +19,8 @@ public final class Remains {
     private static final PrivateField<?> ANALYSIS = PrivateField.of(SqlQueryExecution.class, "analysis");
     private static final PrivateField<AtomicReference<?>> PLAN = PrivateField.of(SqlQueryExecution.class, "queryPlan");
     private static final PrivateField<TaskStateMachine> TASK_STATE = PrivateField.of(SqlTask.class, "taskStateMachine");
-    private static final PrivateField<List<?>> LISTENERS = PrivateField.of(TaskStateMachine.class, "sourceTaskFailureListeners");
+    private static final PrivateField<List<?>> LISTENERS =
+            PrivateField.of(TaskStateMachine.class, "sourceTaskFailureListeners");
 
     private final Provider<QueryManager> queries;
     private final Provider<SqlTaskManager> tasks;

@@ -27,6 +27,8 @@ final class Silence<T> {
             next.put(each, new Quiet(time, before != null && before.since().equals(time) ? before.rounds() + 1 : 0));
         });
         known = next;
-        return next.keySet().stream().filter(each -> next.get(each).rounds() >= roundsMax).toList();
+        return next.keySet().stream()
+                .filter(each -> next.get(each).rounds() >= roundsMax)
+                .toList();
     }
 }

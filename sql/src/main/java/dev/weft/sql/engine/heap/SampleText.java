@@ -3,13 +3,13 @@ package dev.weft.sql.engine.heap;
 import com.google.inject.Inject;
 import com.google.inject.Provider;
 import dev.weft.cluster.base.Loop;
+import dev.weft.sql.engine.reflect.PrivateField;
 import io.trino.execution.SqlTask;
 import io.trino.execution.SqlTaskManager;
 import io.trino.tpch.TextPool;
 import jakarta.annotation.PostConstruct;
 import jakarta.annotation.PreDestroy;
 import java.lang.ref.Reference;
-import dev.weft.sql.engine.reflect.PrivateField;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Set;
@@ -65,7 +65,9 @@ public final class SampleText {
     private static void release() {
         Object holder = TextPool.getDefaultTextPool();
         synchronized (holder) {
-            PrivateField.<Reference<?>>of(holder.getClass(), "shared").get(holder).clear();
+            PrivateField.<Reference<?>>of(holder.getClass(), "shared")
+                    .get(holder)
+                    .clear();
         }
     }
 }

@@ -2,6 +2,7 @@ package dev.weft.sql.engine.plan;
 
 import com.google.common.primitives.Ints;
 import dev.weft.sql.engine.plan.StreamingFunctionOperator.Channels;
+import dev.weft.sql.engine.reflect.PrivateField;
 import dev.weft.sql.extension.function.StreamingProcessors;
 import io.trino.connector.CatalogHandle;
 import io.trino.operator.DriverContext;
@@ -12,7 +13,6 @@ import io.trino.operator.function.RegularTableFunctionPartition.PassThroughColum
 import io.trino.operator.function.TableFunctionOperator.TableFunctionOperatorFactory;
 import io.trino.spi.function.table.ConnectorTableFunctionHandle;
 import io.trino.sql.planner.plan.PlanNodeId;
-import dev.weft.sql.engine.reflect.PrivateField;
 import java.util.List;
 
 /**

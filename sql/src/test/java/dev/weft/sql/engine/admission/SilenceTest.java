@@ -13,8 +13,10 @@ final class SilenceTest {
 
     @Test
     void onlyRoundsWithoutAQuestionCountWhateverTheClockSays() {
-        assertThat(silence.round(Map.of("asked", LONG_AGO, "left", Instant.MAX))).isEmpty();
-        assertThat(silence.round(Map.of("asked", LONG_AGO, "left", Instant.MAX))).isEmpty();
+        assertThat(silence.round(Map.of("asked", LONG_AGO, "left", Instant.MAX)))
+                .isEmpty();
+        assertThat(silence.round(Map.of("asked", LONG_AGO, "left", Instant.MAX)))
+                .isEmpty();
         assertThat(silence.round(Map.of("asked", LONG_AGO.minusSeconds(1), "left", Instant.MAX)))
                 .containsExactly("left");
         assertThat(silence.round(Map.of("asked", LONG_AGO.minusSeconds(1)))).isEmpty();

@@ -1,7 +1,5 @@
 package dev.weft.sql.engine.task.placed;
 
-import static io.trino.spi.StandardErrorCode.ABANDONED_TASK;
-
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.SettableFuture;
 import dev.weft.sql.table.WeftError;
