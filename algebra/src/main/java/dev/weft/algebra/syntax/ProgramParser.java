@@ -20,7 +20,7 @@ import java.util.function.Function;
  */
 public final class ProgramParser {
     private static final int CHARACTERS_MAX = 1_000_000;
-    private static final SqlParser SQL = new SqlParser();
+    private static final SqlParser SQL = new SqlParser(Predictions::install);
 
     private final Cursor cursor;
 
