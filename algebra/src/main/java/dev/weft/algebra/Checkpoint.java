@@ -3,7 +3,7 @@ package dev.weft.algebra;
 import java.util.function.Supplier;
 
 /**
- * Lets a caller stop the planning of a program. The loops whose length a program decides {@link #pass} here, and the
+ * Lets a caller stop the binding or planning of a program. The loops whose length a program decides {@link #pass} here, and the
  * caller's check stops them by throwing. Without a caller's check nothing happens, so no plan ever depends on one.
  */
 public final class Checkpoint {
@@ -20,6 +20,10 @@ public final class Checkpoint {
     /** For handing the check on to other threads. */
     public static Runnable current() {
         return CHECK.orElse(NONE);
+    }
+
+    public static boolean isWatched() {
+        return CHECK.isBound();
     }
 
     public static void pass() {

@@ -12,4 +12,7 @@ public interface Program {
 
     /** {@code PREDICT} for a number of rows at a version, with dropout off. It is evaluated as iteration version + 1. */
     Optional<Step> scoring(long version, int rows);
+
+    /** Roughly what it holds on the heap. */
+    long heapBytes();
 }

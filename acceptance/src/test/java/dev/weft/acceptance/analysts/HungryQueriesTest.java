@@ -162,7 +162,7 @@ final class HungryQueriesTest {
                 w[i:1...] AS (SELECT r, c, m FROM p[i][10000])""");
 
         assertThatThrownBy(() -> sql.rows("EXPLAIN TRAIN MODEL chain FOR 10 ITERATIONS WITH (nodes = 100)"))
-                .hasMessageContaining("Planning the program reached the gateway's memory limit");
+                .hasMessageContaining("Planning the program reached a node's memory limit");
         sql.execute("DROP MODEL chain");
     }
 

@@ -1,5 +1,6 @@
 package dev.weft.algebra.bind;
 
+import dev.weft.algebra.Checkpoint;
 import dev.weft.algebra.ProgramException;
 import dev.weft.algebra.bind.Blocks.Contraction;
 import dev.weft.algebra.bind.Meaning.Block;
@@ -70,6 +71,7 @@ final class ExpressionBinder {
     }
 
     Meaning bind(Expression expression) {
+        Checkpoint.pass();
         int outer = depth;
         deepen(expression, 1);
         Meaning meaning = switch (expression) {

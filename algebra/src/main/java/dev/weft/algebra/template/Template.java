@@ -1,5 +1,6 @@
 package dev.weft.algebra.template;
 
+import dev.weft.algebra.Checkpoint;
 import dev.weft.algebra.syntax.Position;
 import java.util.List;
 import java.util.Optional;
@@ -43,6 +44,7 @@ public record Template(
 
     /** The variables of the member with these indices, if this defines it. */
     public Optional<int[]> match(List<Integer> indices) {
+        Checkpoint.pass();
         int[] values = new int[variables];
         for (int index = 0; index < patterns.size(); index++) {
             Pattern pattern = patterns.get(index);

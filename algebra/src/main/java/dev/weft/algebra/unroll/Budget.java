@@ -1,5 +1,6 @@
 package dev.weft.algebra.unroll;
 
+import dev.weft.algebra.Checkpoint;
 import dev.weft.algebra.syntax.Position;
 import dev.weft.algebra.template.Template;
 
@@ -8,15 +9,27 @@ final class Budget {
     private static final int UNITS_MAX = 750_000;
     private static final int CHARACTERS_PER_UNIT = 200;
 
+    /** Measured on a long chain of short definitions, and on one of long formulas. */
+    private static final int BYTES_PER_UNIT = 150;
+
+    private static final int BYTES_PER_CHARACTER = 10;
+
     private long spent;
+    private long characters;
+
+    long heapBytes() {
+        return spent * BYTES_PER_UNIT + characters * BYTES_PER_CHARACTER;
+    }
 
     /** A long definition has long formulas, or many references, in every one of its tables. */
     void spend(Position position, Template template) {
+        characters += template.characters();
         spend(position, template.characters() / CHARACTERS_PER_UNIT);
     }
 
     /** A unit is listing a table, visiting it, a pass of a union or an operator. */
     void spend(Position position, long units) {
+        Checkpoint.pass();
         spent += Math.max(0, units);
         if (spent > UNITS_MAX) {
             throw position.error(

@@ -1,5 +1,6 @@
 package dev.weft.algebra.unroll;
 
+import dev.weft.algebra.Checkpoint;
 import dev.weft.algebra.template.BlockQuery;
 import dev.weft.algebra.template.Source;
 import java.util.function.Consumer;
@@ -29,6 +30,7 @@ final class Passes {
     }
 
     private static void loop(BlockQuery query, int depth, int[] variables, Budget budget, Runnable pass) {
+        Checkpoint.pass();
         if (depth == query.loops().size()) {
             if (query.filters().stream().allMatch(filter -> filter.integer(variables) != 0)) {
                 pass.run();

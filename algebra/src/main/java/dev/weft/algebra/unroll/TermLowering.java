@@ -1,5 +1,6 @@
 package dev.weft.algebra.unroll;
 
+import dev.weft.algebra.Checkpoint;
 import dev.weft.algebra.Operator;
 import dev.weft.algebra.Scalar;
 import dev.weft.algebra.Shape;
@@ -53,6 +54,7 @@ record TermLowering(
     }
 
     private Formula formula(Term term, Elementwise work) {
+        Checkpoint.pass();
         return switch (term) {
             case Term.Numeric(var value) -> work.number(value.given(variables));
             case Term.Unary(var function, var operand) -> new Formula.Unary(function, formula(operand, work));

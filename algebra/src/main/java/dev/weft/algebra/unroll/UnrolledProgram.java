@@ -38,6 +38,7 @@ public final class UnrolledProgram implements Program {
     private final Signature signature;
     private final Families families;
     private final Timeline timeline;
+    private final long heapBytes;
     private final Map<Era, Lowering> training = new HashMap<>();
     private final Map<Long, Step> steps = new HashMap<>();
     private final Map<Step, Step> distinctSteps = new HashMap<>();
@@ -60,6 +61,12 @@ public final class UnrolledProgram implements Program {
                 clause(PREDICT).ifPresent(position -> requireScorable(era, position));
             }
         }
+        heapBytes = budget.heapBytes();
+    }
+
+    @Override
+    public long heapBytes() {
+        return heapBytes;
     }
 
     @Override

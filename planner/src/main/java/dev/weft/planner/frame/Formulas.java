@@ -1,5 +1,6 @@
 package dev.weft.planner.frame;
 
+import dev.weft.algebra.Checkpoint;
 import dev.weft.algebra.Operator;
 import dev.weft.algebra.Scalar;
 import dev.weft.algebra.Shape;
@@ -42,6 +43,7 @@ final class Formulas {
      * @param operands from the position of an operator that it reads to the formula that stands for it
      */
     Formula adopt(Operator.Apply owner, Formula part, IntFunction<Formula> operands) {
+        Checkpoint.pass();
         return switch (part) {
             case Formula.Constant _ -> part;
             case Formula.Input(int index) -> operands.apply(owner.inputs().get(index));

@@ -70,8 +70,10 @@ final class DefiningStatements {
     private final Store store;
     private final Feeds feeds;
     private final Access access;
+    private final PlanningLimits limits;
 
-    DefiningStatements(Catalog catalog, Store store, Feeds feeds, Access access) {
+    DefiningStatements(Catalog catalog, Store store, Feeds feeds, Access access, PlanningLimits limits) {
+        this.limits = limits;
         this.access = access;
         this.catalog = catalog;
         this.store = store;
@@ -98,9 +100,7 @@ final class DefiningStatements {
         try (OpenLease open = store.openLease("CREATE MODEL " + create.model())) {
             Model.Inputs inputs = Model.Inputs.write(encoding, store, open.lease());
             Model model = new Model(create.model(), UUID.randomUUID().toString(), Instant.now(), definition, inputs);
-            bind(model, create.program());
-            checkValidation(model);
-            ModelTables.checkNames(model);
+            limits.plan(source.user(), () -> check(model, create.program()));
             decide(
                     catalog,
                     snapshot -> isWanted(create, snapshot)
@@ -146,10 +146,17 @@ final class DefiningStatements {
         }
     }
 
+    private static Model check(Model model, Optional<Excerpt> written) {
+        bind(model, written);
+        checkValidation(model);
+        ModelTables.checkNames(model);
+        return model;
+    }
+
     /** Reports a mistake at its place in the statement, rather than in the program. */
     private static void bind(Model model, Optional<Excerpt> written) {
         try {
-            model.program();
+            model.requireRoomForProgram();
         } catch (ProgramException e) {
             Optional<Location> location = written.map(program -> program.locate(e.line(), e.column()));
             throw new TrinoException(GENERIC_USER_ERROR, location, e.problem(), e);

@@ -47,8 +47,8 @@ public final class ModelExtension implements Extension {
 
     public ModelExtension(ClusterNode cluster, Store store, Feeds feeds, Training training, Access access) {
         this.guard = new ModelGuard(access);
-        this.defining = new DefiningStatements(cluster.catalog(), store, feeds, access);
         PlanningLimits limits = new PlanningLimits();
+        this.defining = new DefiningStatements(cluster.catalog(), store, feeds, access, limits);
         this.training = new TrainingStatements(training, limits);
         this.schedules = new ScheduleStatements(cluster.catalog(), access);
         this.explanations = new Explanations(training, this.training, limits);

@@ -1,13 +1,7 @@
 package dev.weft.trainer.model;
 
-import com.google.common.base.Throwables;
-import com.google.common.cache.CacheBuilder;
-import com.google.common.cache.CacheLoader;
-import com.google.common.cache.LoadingCache;
-import com.google.common.util.concurrent.UncheckedExecutionException;
 import dev.weft.algebra.Program;
 import dev.weft.algebra.Signature;
-import dev.weft.algebra.language.Programs;
 import dev.weft.algebra.language.StandardNetwork;
 import dev.weft.cluster.base.Json;
 import dev.weft.store.FileRef;
@@ -25,12 +19,6 @@ import java.util.Map;
  * @param id differs between a model and a later one of the same name
  */
 public record Model(String name, String id, Instant createdAt, Definition definition, Inputs inputs) {
-    private record Text(String program, Signature signature) {}
-
-    private static final LoadingCache<Text, Program> BOUND = CacheBuilder.newBuilder()
-            .maximumSize(32)
-            .build(CacheLoader.from(text -> Programs.bind(text.program, text.signature)));
-
     /**
      * The fitted encoding, which can be too large for the catalog, and a summary of it.
      *
@@ -51,18 +39,22 @@ public record Model(String name, String id, Instant createdAt, Definition defini
 
     /** @throws dev.weft.algebra.ProgramException if the program is wrong */
     public Program program() {
+        return BoundPrograms.get(text());
+    }
+
+    /** Refuses a new model whose program would crowd the nodes' heaps for as long as it is in use. */
+    public void requireRoomForProgram() {
+        BoundPrograms.requireRoomFor(text());
+    }
+
+    private BoundPrograms.Text text() {
         Signature signature = new Signature(
                 options().batchSize(),
                 inputs.featureWidth(),
                 inputs.labelWidth(),
                 options().seed(),
                 Map.of(StandardNetwork.LEARNING_RATE, options().learningRate()));
-        try {
-            return BOUND.getUnchecked(new Text(definition.program(), signature));
-        } catch (UncheckedExecutionException e) {
-            Throwables.throwIfUnchecked(e.getCause());
-            throw e;
-        }
+        return new BoundPrograms.Text(definition.program(), signature);
     }
 
     public Encoding encoding(Store store) {

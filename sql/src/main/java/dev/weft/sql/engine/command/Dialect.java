@@ -1,6 +1,7 @@
 package dev.weft.sql.engine.command;
 
 import com.google.inject.Provider;
+import dev.weft.algebra.syntax.Predictions;
 import dev.weft.sql.engine.heap.HeapGuard;
 import io.trino.sql.parser.SqlParser;
 import io.trino.sql.tree.NodeLocation;
@@ -16,6 +17,7 @@ public final class Dialect extends SqlParser {
     private final Provider<HeapGuard> heap;
 
     public Dialect(Commands commands, Provider<HeapGuard> heap) {
+        super(Predictions::install);
         this.heap = heap;
         this.commands = commands;
     }

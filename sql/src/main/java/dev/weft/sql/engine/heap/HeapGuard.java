@@ -9,6 +9,7 @@ import static java.util.stream.Collectors.toMap;
 
 import com.google.inject.Inject;
 import com.google.inject.Provider;
+import dev.weft.cluster.base.Heap;
 import io.airlift.log.Logger;
 import io.trino.execution.SqlTaskManager;
 import io.trino.execution.TaskId;
@@ -36,7 +37,6 @@ import java.util.stream.Stream;
 public final class HeapGuard {
     private static final Logger LOG = Logger.get(HeapGuard.class);
 
-    private static final long LIVE_BYTES_MAX = Heap.BYTES * 78 / 100;
 
     /** Stopping a query that has less would not help. */
     private static final long NEGLIGIBLE_BYTES = Heap.BYTES / 50;
@@ -81,11 +81,6 @@ public final class HeapGuard {
         check(Appetite.CURRENT.isBound() ? Optional.of(Appetite.CURRENT.get()) : Optional.empty());
     }
 
-    /** For work that belongs to no task, and must stop by itself. */
-    public static boolean isHeapFull() {
-        return Heap.isCrowded() && Heap.liveBytes() > LIVE_BYTES_MAX;
-    }
-
     /** @param caller empty while a statement is being planned, or its pages fetched */
     private void check(Optional<Appetite> caller) {
         caller.ifPresent(Appetite::throwIfStopped);
@@ -106,7 +101,7 @@ public final class HeapGuard {
             return Optional.empty();
         }
         long live = Heap.liveBytes();
-        if (live <= LIVE_BYTES_MAX) {
+        if (live <= Heap.LIVE_BYTES_MAX) {
             return Optional.empty();
         }
         Suspect hungriest = hungriest().orElseThrow(HeapGuard::crowdedOut);

@@ -4,6 +4,7 @@ import static io.airlift.units.DataSize.succinctBytes;
 import static io.trino.spi.StandardErrorCode.EXCEEDED_FUNCTION_MEMORY_LIMIT;
 import static java.lang.invoke.MethodType.methodType;
 
+import dev.weft.cluster.base.Heap;
 import io.airlift.slice.Slice;
 import io.trino.metadata.ResolvedFunction;
 import io.trino.spi.TrinoException;

@@ -2,6 +2,7 @@ package dev.weft.sql.engine.heap;
 
 import com.google.inject.Inject;
 import com.google.inject.Provider;
+import dev.weft.cluster.base.Heap;
 import dev.weft.cluster.base.Loop;
 import dev.weft.sql.engine.reflect.PrivateField;
 import io.trino.execution.SqlTask;

@@ -1,4 +1,4 @@
-package dev.weft.sql.engine.heap;
+package dev.weft.cluster.base;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
@@ -6,8 +6,9 @@ import java.lang.management.MemoryPoolMXBean;
 import java.util.Optional;
 
 /** How full this JVM's heap really is. */
-final class Heap {
-    static final long BYTES = Runtime.getRuntime().maxMemory();
+public final class Heap {
+    public static final long BYTES = Runtime.getRuntime().maxMemory();
+    public static final long LIVE_BYTES_MAX = BYTES * 78 / 100;
 
     private static final long CROWDED_BYTES = BYTES * 88 / 100;
     private static final String FREE_PERCENT_MAX = "MaxHeapFreeRatio";
@@ -20,20 +21,25 @@ final class Heap {
     private Heap() {}
 
     /** Cheap, and counts garbage too. By then the collector is close to a full collection of its own. */
-    static boolean isCrowded() {
+    public static boolean isCrowded() {
         long used = usedBytes();
         return used > CROWDED_BYTES
                 && used - ELASTIC_EDEN.map(eden -> eden.getUsage().getUsed()).orElse(0L) > CROWDED_BYTES;
     }
 
+    /** Of live objects. Cheap unless it is crowded. */
+    public static boolean isFull() {
+        return isCrowded() && liveBytes() > LIVE_BYTES_MAX;
+    }
+
     /** Stops the world for a full collection. */
-    static long liveBytes() {
+    public static long liveBytes() {
         System.gc();
         return usedBytes();
     }
 
     /** Stops the world, and gives back all but twice the live data. To do that after every full collection would cost speed. */
-    static void shrink() {
+    public static void shrink() {
         var options = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
         String usual = options.getVMOption(FREE_PERCENT_MAX).getValue();
         options.setVMOption(FREE_PERCENT_MAX, "50");
