@@ -166,6 +166,36 @@ final class HungryQueriesTest {
         sql.execute("DROP MODEL chain");
     }
 
+    /** A few lines, that unroll to 600 MB of formulas. */
+    @Test
+    void bindingThatWouldFillTheGatewayIsStopped() {
+        assertThatThrownBy(() -> sql.execute("""
+                        CREATE MODEL fat AS SELECT CAST(n AS double) AS x FROM UNNEST(sequence(1, 10)) t(n)
+                        USING RECURSIVE
+                        h[i:1...][0] AS (SELECT r, c, m FROM features[i]),
+                        h[i:1...][l:1...180000] AS (SELECT r, c, m%s FROM h[i][l-1])""".formatted("+l".repeat(80))))
+                .hasMessageContaining("Planning the program reached a node's memory limit");
+    }
+
+    /** The gateway plans a typical iteration, so only the nodes meet the billion tasks of the first. */
+    @Test
+    void anIterationThatWouldFillTheNodesEndsOnlyItsJob() {
+        sql.execute("""
+                CREATE MODEL ambush AS SELECT CAST(n AS double) AS x FROM UNNEST(sequence(1, 10)) t(n)
+                USING RECURSIVE
+                w[0] AS (SELECT r, c, m FROM TABLE(random_blocks(4, 4))),
+                v[1] AS (SELECT r, c, m FROM TABLE(random_blocks(20000000, 1))),
+                p[1] AS (SELECT a.r, b.r AS c, sum(matmul(a.m, transpose(b.m))) AS m
+                    FROM v[1] a JOIN v[1] b ON a.c = b.c GROUP BY a.r, b.r),
+                s[1] AS (SELECT sum(total(m)) FROM p[1]),
+                w[1] AS (SELECT w.r, w.c, w.m + s.m FROM w[0] w, s[1] s),
+                w[i:2...] AS (SELECT r, c, tanh(m) FROM w[i-1])""");
+
+        assertThatThrownBy(() -> sql.rows("TRAIN MODEL ambush FOR 10 ITERATIONS WITH (nodes = 1)"))
+                .hasMessageContaining("Planning the program reached a node's memory limit");
+        sql.execute("DROP MODEL ambush");
+    }
+
     /** The model's 69 MB are more than a node caches, so each node computes for the other. */
     @Test
     void scoringABillionRowsWithAModelThatNoNodeHoldsKeepsToTheRation() {

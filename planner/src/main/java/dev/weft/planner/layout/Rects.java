@@ -1,5 +1,6 @@
 package dev.weft.planner.layout;
 
+import dev.weft.algebra.Checkpoint;
 import dev.weft.tensor.Rect;
 import dev.weft.tensor.Span;
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ public final class Rects {
         long length = (long) Math.ceilDiv(Math.ceilDiv(span.length(), count), PIECE_ALIGN) * PIECE_ALIGN;
         List<Span> pieces = new ArrayList<>();
         for (long from = span.from(); from < span.to(); from += length) {
+            Checkpoint.pass();
             pieces.add(new Span((int) from, (int) Math.min(span.to(), from + length)));
         }
         return pieces;

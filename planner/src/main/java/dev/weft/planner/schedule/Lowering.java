@@ -166,7 +166,10 @@ final class Lowering {
         }
         List<Rect> pieces = new ArrayList<>();
         for (Span row : rows) {
-            cols.forEach(col -> pieces.add(new Rect(row, col)));
+            for (Span col : cols) {
+                Checkpoint.pass();
+                pieces.add(new Rect(row, col));
+            }
         }
         return pieces;
     }

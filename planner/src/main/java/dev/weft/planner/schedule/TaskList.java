@@ -105,6 +105,7 @@ final class TaskList {
     void deliver(View box, List<Rect> pieces, int from, Collection<Tile> demands, boolean sparse) {
         List<Tile> takersOfBox = takers(box.rect(), from, demands);
         for (Rect piece : takersOfBox.isEmpty() ? List.<Rect>of() : pieces) {
+            Checkpoint.pass();
             List<Tile> takers = takers(piece, from, takersOfBox);
             List<Span> colCuts = Rects.cut(piece.cols(), takers, Rect::cols);
             for (Span rows : Rects.cut(piece.rows(), takers, Rect::rows)) {

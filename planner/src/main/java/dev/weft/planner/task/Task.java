@@ -1,5 +1,6 @@
 package dev.weft.planner.task;
 
+import dev.weft.algebra.Checkpoint;
 import dev.weft.planner.layout.Layout;
 import dev.weft.tensor.Span;
 import java.util.ArrayList;
@@ -62,6 +63,7 @@ public record Task(Work work, int node, Origin origin, Pace pace, List<View> rea
         long size = pace.rows(layout);
         List<Span> slices = new ArrayList<>();
         for (int from = rows.from(); from < rows.to(); from = slices.getLast().to()) {
+            Checkpoint.pass();
             slices.add(new Span(from, (int) Math.min(rows.to(), (from / size + 1) * size)));
         }
         return slices;

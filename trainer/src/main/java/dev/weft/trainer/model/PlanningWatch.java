@@ -66,10 +66,19 @@ public final class PlanningWatch {
      * @throws ClusterException if something else has filled the heap
      */
     public static <T> T patiently(Duration timeMax, Supplier<T> work) {
+        return attempt(ATTEMPTS, timeMax, work);
+    }
+
+    /** The same for a node's part in an epoch, which the job repeats if it fails. */
+    public static <T> T inRun(Supplier<T> work) {
+        return attempt(1, JOB_TIME_MAX, work);
+    }
+
+    private static <T> T attempt(int attempts, Duration timeMax, Supplier<T> work) {
         if (Checkpoint.isWatched()) {
             return work.get();
         }
-        for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
+        for (int attempt = 0; attempt < attempts; attempt++) {
             try {
                 return new PlanningWatch(timeMax, _ -> {}).watch(work);
             } catch (HeapFull full) {

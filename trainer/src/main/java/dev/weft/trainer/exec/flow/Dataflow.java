@@ -1,6 +1,7 @@
 package dev.weft.trainer.exec.flow;
 
 import com.google.common.base.Suppliers;
+import dev.weft.algebra.Checkpoint;
 import dev.weft.planner.frame.Frame;
 import dev.weft.planner.layout.Layout;
 import dev.weft.planner.schedule.Schedule;
@@ -147,6 +148,7 @@ public final class Dataflow {
     }
 
     private void add(Task task, Span rows, boolean firstSlice) {
+        Checkpoint.pass();
         List<Access> accesses = new ArrayList<>();
         for (View view : task.views()) {
             Rect rect = view.sliced() ? new Rect(rows, view.rect().cols()) : view.rect();

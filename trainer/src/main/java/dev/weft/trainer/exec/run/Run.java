@@ -22,6 +22,7 @@ import dev.weft.trainer.exec.flow.Slots;
 import dev.weft.trainer.exec.memory.Held;
 import dev.weft.trainer.exec.memory.Pins;
 import dev.weft.trainer.exec.memory.Pool;
+import dev.weft.trainer.model.PlanningWatch;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -121,7 +122,7 @@ public final class Run implements Engine.Running, AutoCloseable {
 
     /** Stays a frame ahead of the workers, as far as the layout is known. */
     private void plan() throws InterruptedException {
-        Course course = new Course(spec);
+        Course course = PlanningWatch.inRun(() -> new Course(spec));
         if (spec.fromVersion() >= 0) {
             load(course.scheduler());
         }
@@ -129,10 +130,10 @@ public final class Run implements Engine.Running, AutoCloseable {
         for (long number = 0; ; number++) {
             long iteration = course.iteration();
             agenda.awaitNeed(iteration, iteration > spec.lastFixedIteration());
-            Schedule schedule = dueAt(iteration).flatMap(course::adopt).orElseGet(course::next);
+            Schedule schedule = PlanningWatch.inRun(() -> dueAt(iteration).flatMap(course::adopt).orElseGet(course::next));
             if (flow == null || flow.schedule() != schedule) {
                 links.prepare(schedule);
-                flow = new Dataflow(schedule, course.layout());
+                flow = PlanningWatch.inRun(() -> new Dataflow(schedule, course.layout()));
             }
             agenda.begin(new Pass(number, iteration, flow, pool));
         }

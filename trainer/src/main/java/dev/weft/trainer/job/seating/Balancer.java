@@ -12,10 +12,13 @@ import dev.weft.planner.layout.Lineup;
 import dev.weft.planner.layout.Machine;
 import dev.weft.planner.layout.Thrift;
 import dev.weft.planner.layout.Tile;
+import dev.weft.trainer.model.ModelException;
+import dev.weft.trainer.model.PlanningWatch;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Decides when the nodes of an epoch should have other shares, and which. */
@@ -67,12 +70,21 @@ final class Balancer {
             return Optional.empty();
         }
         double iterations = Math.min(secondsLeft, Math.max(HORIZON_SECONDS, 3 * slowest)) / slowest;
-        return candidates(present, machines, costs).stream()
+        return watched(() -> candidates(present, machines, costs)).stream()
                 .filter(plan -> plan.estimate().busiestSeconds() * GAIN_MIN < slowest)
                 .filter(plan -> fits(present, plan, bytesFree, 1))
                 .map(plan -> proposal(present, present.with(plan, machines), bytesFree, slowest))
                 .filter(proposal -> total(proposal, iterations) < slowest * iterations)
                 .min(Comparator.comparingDouble(proposal -> total(proposal, iterations)));
+    }
+
+    /** The present shares will do if better ones cannot be planned. */
+    private static List<Plan> watched(Supplier<List<Plan>> planning) {
+        try {
+            return PlanningWatch.once(PlanningWatch.STATEMENT_TIME_MAX, _ -> {}, planning);
+        } catch (ModelException _) {
+            return List.of();
+        }
     }
 
     private List<Plan> candidates(Seating present, List<Machine> machines, List<Borders.Cost> costs) {

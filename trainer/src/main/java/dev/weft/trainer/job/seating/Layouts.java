@@ -21,6 +21,7 @@ import dev.weft.trainer.job.protocol.Capacity;
 import dev.weft.trainer.job.steering.Worker;
 import dev.weft.trainer.model.Model;
 import dev.weft.trainer.model.ModelException;
+import dev.weft.trainer.model.PlanningWatch;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -104,7 +105,10 @@ public final class Layouts {
                     "Training needs two machines, since every version is stored on two; this cluster has only one");
         }
         try {
-            Planner.requireFit(model.program(), geometryOf(model, nodes), machines(0), costs());
+            PlanningWatch.patiently(PlanningWatch.STATEMENT_TIME_MAX, () -> {
+                Planner.requireFit(model.program(), geometryOf(model, nodes), machines(0), costs());
+                return model;
+            });
         } catch (ModelTooLargeException e) {
             throw new ModelException(ModelException.Reason.TOO_LARGE, e.getMessage());
         }
@@ -185,7 +189,7 @@ public final class Layouts {
         Costs costs = costs();
         Plan plan;
         try {
-            plan = Planner.plan(model.program(), geometryOf(model, job.terms().nodes()), machines, costs);
+            plan = PlanningWatch.patiently(PlanningWatch.JOB_TIME_MAX, () -> Planner.plan(model.program(), geometryOf(model, job.terms().nodes()), machines, costs));
         } catch (ModelTooLargeException _) {
             return Optional.empty();
         }
