@@ -53,3 +53,18 @@ Now the last quarter is for users who hold none, and it takes five.
 
 - Some other function may build a large tree of small objects in one call. Then the node ends, as before.
 - A huge array outside a function, as in a projection's output, fails its query with the JVM's bare "Java heap space", and only after the usual retries.
+
+## Programs
+
+Two short texts could still end a gateway, and a third every node of a job. We found them by timing hostile programs in one JVM.
+
+- **A program of 365 characters took 624 MB** once bound: 180,000 tables, each with a formula of 80 terms. The limit on tables does not see that.
+  Binding is now watched as planning is, and the cache of programs weighs them, at 150 bytes for each unit of that limit and 10 for each character unrolled.
+- **The SQL parser never forgets.** ANTLR keeps each path that it has looked ahead along in a static cache. `SELECT ((m+m)+(m+m))...` of 404, 4,004, 20,004 and
+  48,004 characters, in turn, left 4, 49, 215 and 382 MB more behind, for good. 223 queries from the acceptance tests leave 3 MB. `Predictions` stops
+  remembering at a sixteenth of the heap or 64 MB, and starts afresh. The ordinary queries are as fast as before; the longest text took 20 s instead of 9.
+  A cache for each statement would have been simpler, but those queries take 1.1 s with a cold parser and 0.1 s with a warm one.
+- **An iteration that is not typical** is seen only by the nodes, and one with a billion tasks ended the node, and again after its restart. Nodes now watch their own planning.
+
+A full heap must not end a night's job when a query filled it. So a planning that is stopped counts as the culprit only if a quarter of the heap
+comes free with it, three times in a row.
