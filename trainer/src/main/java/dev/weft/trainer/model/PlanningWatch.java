@@ -5,6 +5,8 @@ import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Heap;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -35,6 +37,7 @@ public final class PlanningWatch {
     private final Duration timeMax;
     private final Consumer<Duration> alsoCheck;
     private final Thread owner = Thread.currentThread();
+    private final Lock looking = new ReentrantLock();
     private volatile long lastLook = System.nanoTime() - LOOK_EVERY_NANOS;
     private long spentNanos;
     /** Threads may lose each other's counts. */
@@ -112,15 +115,18 @@ public final class PlanningWatch {
     }
 
     /** A verdict stands, so that all threads of the planning stop. */
-    private synchronized void look() {
-        if (verdict != null) {
-            throw verdict;
-        }
+    private void look() {
+        looking.lock();
         try {
+            if (verdict != null) {
+                throw verdict;
+            }
             judge();
         } catch (RuntimeException e) {
             verdict = e;
             throw e;
+        } finally {
+            looking.unlock();
         }
     }
 
@@ -143,7 +149,9 @@ public final class PlanningWatch {
         lastLook = now;
     }
 
-    private synchronized void end() {
+    private void end() {
+        looking.lock();
         verdict = new CancellationException("The planning has ended");
+        looking.unlock();
     }
 }

@@ -14,8 +14,7 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 final class BoundProgramsTest {
-    private static final BoundPrograms.Text TEXT =
-            new BoundPrograms.Text("""
+    private static final BoundPrograms.Text TEXT = new BoundPrograms.Text("""
             w[0] AS (SELECT r, c, m FROM TABLE(random_blocks(4, 4))),
             w[i:1...] AS (SELECT r, c, tanh(m) AS m FROM w[i-1])""", new Signature(4, 1, 0, 7, Map.of()));
 

@@ -37,7 +37,6 @@ import java.util.stream.Stream;
 public final class HeapGuard {
     private static final Logger LOG = Logger.get(HeapGuard.class);
 
-
     /** Stopping a query that has less would not help. */
     private static final long NEGLIGIBLE_BYTES = Heap.BYTES / 50;
 

@@ -130,7 +130,8 @@ public final class Run implements Engine.Running, AutoCloseable {
         for (long number = 0; ; number++) {
             long iteration = course.iteration();
             agenda.awaitNeed(iteration, iteration > spec.lastFixedIteration());
-            Schedule schedule = PlanningWatch.inRun(() -> dueAt(iteration).flatMap(course::adopt).orElseGet(course::next));
+            Schedule schedule = PlanningWatch.inRun(
+                    () -> dueAt(iteration).flatMap(course::adopt).orElseGet(course::next));
             if (flow == null || flow.schedule() != schedule) {
                 links.prepare(schedule);
                 flow = PlanningWatch.inRun(() -> new Dataflow(schedule, course.layout()));

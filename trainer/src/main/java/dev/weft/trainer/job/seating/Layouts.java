@@ -189,7 +189,10 @@ public final class Layouts {
         Costs costs = costs();
         Plan plan;
         try {
-            plan = PlanningWatch.patiently(PlanningWatch.JOB_TIME_MAX, () -> Planner.plan(model.program(), geometryOf(model, job.terms().nodes()), machines, costs));
+            plan = PlanningWatch.patiently(
+                    PlanningWatch.JOB_TIME_MAX,
+                    () -> Planner.plan(
+                            model.program(), geometryOf(model, job.terms().nodes()), machines, costs));
         } catch (ModelTooLargeException _) {
             return Optional.empty();
         }

@@ -100,6 +100,10 @@ public final class Jdk {
         lock.lock();
     }
 
+    public static void lockInterruptibly(Lock lock) {
+        lock(lock);
+    }
+
     public static void unlock(Lock lock) {
         lock.unlock();
         scheduler().running().foreignLocks--;
