@@ -207,7 +207,7 @@ We broke the code under each test, to see whether it noticed.
 | A backup does not keep its files from being collected | `BackupTest` | **Passed.** `UpkeepTest` has a new case, which fails |
 
 Nothing tested that a restore brings back users and grants, or that a drain waits for a lost file. Both are tested now, and held.
-`BackupTest`'s check of "one moment" is weak: two snapshots taken in quick succession would mostly pass it. No test signs in with a restored password.
+`BackupTest`'s check of "one moment" is weak: two snapshots taken in quick succession would mostly pass it. No test then signed in with a restored password; `NodeOptionsTest` now does.
 
 We upgraded four nodes from 5096d4a to ad96468 by hand. A new node beside old ones refused to start, and named both protocols. With all nodes restarted,
 tables, weights, predictions and a schedule were unchanged, a job that had been running went on to the right bits, and so did a model from the old release's backup.

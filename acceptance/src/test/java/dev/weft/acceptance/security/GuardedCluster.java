@@ -35,11 +35,11 @@ final class GuardedCluster implements AutoCloseable {
     final String host = outerAddress();
     final Path dir;
     final Path secret;
+    final String adminPassword;
 
     private final PortRange ports = PortRange.claim(5);
     private final List<Process> nodes = new ArrayList<>();
     private Path certificate;
-    private String adminPassword;
 
     GuardedCluster() throws IOException {
         Path parent = Path.of(System.getenv().getOrDefault("WEFT_TEST_DIR", System.getProperty("java.io.tmpdir")));

@@ -1,10 +1,12 @@
 package dev.weft.acceptance.security;
 
+import static dev.weft.acceptance.security.GuardedCluster.passwordOf;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Secret;
+import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
 import dev.weft.sql.access.ClusterCertificate;
 import java.io.IOException;
@@ -14,8 +16,9 @@ import java.util.ArrayList;
 import java.util.List;
 import javax.net.ssl.SSLHandshakeException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
-/** A gateway and two workers beyond loopback, under the options that change who is let in and what is encrypted. */
+/** Small clusters beyond loopback, under the options that change who is let in and what is encrypted. */
 final class NodeOptionsTest {
     @Test
     void trustingClientsAsksThemNothingButStillRefusesStrangeNodes() throws Exception {
@@ -35,6 +38,33 @@ final class NodeOptionsTest {
                         Secret.read(cluster.secret),
                         false);
             }
+        }
+    }
+
+    @Test
+    void whatWasPreparedWithoutPasswordsIsRestoredBehindThem(@TempDir Path backup) throws Exception {
+        try (var open = LocalCluster.start(1);
+                Sql maker = Sql.connect(open.jdbcUrl(0), "maker")) {
+            maker.execute("CREATE TABLE t AS SELECT 42 AS n");
+            maker.execute("CREATE VIEW v AS TABLE t");
+            maker.execute("CREATE USER ann PASSWORD '%s'".formatted(passwordOf("ann")));
+            maker.execute("GRANT SELECT ON v TO ann");
+            open.weft("backup", backup.toString()).orThrow();
+        }
+        try (var cluster = new GuardedCluster()) {
+            cluster.launch(1, 1);
+            cluster.weft("admin", cluster.adminPassword, "restore", backup.toString())
+                    .orThrow();
+            Sql ann = cluster.connect(0, "ann", passwordOf("ann"), "");
+
+            assertThatThrownBy(
+                            () -> cluster.connect(0, "ann", "a-wrong-one", "").run("SELECT 1"))
+                    .hasMessageContaining("Authentication failed");
+            assertThatThrownBy(() -> ann.run("TABLE v"), "its owner is no user yet")
+                    .hasMessageContaining("Access Denied");
+            cluster.admin(0).execute("CREATE USER maker PASSWORD 'long enough'");
+            assertThat(ann.value("TABLE v")).isEqualTo(42);
+            assertThatThrownBy(() -> ann.run("TABLE t")).hasMessageContaining("Access Denied");
         }
     }
 
