@@ -1,6 +1,5 @@
 package dev.weft.cluster.catalog;
 
-import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Registration;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
@@ -40,27 +39,39 @@ public interface Catalog {
     Outcome commit(Transaction transaction);
 
     /**
-     * Commits what a rule makes of a fresh snapshot, and starts again after each conflict. The rule refuses by
-     * throwing, or does nothing by writing nothing.
+     * Commits what a rule makes of a fresh snapshot, at most once, and starts again after each conflict. The rule refuses
+     * by throwing, or does nothing by writing nothing.
      *
-     * @return the revision of the commit, or of the snapshot if there was nothing to write
-     * @throws CatalogUnavailable if the outcome is unknown; calling this again could then apply the rule twice
+     * @return the snapshot to which the rule was applied
+     * @throws CatalogUnavailable nothing was changed, unless it is a {@link CatalogUnavailable.DuringCommit}
+     * @throws TooManyConflicts nothing was changed
      */
-    default long update(Function<Snapshot, Transaction> rule) {
+    default Snapshot update(Function<Snapshot, Transaction> rule) {
         int attemptsMax = 200;
         for (int attempt = 1; attempt <= attemptsMax; attempt++) {
             Snapshot snapshot = snapshot();
             Transaction transaction = rule.apply(snapshot);
-            if (transaction.writesNothing()) {
-                return snapshot.revision();
-            }
-            if (commit(transaction) instanceof Outcome.Committed(long revision)) {
-                return revision;
+            if (transaction.writesNothing() || resolve(transaction).committed()) {
+                return snapshot;
             }
             // Rivals that retry in step would conflict again.
             LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(Math.min(attempt, 50) * 1_000_000L));
         }
-        throw new ClusterException("Too many others are changing the same object; nothing was changed, try again");
+        throw new TooManyConflicts();
+    }
+
+    /** Sends a transaction until its fate is known, for about half a minute, which covers a gateway's restart. */
+    private Outcome resolve(Transaction transaction) {
+        int sendsMax = 6;
+        for (int sends = 1; ; sends++) {
+            try {
+                return commit(transaction);
+            } catch (CatalogUnavailable e) {
+                if (sends == sendsMax || Thread.currentThread().isInterrupted()) {
+                    throw new CatalogUnavailable.DuringCommit(e);
+                }
+            }
+        }
     }
 
     /**

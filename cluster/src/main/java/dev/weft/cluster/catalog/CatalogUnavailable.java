@@ -14,8 +14,8 @@ public sealed class CatalogUnavailable extends ClusterException {
 
     /** For callers that must tell an outage during a commit from one before it. */
     public static final class DuringCommit extends CatalogUnavailable {
-        public DuringCommit(String message, Throwable cause) {
-            super(message, cause);
+        DuringCommit(CatalogUnavailable outage) {
+            super("The statement may or may not have taken effect: " + outage.getMessage(), outage);
         }
     }
 }

@@ -25,7 +25,6 @@ import dev.weft.sql.extension.statement.Command;
 import dev.weft.sql.extension.statement.StatementScope;
 import dev.weft.sql.table.Tables;
 import dev.weft.sql.table.WeftError;
-import dev.weft.trainer.job.ledger.Decisions;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ColumnMetadata;
@@ -158,7 +157,7 @@ public record AccessExtension(Catalog catalog, Access access) implements Extensi
 
     private void update(StatementScope scope, BiConsumer<Viewer, Transaction.Builder> rule) {
         try {
-            Decisions.decide(catalog, snapshot -> {
+            catalog.update(snapshot -> {
                 Transaction.Builder change = Transaction.on(snapshot);
                 rule.accept(access.viewer(scope.user(), snapshot), change);
                 return change.build();

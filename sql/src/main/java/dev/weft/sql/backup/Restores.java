@@ -12,7 +12,6 @@ import dev.weft.store.Manifest;
 import dev.weft.store.OpenLease;
 import dev.weft.store.Placement;
 import dev.weft.store.Store;
-import dev.weft.trainer.job.ledger.Decisions;
 import io.airlift.log.Logger;
 import java.io.IOException;
 import java.util.List;
@@ -76,9 +75,7 @@ final class Restores extends Transfers<OpenLease> {
         for (int index = 0; index < batches.size(); index++) {
             List<Put> batch = batches.get(index);
             boolean last = index == batches.size() - 1;
-            Decisions.decide(
-                    catalog,
-                    snapshot -> lease.guard(RestoreRules.install(snapshot, listing.origin(), batch, last))
+            catalog.update(snapshot -> lease.guard(RestoreRules.install(snapshot, listing.origin(), batch, last))
                             .build());
         }
         LOG.info("User '%s' has restored the backup of %s (%s)", user, listing.takenAt(), listing.summary());

@@ -1,6 +1,5 @@
 package dev.weft.sql.exchange;
 
-import static dev.weft.trainer.job.ledger.Decisions.decide;
 import static dev.weft.trainer.model.ModelException.invalid;
 
 import com.google.common.collect.Maps;
@@ -39,7 +38,7 @@ record Import(ClusterNode cluster, Store store, Feeds feeds) {
                     .map(encoding -> withEncoding(before, encoding, lease))
                     .orElse(before);
             Version version = write(model, head, file, lease);
-            decide(cluster.catalog(), snapshot -> {
+            cluster.catalog().update(snapshot -> {
                 cluster.membership().probeMajority(snapshot);
                 var change = Definitions.startFrom(snapshot, before, new Recipe(-1, model, source), version);
                 return lease.guardAndEnd(pin.guard(change)).build();

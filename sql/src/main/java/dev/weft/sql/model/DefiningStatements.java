@@ -1,6 +1,5 @@
 package dev.weft.sql.model;
 
-import static dev.weft.trainer.job.ledger.Decisions.decide;
 import static io.trino.spi.StandardErrorCode.GENERIC_USER_ERROR;
 import static io.trino.spi.type.BigintType.BIGINT;
 import static io.trino.spi.type.DoubleType.DOUBLE;
@@ -101,9 +100,7 @@ final class DefiningStatements {
             Model.Inputs inputs = Model.Inputs.write(encoding, store, open.lease());
             Model model = new Model(create.model(), UUID.randomUUID().toString(), Instant.now(), definition, inputs);
             limits.plan(source.user(), () -> check(model, create.program()));
-            decide(
-                    catalog,
-                    snapshot -> isWanted(create, snapshot)
+            catalog.update(snapshot -> isWanted(create, snapshot)
                             ? open.lease()
                                     .guardAndEnd(owned(Definitions.create(snapshot, model), model, before))
                                     .requireAbsent(Tables.schemaKey(model.name()))
@@ -182,7 +179,7 @@ final class DefiningStatements {
 
     List<List<Object>> alter(Statement.AlterModel alter, Context context) {
         ModelRef checked = ModelGuard.checked(alter.model(), context);
-        decide(catalog, snapshot -> {
+        catalog.update(snapshot -> {
             Model model = checked.get(snapshot);
             Model altered = model.withDefinition(model.definition().altered(alter.options()));
             bind(altered, Optional.empty());
@@ -197,7 +194,7 @@ final class DefiningStatements {
             return List.of();
         }
         ModelRef model = ModelGuard.checked(drop.model(), context);
-        decide(catalog, snapshot -> {
+        catalog.update(snapshot -> {
             if (drop.ifExists() && model.find(snapshot).isEmpty()) {
                 return Transaction.on(snapshot).build();
             }

@@ -1,6 +1,5 @@
 package dev.weft.sql.model;
 
-import static dev.weft.trainer.job.ledger.Decisions.decide;
 import static io.trino.spi.type.BigintType.BIGINT;
 import static io.trino.spi.type.TimestampWithTimeZoneType.TIMESTAMP_TZ_MILLIS;
 import static io.trino.spi.type.VarcharType.VARCHAR;
@@ -40,15 +39,13 @@ record ScheduleStatements(Catalog catalog, Access access) {
         }
         Order order = TrainingStatements.orderOf(set.train(), context);
         ModelRef model = ModelGuard.checked(set.train().model(), context);
-        decide(catalog, snapshot -> Schedule.set(snapshot, model.get(snapshot), set.timetable(), order));
+        catalog.update(snapshot -> Schedule.set(snapshot, model.get(snapshot), set.timetable(), order));
         return List.of();
     }
 
     List<List<Object>> drop(Statement.DropSchedule drop, Context context) {
         ModelRef model = ModelGuard.checked(drop.model(), context);
-        decide(
-                catalog,
-                snapshot -> Schedule.drop(Transaction.on(snapshot), model.get(snapshot))
+        catalog.update(snapshot -> Schedule.drop(Transaction.on(snapshot), model.get(snapshot))
                         .build());
         return List.of();
     }

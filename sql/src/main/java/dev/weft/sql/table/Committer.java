@@ -1,5 +1,6 @@
 package dev.weft.sql.table;
 
+import dev.weft.cluster.catalog.TooManyConflicts;
 import static io.trino.spi.StandardErrorCode.TRANSACTION_CONFLICT;
 import static java.util.stream.Collectors.toSet;
 
@@ -7,7 +8,6 @@ import com.google.common.util.concurrent.Striped;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.CatalogUnavailable;
-import dev.weft.cluster.catalog.Outcome;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.sql.table.Relation.Table;
 import dev.weft.sql.table.manifest.FileChanges;
@@ -32,7 +32,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
@@ -42,7 +41,7 @@ import java.util.function.Supplier;
 
 /** Turns a statement's changes into manifests and one record in the catalog. */
 public final class Committer {
-    /** How long to keep asking for the outcome of a commit, which covers an election or a gateway's restart. */
+    /** How long to wait for a majority, which covers an election or a gateway's restart. */
     private static final Duration PATIENCE = Duration.ofSeconds(30);
 
     private final Catalog catalog;
@@ -59,21 +58,11 @@ public final class Committer {
 
     /** Applies a rule exactly once, or fails saying whether it may have been applied. */
     public void apply(Consumer<Transaction.Builder> rule) {
-        Deadline deadline = Deadline.after(PATIENCE);
-        for (int attempt = 1; ; attempt++) {
-            Transaction.Builder change = Transaction.on(patiently(catalog::snapshot, deadline));
+        patiently(() -> catalog.update(snapshot -> {
+            Transaction.Builder change = Transaction.on(snapshot);
             rule.accept(change);
-            if (decide(change.build()).committed()) {
-                return;
-            }
-            if (deadline.passed() && attempt > 10) {
-                throw new TrinoException(
-                        TRANSACTION_CONFLICT,
-                        "Too many others are changing the same table; nothing was changed, try again");
-            }
-            // Rivals that retry in step would conflict again.
-            LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(Math.min(attempt, 20) * 1_000_000L));
-        }
+            return change.build();
+        }));
     }
 
     /**
@@ -124,7 +113,7 @@ public final class Committer {
         Map<Subtree, Optional<Subtree>> rewritten = new HashMap<>();
         Lock turn = turns.get(seen.id());
         turn.lock();
-        try (PinnedSnapshot pin = patiently(store::pin, Deadline.after(PATIENCE))) {
+        try (PinnedSnapshot pin = patiently(store::pin)) {
             Optional<TreeWriter.Merger> merger = writer.mergeCrowdedTier(
                     TableRules.stillThere(pin.snapshot(), name, seen).current().roots());
             apply(change -> {
@@ -239,38 +228,22 @@ public final class Committer {
         return sorted.isEmpty() ? List.of() : List.of(writer.build(sorted, changes.distinct()));
     }
 
-    /** Waits for a majority of the gateways, in a call that commits nothing of the statement. */
-    private static <T> T patiently(Supplier<T> call, Deadline deadline) {
+    /** The statement's work is done by now, so it waits longer than others for a majority of the gateways. */
+    private static <T> T patiently(Supplier<T> call) {
+        Deadline deadline = Deadline.after(PATIENCE);
         while (true) {
             try {
                 return call.get();
+            } catch (TooManyConflicts e) {
+                throw new TrinoException(TRANSACTION_CONFLICT, e.getMessage(), e);
+            } catch (CatalogUnavailable.DuringCommit e) {
+                throw WeftError.ofCommand(e);
             } catch (CatalogUnavailable e) {
                 if (deadline.passed()) {
                     throw WeftError.CATALOG_UNAVAILABLE.because("Nothing was changed: " + e.getMessage(), e);
                 }
-                pause();
+                LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
             }
         }
-    }
-
-    /** Sends the very same transaction until it is decided. The catalog applies it once however often it arrives. */
-    private Outcome decide(Transaction transaction) {
-        Deadline deadline = Deadline.after(PATIENCE);
-        while (true) {
-            try {
-                return catalog.commit(transaction);
-            } catch (CatalogUnavailable e) {
-                if (deadline.passed()) {
-                    throw WeftError.OUTCOME_UNKNOWN.because(
-                            "The change may or may not have been made, so look before repeating it: " + e.getMessage(),
-                            e);
-                }
-                pause();
-            }
-        }
-    }
-
-    private static void pause() {
-        LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
     }
 }

@@ -22,7 +22,7 @@ public enum WeftError implements ErrorCodeSupplier {
         return new ErrorCode(FIRST_CODE + ordinal(), name(), ErrorType.EXTERNAL);
     }
 
-    /** For a statement of our own that makes its one commit through {@code Decisions}. */
+    /** For a statement that makes its one commit through {@code Catalog.update}. */
     public static TrinoException ofCommand(CatalogUnavailable outage) {
         return outage instanceof CatalogUnavailable.DuringCommit
                 ? OUTCOME_UNKNOWN.withoutRestart(outage.getMessage() + "; look before repeating it", outage)

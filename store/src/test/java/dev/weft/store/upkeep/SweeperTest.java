@@ -76,8 +76,8 @@ final class SweeperTest {
     }
 
     private long advance() {
-        return cluster.catalog()
-                .update(snapshot -> Transaction.on(snapshot).put("tick", "").build());
+        Transaction tick = Transaction.on(cluster.catalog().snapshot()).put("tick", "").build();
+        return cluster.catalog().commit(tick).revision();
     }
 
     /** An order that lists no file as alive. */

@@ -1,6 +1,5 @@
 package dev.weft.trainer.job;
 
-import static dev.weft.trainer.job.ledger.Decisions.decide;
 
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
@@ -119,9 +118,7 @@ public final class Training implements AutoCloseable {
             Jobs.requireIdle(Transaction.on(pin.snapshot()), model);
             layouts.checkTrainable(model, order.nodes());
             Source source = feeds.freeze(model.definition().source(), pin.snapshot());
-            Snapshot decidedAt = decide(
-                    cluster.catalog(),
-                    snapshot -> alreadyOrdered(snapshot, model, order).isPresent()
+            Snapshot decidedAt = cluster.catalog().update(snapshot -> alreadyOrdered(snapshot, model, order).isPresent()
                             ? Transaction.on(snapshot).build()
                             : rider.apply(pin.guard(Jobs.submit(snapshot, Jobs.draft(snapshot, model, order, source))))
                                     .build());
@@ -146,7 +143,7 @@ public final class Training implements AutoCloseable {
     public Optional<Job> stop(ModelRef model) {
         Snapshot snapshot = cluster.catalog().snapshot();
         Optional<Job> job = Jobs.activeOn(snapshot, model.get(snapshot));
-        job.ifPresent(active -> decide(cluster.catalog(), fresh -> Jobs.askToStop(fresh, active.id())));
+        job.ifPresent(active -> cluster.catalog().update(fresh -> Jobs.askToStop(fresh, active.id())));
         return job;
     }
 

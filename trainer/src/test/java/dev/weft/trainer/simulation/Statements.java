@@ -8,7 +8,6 @@ import dev.weft.store.Placement;
 import dev.weft.trainer.feed.SourceQuery;
 import dev.weft.trainer.feed.encoding.Encoding;
 import dev.weft.trainer.job.Training;
-import dev.weft.trainer.job.ledger.Decisions;
 import dev.weft.trainer.job.ledger.Definitions;
 import dev.weft.trainer.job.ledger.Order;
 import dev.weft.trainer.model.Definition;
@@ -37,9 +36,7 @@ record Statements(World world, Boot gateway) {
             FileRef file = gateway.store
                     .write(open.lease(), Placement.table(), ToyFeeds.encode(value))
                     .ref();
-            Decisions.decide(
-                    gateway.catalog(),
-                    snapshot -> open.lease()
+            gateway.catalog().update(snapshot -> open.lease()
                             .guardAndEnd(Transaction.on(snapshot))
                             .put(ToyFeeds.TABLE, value, List.of(file.toString()))
                             .build());
@@ -58,18 +55,14 @@ record Statements(World world, Boot gateway) {
                     Jdk.now(),
                     Definition.of(options, QUERY, Optional.empty()),
                     new Model.Inputs(file, features, classes, 1, 0));
-            Decisions.decide(
-                    gateway.catalog(),
-                    snapshot -> open.lease()
+            gateway.catalog().update(snapshot -> open.lease()
                             .guardAndEnd(Definitions.create(snapshot, model))
                             .build());
         }
     }
 
     void drop() {
-        Decisions.decide(
-                gateway.catalog(),
-                snapshot ->
+        gateway.catalog().update(snapshot ->
                         Definitions.drop(snapshot, Models.get(snapshot, MODEL)).build());
     }
 
