@@ -76,7 +76,7 @@ final class Restores extends Transfers<OpenLease> {
             List<Put> batch = batches.get(index);
             boolean last = index == batches.size() - 1;
             catalog.update(snapshot -> lease.guard(RestoreRules.install(snapshot, listing.origin(), batch, last))
-                            .build());
+                    .build());
         }
         LOG.info("User '%s' has restored the backup of %s (%s)", user, listing.takenAt(), listing.summary());
         return listing.summary();

@@ -101,11 +101,11 @@ final class DefiningStatements {
             Model model = new Model(create.model(), UUID.randomUUID().toString(), Instant.now(), definition, inputs);
             limits.plan(source.user(), () -> check(model, create.program()));
             catalog.update(snapshot -> isWanted(create, snapshot)
-                            ? open.lease()
-                                    .guardAndEnd(owned(Definitions.create(snapshot, model), model, before))
-                                    .requireAbsent(Tables.schemaKey(model.name()))
-                                    .build()
-                            : Transaction.on(snapshot).build());
+                    ? open.lease()
+                            .guardAndEnd(owned(Definitions.create(snapshot, model), model, before))
+                            .requireAbsent(Tables.schemaKey(model.name()))
+                            .build()
+                    : Transaction.on(snapshot).build());
         }
         return List.of();
     }

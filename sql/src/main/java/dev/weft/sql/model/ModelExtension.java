@@ -6,11 +6,11 @@ import dev.weft.sql.access.Access;
 import dev.weft.sql.extension.Extension;
 import dev.weft.sql.extension.statement.Command;
 import dev.weft.sql.extension.table.TableProvider;
+import dev.weft.sql.feed.UserErrors;
 import dev.weft.sql.model.syntax.Parser;
 import dev.weft.sql.model.syntax.Statement;
 import dev.weft.sql.model.tables.JobTables;
 import dev.weft.sql.model.tables.ModelTables;
-import dev.weft.sql.model.tables.Refusals;
 import dev.weft.sql.table.WeftError;
 import dev.weft.store.Store;
 import dev.weft.trainer.feed.Feeds;
@@ -33,7 +33,7 @@ public final class ModelExtension implements Extension {
             } catch (CatalogUnavailable e) {
                 throw WeftError.ofCommand(e);
             } catch (RuntimeException e) {
-                throw Refusals.forClient(e);
+                throw UserErrors.forClient(e);
             }
         }
     }

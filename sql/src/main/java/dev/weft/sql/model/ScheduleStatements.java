@@ -45,8 +45,8 @@ record ScheduleStatements(Catalog catalog, Access access) {
 
     List<List<Object>> drop(Statement.DropSchedule drop, Context context) {
         ModelRef model = ModelGuard.checked(drop.model(), context);
-        catalog.update(snapshot -> Schedule.drop(Transaction.on(snapshot), model.get(snapshot))
-                        .build());
+        catalog.update(snapshot ->
+                Schedule.drop(Transaction.on(snapshot), model.get(snapshot)).build());
         return List.of();
     }
 

@@ -1,6 +1,5 @@
 package dev.weft.sql.table;
 
-import dev.weft.cluster.catalog.TooManyConflicts;
 import static io.trino.spi.StandardErrorCode.TRANSACTION_CONFLICT;
 import static java.util.stream.Collectors.toSet;
 
@@ -8,6 +7,7 @@ import com.google.common.util.concurrent.Striped;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.CatalogUnavailable;
+import dev.weft.cluster.catalog.TooManyConflicts;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.sql.table.Relation.Table;
 import dev.weft.sql.table.manifest.FileChanges;

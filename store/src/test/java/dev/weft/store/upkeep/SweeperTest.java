@@ -76,7 +76,8 @@ final class SweeperTest {
     }
 
     private long advance() {
-        Transaction tick = Transaction.on(cluster.catalog().snapshot()).put("tick", "").build();
+        Transaction tick =
+                Transaction.on(cluster.catalog().snapshot()).put("tick", "").build();
         return cluster.catalog().commit(tick).revision();
     }
 

@@ -1,6 +1,5 @@
 package dev.weft.trainer.job;
 
-
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Registration;
@@ -118,7 +117,8 @@ public final class Training implements AutoCloseable {
             Jobs.requireIdle(Transaction.on(pin.snapshot()), model);
             layouts.checkTrainable(model, order.nodes());
             Source source = feeds.freeze(model.definition().source(), pin.snapshot());
-            Snapshot decidedAt = cluster.catalog().update(snapshot -> alreadyOrdered(snapshot, model, order).isPresent()
+            Snapshot decidedAt = cluster.catalog()
+                    .update(snapshot -> alreadyOrdered(snapshot, model, order).isPresent()
                             ? Transaction.on(snapshot).build()
                             : rider.apply(pin.guard(Jobs.submit(snapshot, Jobs.draft(snapshot, model, order, source))))
                                     .build());

@@ -36,7 +36,8 @@ record Statements(World world, Boot gateway) {
             FileRef file = gateway.store
                     .write(open.lease(), Placement.table(), ToyFeeds.encode(value))
                     .ref();
-            gateway.catalog().update(snapshot -> open.lease()
+            gateway.catalog()
+                    .update(snapshot -> open.lease()
                             .guardAndEnd(Transaction.on(snapshot))
                             .put(ToyFeeds.TABLE, value, List.of(file.toString()))
                             .build());
@@ -55,14 +56,16 @@ record Statements(World world, Boot gateway) {
                     Jdk.now(),
                     Definition.of(options, QUERY, Optional.empty()),
                     new Model.Inputs(file, features, classes, 1, 0));
-            gateway.catalog().update(snapshot -> open.lease()
+            gateway.catalog()
+                    .update(snapshot -> open.lease()
                             .guardAndEnd(Definitions.create(snapshot, model))
                             .build());
         }
     }
 
     void drop() {
-        gateway.catalog().update(snapshot ->
+        gateway.catalog()
+                .update(snapshot ->
                         Definitions.drop(snapshot, Models.get(snapshot, MODEL)).build());
     }
 

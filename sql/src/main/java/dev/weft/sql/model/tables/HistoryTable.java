@@ -7,6 +7,7 @@ import dev.weft.cluster.base.Json;
 import dev.weft.cluster.membership.Member;
 import dev.weft.sql.extension.statement.Part;
 import dev.weft.sql.extension.table.ProvidedTable;
+import dev.weft.sql.feed.UserErrors;
 import dev.weft.sql.model.tables.RowSource.Row;
 import dev.weft.store.Store;
 import dev.weft.trainer.model.ModelException;
@@ -62,7 +63,7 @@ final class HistoryTable {
         try {
             return segment.read(store);
         } catch (ModelException e) {
-            throw Refusals.forClient(e);
+            throw UserErrors.forClient(e);
         }
     }
 

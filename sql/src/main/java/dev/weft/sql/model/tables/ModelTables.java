@@ -14,6 +14,7 @@ import dev.weft.sql.extension.function.TableFunction;
 import dev.weft.sql.extension.statement.StatementScope;
 import dev.weft.sql.extension.table.ProvidedTable;
 import dev.weft.sql.extension.table.TableProvider;
+import dev.weft.sql.feed.UserErrors;
 import dev.weft.store.Store;
 import dev.weft.trainer.model.Model;
 import dev.weft.trainer.model.ModelException;
@@ -139,7 +140,7 @@ public final class ModelTables implements TableProvider {
                     ? Optional.of(Versions.get(snapshot, model, asOf))
                     : Versions.latest(snapshot, model);
         } catch (ModelException e) {
-            throw Refusals.forClient(e);
+            throw UserErrors.forClient(e);
         }
         version.ifPresent(found -> scope.noteRead(Versions.key(model, found.number())));
         long number = version.map(Version::number).orElse(-1L);
