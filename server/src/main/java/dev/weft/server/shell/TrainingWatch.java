@@ -1,5 +1,7 @@
 package dev.weft.server.shell;
 
+import static java.util.Objects.requireNonNullElse;
+
 import static dev.weft.server.cli.Quoting.literal;
 
 import dev.weft.server.cli.CommandException;
@@ -77,7 +79,7 @@ public final class TrainingWatch implements AutoCloseable {
             return "stalled: " + job.getString("stalled_because");
         }
         if (job.getObject("loss") == null) {
-            return String.valueOf(job.getString("activity"));
+            return requireNonNullElse(job.getString("activity"), job.getString("state"));
         }
         var parts = new StringJoiner(", ");
         parts.add("iteration " + job.getLong("iteration"));
