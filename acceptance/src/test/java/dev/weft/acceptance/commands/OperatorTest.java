@@ -25,7 +25,7 @@ final class OperatorTest {
     private Path dir;
 
     @Test
-    void aClusterStopsStartsGrowsAndShrinks() {
+    void aClusterStopsStartsGrowsAndShrinks() throws IOException {
         try (var cluster = LocalCluster.of(2).gateways(1).start()) {
             String folder = cluster.dir().toString();
             Object checksum;
@@ -41,13 +41,20 @@ final class OperatorTest {
             assertThat(cluster.weft("status").out()).contains("3 of 3 nodes are up", "gateway, leader");
 
             long gateway = cluster.node(0).pid();
+            Path temporary = cluster.node(2).dir().resolve("jvm-temp");
+            assertThat(Path.of("/proc/" + cluster.node(2).pid() + "/maps"))
+                    .content()
+                    .as("the native libraries")
+                    .contains(temporary.toString());
             cluster.node(2).kill();
+            Path litter = Files.createFile(temporary.resolve("litter"));
             Await.until(
                     "status shows the death", () -> cluster.weft("status").out().contains("DOWN"));
             assertThat(cluster.weft("status").exitCode()).isOne();
             assertThat(Distribution.weft("local", "start", "--dir", folder).out())
                     .startsWith("Started 1 of 3 nodes");
             assertThat(cluster.node(0).pid()).isEqualTo(gateway);
+            assertThat(litter).doesNotExist();
 
             assertThat(cluster.weft("drain", "node-1").orThrow().out()).contains("has left the cluster");
             cluster.node(1).wipe();
