@@ -81,12 +81,13 @@ public final class LocalNodes {
         }
     }
 
-    /** Returns when every running gateway reads the catalog and can send work to all of these nodes. */
+    /** Returns when every running gateway reads the catalog and can send work to all of these nodes, unless drained. */
     public void awaitServing(List<Integer> nodes) throws IOException, InterruptedException {
         Instant deadline = Instant.now().plus(START_LIMIT);
         Set<Integer> gateways = new HashSet<>(all().subList(0, settings.gateways()));
         gateways.removeIf(
                 index -> !nodes.contains(index) && process(index).running().isEmpty());
+        List<Integer> awaited = new ArrayList<>(nodes);
         while (!gateways.isEmpty()) {
             checkStillRunning(nodes);
             if (Instant.now().isAfter(deadline)) {
@@ -96,9 +97,15 @@ public final class LocalNodes {
             Thread.sleep(POLL_INTERVAL);
             // In parallel, because each gateway's first query takes seconds.
             gateways.parallelStream()
-                    .filter(index -> serves(index, nodes))
+                    .filter(index -> serves(index, awaited))
                     .toList()
                     .forEach(gateways::remove);
+            if (!gateways.isEmpty()) {
+                for (int index : drained(awaited, gateways.iterator().next())) {
+                    System.err.println("weft: " + process(index).name() + " was drained; it joins again if it is restarted");
+                    awaited.remove((Integer) index);
+                }
+            }
         }
     }
 
@@ -157,20 +164,45 @@ public final class LocalNodes {
     }
 
     private boolean serves(int gateway, List<Integer> nodes) {
+        String active = "SELECT url_extract_port(http_uri) FROM system.runtime.nodes WHERE state = 'active'";
+        return nodesAt(gateway, active).filter(found -> found.containsAll(nodes)).isPresent()
+                && ask(gateway, "SHOW SCHEMAS").isPresent();
+    }
+
+    /** A node that has been drained goes on running, but will never be given work. */
+    private List<Integer> drained(List<Integer> nodes, int gateway) throws IOException {
+        List<Integer> served = new ArrayList<>();
+        for (int index : nodes) {
+            if (process(index).hasServed()) {
+                served.add(index);
+            }
+        }
+        if (!served.isEmpty()) {
+            String members = "SELECT split_part(address, ':', 2) FROM weft.system.nodes";
+            nodesAt(gateway, members).ifPresentOrElse(served::removeAll, served::clear);
+        }
+        return served;
+    }
+
+    private Optional<List<Integer>> nodesAt(int gateway, String portsQuery) {
+        return ask(gateway, portsQuery).map(ports -> ports.stream()
+                .map(port -> (Integer.parseInt(port) - settings.port()) % LocalSettings.NODES_MAX)
+                .toList());
+    }
+
+    /** The first column. Empty if the gateway cannot answer yet. */
+    private Optional<List<String>> ask(int gateway, String query) {
         try (Connection connection = gateway(gateway).connect();
                 Statement statement = connection.createStatement()) {
             connection.setNetworkTimeout(Runnable::run, PROBE_LIMIT_SECONDS * 1000);
             statement.setQueryTimeout(PROBE_LIMIT_SECONDS);
-            Set<Integer> active = new HashSet<>();
-            ResultSet rows = statement.executeQuery(
-                    "SELECT url_extract_port(http_uri) FROM system.runtime.nodes WHERE state = 'active'");
-            while (rows.next()) {
-                active.add((rows.getInt(1) - settings.port()) % LocalSettings.NODES_MAX);
+            List<String> column = new ArrayList<>();
+            for (ResultSet rows = statement.executeQuery(query); rows.next(); ) {
+                column.add(rows.getString(1));
             }
-            return active.containsAll(nodes)
-                    && statement.executeQuery("SHOW SCHEMAS").next();
+            return Optional.of(column);
         } catch (SQLException | CommandException _) {
-            return false;
+            return Optional.empty();
         }
     }
 

@@ -1,5 +1,7 @@
 package dev.weft.server.local;
 
+import dev.weft.server.node.NodeCommand;
+
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import java.io.File;
@@ -40,12 +42,20 @@ record NodeProcess(Path clusterDir, int index) {
 
     /** What a node that has ended printed last, which is why it ended. */
     String lastWords() throws IOException {
-        List<String> lines = Files.exists(output()) ? Files.readAllLines(output()) : List.of();
-        return lines.stream()
+        return printed().stream()
                 .filter(line -> !line.isBlank() && !line.startsWith("WARNING"))
                 .reduce((_, later) -> later)
                 .map(line -> line.replaceFirst("^weft: ", ""))
                 .orElse("see " + dir().resolve("logs"));
+    }
+
+    /** Since it was last started. */
+    boolean hasServed() throws IOException {
+        return printed().stream().anyMatch(line -> line.startsWith(NodeCommand.SERVING));
+    }
+
+    private List<String> printed() throws IOException {
+        return Files.exists(output()) ? Files.readAllLines(output()) : List.of();
     }
 
     void forget() throws IOException {

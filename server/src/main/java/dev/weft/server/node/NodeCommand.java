@@ -26,6 +26,8 @@ import picocli.CommandLine.Option;
         sortOptions = false,
         description = "Runs one node of a cluster. The same line works on every machine.")
 public final class NodeCommand implements Callable<Integer> {
+    public static final String SERVING = "weft: serving at ";
+
     private static final int PATIENCE_SECONDS = 30;
 
     /** The launcher has already turned it into options. */
@@ -100,7 +102,7 @@ public final class NodeCommand implements Callable<Integer> {
         try {
             Node node = Node.start(settings, resources, protection);
             Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
-            terminal.println("weft: serving at " + node.address() + "; the log is " + log);
+            terminal.println(SERVING + node.address() + "; the log is " + log);
         } catch (RuntimeException e) {
             Logger.get(NodeCommand.class).error(e, "The node could not start");
             throw e;
