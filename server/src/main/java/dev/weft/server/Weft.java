@@ -73,7 +73,7 @@ public final class Weft {
         commandLine
                 .getCommandSpec()
                 .usageMessage()
-                .footer("  bench   Runs a benchmark.", "  faults  Checks the promises while nodes fail.");
+                .footer("  bench        Runs a benchmark.", "  faults       Checks the promises while nodes fail.");
         System.exit(commandLine.execute(arguments));
     }
 }

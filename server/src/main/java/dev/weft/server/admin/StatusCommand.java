@@ -77,7 +77,7 @@ public final class StatusCommand implements Callable<Integer> {
                 node.getBoolean("leader") ? "gateway, leader" : node.getBoolean("gateway") ? "gateway" : "worker",
                 node.getString("state").equals("active") ? state : state + ", " + node.getString("state"),
                 node.getLong("cores"),
-                size(node, "memory_bytes"),
+                new Size(node.getLong("memory_bytes")).toString(),
                 size(node, "stored_bytes"),
                 size(node, "free_bytes"));
     }

@@ -1,5 +1,9 @@
 package dev.weft.sql.operate;
 
+import static java.util.stream.Collectors.joining;
+
+import dev.weft.cluster.catalog.CatalogUnavailable;
+
 import static io.trino.spi.type.BigintType.BIGINT;
 import static io.trino.spi.type.BooleanType.BOOLEAN;
 import static io.trino.spi.type.VarcharType.VARCHAR;
@@ -67,13 +71,27 @@ record NodesTable(Membership membership, Store store) implements TableProvider {
     }
 
     private List<List<Object>> rows(StatementScope scope) {
-        StoreStatus status = store.status();
+        StoreStatus status = status();
         Map<String, StoreStatus.Node> disks =
                 status.nodes().stream().collect(toMap(StoreStatus.Node::id, disk -> disk));
         return Member.allIn(scope.snapshot()).stream()
                 .sorted(comparing(member -> member.address().toString()))
                 .map(member -> row(member, Optional.ofNullable(disks.get(member.id())), status))
                 .toList();
+    }
+
+    /** It comes from the leader. Without one, an operator needs most of all to know which gateways are missing. */
+    private StoreStatus status() {
+        try {
+            return store.status();
+        } catch (CatalogUnavailable e) {
+            String silent = membership.members().stream()
+                    .filter(member -> member.gateway() && !membership.isAlive(member.id()))
+                    .map(member -> member.address().toString())
+                    .sorted()
+                    .collect(joining(", "));
+            throw silent.isEmpty() ? e : new CatalogUnavailable("Gateways that do not answer: " + silent + ". " + e.getMessage(), e);
+        }
     }
 
     private List<Object> row(Member member, Optional<StoreStatus.Node> disk, StoreStatus status) {
