@@ -37,7 +37,6 @@ public record ModelFiles(ClusterNode cluster, Store store, Feeds feeds, Access a
         implements Extension, WebService {
     public static final String PATH = "/weft/models/v1";
 
-    private static final long DRAINED_BYTES_MAX = 1L << 30;
 
     @Override
     public List<WebService> webServices() {
@@ -101,9 +100,6 @@ public record ModelFiles(ClusterNode cluster, Store store, Feeds feeds, Access a
             Viewer.require(viewer.manages(object) && viewer.seesSourceOf(model), "import into " + object);
             Version version = new Import(cluster, store, feeds).run(pin, model, request.body());
             return new Response("text/plain", version.fingerprint().getBytes(UTF_8));
-        } finally {
-            // A client that is still sending would see a broken connection instead of why its file was refused.
-            ByteStreams.exhaust(ByteStreams.limit(request.body(), DRAINED_BYTES_MAX));
         }
     }
 

@@ -67,15 +67,6 @@ public final class Uploads implements WebService {
 
     @Override
     public Response answer(Request request) throws IOException {
-        try {
-            return route(request);
-        } finally {
-            // A client that is still sending would see a broken connection instead of why its piece was refused.
-            ByteStreams.exhaust(ByteStreams.limit(request.body(), PIECE_BYTES_MAX));
-        }
-    }
-
-    private Response route(Request request) throws IOException {
         List<String> path = request.path();
         if (path.isEmpty() || !path.getFirst().equals("v1")) {
             throw new IllegalArgumentException(

@@ -1,5 +1,7 @@
 package dev.weft.sql.engine.web;
 
+import com.google.common.io.ByteStreams;
+
 import static io.airlift.jaxrs.JaxrsBinder.jaxrsBinder;
 import static io.trino.server.security.ResourceSecurity.AccessType.AUTHENTICATED_USER;
 import static jakarta.ws.rs.core.MediaType.TEXT_PLAIN;
@@ -35,6 +37,8 @@ import java.util.Map;
 @ResourceSecurity(AUTHENTICATED_USER)
 public final class WebResource {
     record Services(Map<String, WebService> byName) {}
+
+    private static final long DRAINED_BYTES_MAX = 1L << 30;
 
     private final Services services;
     private final HttpRequestSessionContextFactory identities;
@@ -99,6 +103,17 @@ public final class WebResource {
                     .entity(String.valueOf(e.getMessage()))
                     .type(TEXT_PLAIN)
                     .build();
+        } finally {
+            drain(body);
+        }
+    }
+
+    /** A client that is still sending would see a broken connection instead of why it was refused. */
+    private static void drain(InputStream body) {
+        try {
+            ByteStreams.exhaust(ByteStreams.limit(body, DRAINED_BYTES_MAX));
+        } catch (IOException _) {
+            // It has gone.
         }
     }
 
