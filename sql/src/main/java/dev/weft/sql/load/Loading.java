@@ -1,5 +1,7 @@
 package dev.weft.sql.load;
 
+import dev.weft.cluster.base.Loop;
+
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.weft.sql.access.Access;
@@ -13,17 +15,14 @@ import java.util.concurrent.ScheduledExecutorService;
 
 /** The cluster's half of {@code weft load}. */
 public final class Loading implements Extension, AutoCloseable {
-    private static final int SWEEP_SECONDS = 30;
-
     private final Store store;
     private final Uploads uploads;
-    private final ScheduledExecutorService sweeper =
-            Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
+    private final Loop janitor;
 
     public Loading(Store store, Access access) {
         this.store = store;
         uploads = new Uploads(store, access);
-        sweeper.scheduleWithFixedDelay(uploads::dropAbandoned, SWEEP_SECONDS, SWEEP_SECONDS, SECONDS);
+        janitor = Loop.start("upload-janitor", () -> Uploads.IDLE_MAX.dividedBy(4), uploads::dropAbandoned);
     }
 
     @Override
@@ -38,6 +37,6 @@ public final class Loading implements Extension, AutoCloseable {
 
     @Override
     public void close() {
-        sweeper.shutdownNow();
+        janitor.close();
     }
 }
