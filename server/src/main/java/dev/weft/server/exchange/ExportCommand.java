@@ -47,7 +47,8 @@ public final class ExportCommand implements Callable<Integer> {
         if (!Set.of("safetensors", "onnx").contains(format)) {
             throw new CommandException("the file's name must end in .safetensors or .onnx");
         }
-        Path partial = file.resolveSibling(file.getFileName() + ".partial");
+        // Two exports to one name must not write into each other.
+        Path partial = file.resolveSibling(file.getFileName() + "." + ProcessHandle.current().pid() + ".partial");
         partial.toFile().deleteOnExit();
         long bytes = server.inTurn(gateway -> fetch(gateway, format, partial));
         DurableFiles.sync(partial);
