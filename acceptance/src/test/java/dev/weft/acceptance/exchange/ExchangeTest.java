@@ -71,6 +71,15 @@ final class ExchangeTest {
     }
 
     @Test
+    void aColumnCannotShareItsNameWithAnOutput() {
+        sql.execute("CREATE MODEL stacked WITH (label = 'kind') AS SELECT weight AS prediction, kind FROM things");
+        sql.execute("TRAIN MODEL stacked FOR 1 ITERATIONS");
+        assertRefused(
+                LocalCluster.shared().weft("export", "stacked", folder.resolve("stacked.onnx").toString()),
+                "ONNX needs the name 'prediction' for two things");
+    }
+
+    @Test
     void aHandWrittenProgramIsExportedToo() throws OrtException {
         String program = """
                 CREATE OR REPLACE MODEL handmade WITH (label = '%s', task = '%s') AS SELECT weight, colour, %1$s FROM things

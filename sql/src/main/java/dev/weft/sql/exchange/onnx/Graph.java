@@ -1,5 +1,11 @@
 package dev.weft.sql.exchange.onnx;
 
+import dev.weft.trainer.model.ModelException;
+
+import java.util.HashSet;
+
+import java.util.Set;
+
 import dev.weft.sql.extension.web.WebService.Body;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -29,17 +35,18 @@ final class Graph {
     }
 
     private final Proto graph = new Proto();
+    private final Set<String> names = new HashSet<>();
     private int values;
 
     /** Each dimension is a number, or the name of a size that the caller chooses. */
     String input(String name, Type type, Object... dimensions) {
-        graph.add(11, declaration(name, type, dimensions));
+        graph.add(11, declaration(claim(name), type, dimensions));
         return name;
     }
 
     void output(String name, String value, Type type, Object... dimensions) {
         graph.add(1, new Proto().add(1, value).add(2, name).add(4, "Identity"));
-        graph.add(12, declaration(name, type, dimensions));
+        graph.add(12, declaration(claim(name), type, dimensions));
     }
 
     String apply(String operator, String... inputs) {
@@ -67,7 +74,7 @@ final class Graph {
     }
 
     String matrix(String name, int rows, int cols, Body littleEndianFloats) {
-        return constant(name, Type.FLOAT, new Proto().add(1, rows).add(1, cols).add(9, littleEndianFloats));
+        return constant(names.add(name) ? name : newName(name), Type.FLOAT, new Proto().add(1, rows).add(1, cols).add(9, littleEndianFloats));
     }
 
     String scalar(float value) {
@@ -107,6 +114,14 @@ final class Graph {
 
     private String constant(String name, Type type, Proto tensor) {
         graph.add(5, tensor.add(2, type.code).add(8, name));
+        return name;
+    }
+
+    /** Columns lend their names to inputs, and a file with two values of one name would not load. */
+    private String claim(String name) {
+        if (!names.add(name)) {
+            throw ModelException.invalid("ONNX needs the name '%s' for two things; rename that column in the model's query", name);
+        }
         return name;
     }
 
