@@ -57,7 +57,9 @@ final class OperatorTest {
             assertThat(litter).doesNotExist();
 
             assertThat(cluster.weft("drain", "node-1").orThrow().out()).contains("has left the cluster");
-            assertThat(Distribution.weft("local", "start", "--dir", folder).orThrow().out())
+            assertThat(Distribution.weft("local", "start", "--dir", folder)
+                            .orThrow()
+                            .out())
                     .as("with a drained node still running")
                     .startsWith("Started 0 of 3 nodes");
             cluster.node(1).wipe();

@@ -75,7 +75,11 @@ final class ExchangeTest {
         sql.execute("CREATE MODEL stacked WITH (label = 'kind') AS SELECT weight AS prediction, kind FROM things");
         sql.execute("TRAIN MODEL stacked FOR 1 ITERATIONS");
         assertRefused(
-                LocalCluster.shared().weft("export", "stacked", folder.resolve("stacked.onnx").toString()),
+                LocalCluster.shared()
+                        .weft(
+                                "export",
+                                "stacked",
+                                folder.resolve("stacked.onnx").toString()),
                 "ONNX needs the name 'prediction' for two things");
     }
 

@@ -48,7 +48,8 @@ public final class ExportCommand implements Callable<Integer> {
             throw new CommandException("the file's name must end in .safetensors or .onnx");
         }
         // Two exports to one name must not write into each other.
-        Path partial = file.resolveSibling(file.getFileName() + "." + ProcessHandle.current().pid() + ".partial");
+        Path partial = file.resolveSibling(
+                file.getFileName() + "." + ProcessHandle.current().pid() + ".partial");
         partial.toFile().deleteOnExit();
         long bytes = server.inTurn(gateway -> fetch(gateway, format, partial));
         DurableFiles.sync(partial);

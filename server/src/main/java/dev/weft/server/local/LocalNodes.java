@@ -102,7 +102,8 @@ public final class LocalNodes {
                     .forEach(gateways::remove);
             if (!gateways.isEmpty()) {
                 for (int index : drained(awaited, gateways.iterator().next())) {
-                    System.err.println("weft: " + process(index).name() + " was drained; it joins again if it is restarted");
+                    System.err.println(
+                            "weft: " + process(index).name() + " was drained; it joins again if it is restarted");
                     awaited.remove((Integer) index);
                 }
             }
@@ -165,7 +166,9 @@ public final class LocalNodes {
 
     private boolean serves(int gateway, List<Integer> nodes) {
         String active = "SELECT url_extract_port(http_uri) FROM system.runtime.nodes WHERE state = 'active'";
-        return nodesAt(gateway, active).filter(found -> found.containsAll(nodes)).isPresent()
+        return nodesAt(gateway, active)
+                        .filter(found -> found.containsAll(nodes))
+                        .isPresent()
                 && ask(gateway, "SHOW SCHEMAS").isPresent();
     }
 
@@ -185,9 +188,10 @@ public final class LocalNodes {
     }
 
     private Optional<List<Integer>> nodesAt(int gateway, String portsQuery) {
-        return ask(gateway, portsQuery).map(ports -> ports.stream()
-                .map(port -> (Integer.parseInt(port) - settings.port()) % LocalSettings.NODES_MAX)
-                .toList());
+        return ask(gateway, portsQuery)
+                .map(ports -> ports.stream()
+                        .map(port -> (Integer.parseInt(port) - settings.port()) % LocalSettings.NODES_MAX)
+                        .toList());
     }
 
     /** The first column. Empty if the gateway cannot answer yet. */

@@ -1,9 +1,8 @@
 package dev.weft.server.local;
 
-import dev.weft.server.node.NodeCommand;
-
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
+import dev.weft.server.node.NodeCommand;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,8 +1,7 @@
 package dev.weft.server.shell;
 
-import static java.util.Objects.requireNonNullElse;
-
 import static dev.weft.server.cli.Quoting.literal;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.weft.server.cli.CommandException;
 import dev.weft.server.cli.Gateway;

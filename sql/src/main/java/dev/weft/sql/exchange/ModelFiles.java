@@ -3,7 +3,6 @@ package dev.weft.sql.exchange;
 import static dev.weft.trainer.model.ModelException.invalid;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.io.ByteStreams;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.sql.access.Access;
 import dev.weft.sql.access.Viewer;
@@ -36,7 +35,6 @@ import java.util.OptionalLong;
 public record ModelFiles(ClusterNode cluster, Store store, Feeds feeds, Access access)
         implements Extension, WebService {
     public static final String PATH = "/weft/models/v1";
-
 
     @Override
     public List<WebService> webServices() {

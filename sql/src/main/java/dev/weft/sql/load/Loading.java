@@ -1,17 +1,12 @@
 package dev.weft.sql.load;
 
 import dev.weft.cluster.base.Loop;
-
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import dev.weft.sql.access.Access;
 import dev.weft.sql.extension.Extension;
 import dev.weft.sql.extension.function.TableFunction;
 import dev.weft.sql.extension.web.WebService;
 import dev.weft.store.Store;
 import java.util.List;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
 
 /** The cluster's half of {@code weft load}. */
 public final class Loading implements Extension, AutoCloseable {

@@ -1,15 +1,13 @@
 package dev.weft.sql.operate;
 
-import static java.util.stream.Collectors.joining;
-
-import dev.weft.cluster.catalog.CatalogUnavailable;
-
 import static io.trino.spi.type.BigintType.BIGINT;
 import static io.trino.spi.type.BooleanType.BOOLEAN;
 import static io.trino.spi.type.VarcharType.VARCHAR;
 import static java.util.Comparator.comparing;
+import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toMap;
 
+import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.Membership;
 import dev.weft.sql.engine.Engine;
@@ -90,7 +88,9 @@ record NodesTable(Membership membership, Store store) implements TableProvider {
                     .map(member -> member.address().toString())
                     .sorted()
                     .collect(joining(", "));
-            throw silent.isEmpty() ? e : new CatalogUnavailable("Gateways that do not answer: " + silent + ". " + e.getMessage(), e);
+            throw silent.isEmpty()
+                    ? e
+                    : new CatalogUnavailable("Gateways that do not answer: " + silent + ". " + e.getMessage(), e);
         }
     }
 

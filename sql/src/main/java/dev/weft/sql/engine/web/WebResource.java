@@ -1,13 +1,12 @@
 package dev.weft.sql.engine.web;
 
-import com.google.common.io.ByteStreams;
-
 import static io.airlift.jaxrs.JaxrsBinder.jaxrsBinder;
 import static io.trino.server.security.ResourceSecurity.AccessType.AUTHENTICATED_USER;
 import static jakarta.ws.rs.core.MediaType.TEXT_PLAIN;
 import static java.util.stream.Collectors.toMap;
 
 import com.google.common.collect.Maps;
+import com.google.common.io.ByteStreams;
 import com.google.inject.Inject;
 import com.google.inject.Module;
 import dev.weft.sql.extension.Extension;

@@ -1,17 +1,14 @@
 package dev.weft.sql.exchange.onnx;
 
-import dev.weft.trainer.model.ModelException;
-
-import java.util.HashSet;
-
-import java.util.Set;
-
 import dev.weft.sql.extension.web.WebService.Body;
+import dev.weft.trainer.model.ModelException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * An ONNX graph under construction. Values are known by their names, and each method returns that of the value it adds.
@@ -74,7 +71,10 @@ final class Graph {
     }
 
     String matrix(String name, int rows, int cols, Body littleEndianFloats) {
-        return constant(names.add(name) ? name : newName(name), Type.FLOAT, new Proto().add(1, rows).add(1, cols).add(9, littleEndianFloats));
+        return constant(
+                names.add(name) ? name : newName(name),
+                Type.FLOAT,
+                new Proto().add(1, rows).add(1, cols).add(9, littleEndianFloats));
     }
 
     String scalar(float value) {
@@ -120,7 +120,8 @@ final class Graph {
     /** Columns lend their names to inputs, and a file with two values of one name would not load. */
     private String claim(String name) {
         if (!names.add(name)) {
-            throw ModelException.invalid("ONNX needs the name '%s' for two things; rename that column in the model's query", name);
+            throw ModelException.invalid(
+                    "ONNX needs the name '%s' for two things; rename that column in the model's query", name);
         }
         return name;
     }
