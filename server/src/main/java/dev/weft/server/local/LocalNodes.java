@@ -2,6 +2,7 @@ package dev.weft.server.local;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.function.Predicate.not;
 import static java.util.stream.Collectors.joining;
 
 import dev.weft.cluster.rpc.Secret;
@@ -82,12 +83,14 @@ public final class LocalNodes {
     }
 
     /** Returns when every running gateway reads the catalog and can send work to all of these nodes, unless drained. */
-    public void awaitServing(List<Integer> nodes) throws IOException, InterruptedException {
+    public void awaitServing(List<Integer> nodes) throws InterruptedException {
         Instant deadline = Instant.now().plus(START_LIMIT);
         Set<Integer> gateways = new HashSet<>(all().subList(0, settings.gateways()));
         gateways.removeIf(
                 index -> !nodes.contains(index) && process(index).running().isEmpty());
         List<Integer> awaited = new ArrayList<>(nodes);
+        List<Integer> served = new ArrayList<>(
+                nodes.stream().filter(index -> process(index).hasServed()).toList());
         while (!gateways.isEmpty()) {
             checkStillRunning(nodes);
             if (Instant.now().isAfter(deadline)) {
@@ -100,11 +103,12 @@ public final class LocalNodes {
                     .filter(index -> serves(index, awaited))
                     .toList()
                     .forEach(gateways::remove);
-            if (!gateways.isEmpty()) {
-                for (int index : drained(awaited, gateways.iterator().next())) {
+            if (!gateways.isEmpty() && !served.isEmpty()) {
+                for (Integer index : drained(served, gateways.iterator().next())) {
                     System.err.println(
                             "weft: " + process(index).name() + " was drained; it joins again if it is restarted");
-                    awaited.remove((Integer) index);
+                    awaited.remove(index);
+                    served.remove(index);
                 }
             }
         }
@@ -155,7 +159,7 @@ public final class LocalNodes {
         }
     }
 
-    private void checkStillRunning(List<Integer> nodes) throws IOException {
+    private void checkStillRunning(List<Integer> nodes) {
         for (int index : nodes) {
             NodeProcess node = process(index);
             if (node.running().isEmpty()) {
@@ -172,19 +176,11 @@ public final class LocalNodes {
                 && ask(gateway, "SHOW SCHEMAS").isPresent();
     }
 
-    /** A node that has been drained goes on running, but will never be given work. */
-    private List<Integer> drained(List<Integer> nodes, int gateway) throws IOException {
-        List<Integer> served = new ArrayList<>();
-        for (int index : nodes) {
-            if (process(index).hasServed()) {
-                served.add(index);
-            }
-        }
-        if (!served.isEmpty()) {
-            String members = "SELECT split_part(address, ':', 2) FROM weft.system.nodes";
-            nodesAt(gateway, members).ifPresentOrElse(served::removeAll, served::clear);
-        }
-        return served;
+    /** Those that have served and are no members. They go on running, but will never be given work. */
+    private List<Integer> drained(List<Integer> served, int gateway) {
+        return nodesAt(gateway, "SELECT split_part(address, ':', 2) FROM weft.system.nodes")
+                .map(members -> served.stream().filter(not(members::contains)).toList())
+                .orElse(List.of());
     }
 
     private Optional<List<Integer>> nodesAt(int gateway, String portsQuery) {

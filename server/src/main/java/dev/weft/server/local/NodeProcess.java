@@ -40,7 +40,7 @@ record NodeProcess(Path clusterDir, int index) {
     }
 
     /** What a node that has ended printed last, which is why it ended. */
-    String lastWords() throws IOException {
+    String lastWords() {
         return printed().stream()
                 .filter(line -> !line.isBlank() && !line.startsWith("WARNING"))
                 .reduce((_, later) -> later)
@@ -49,12 +49,17 @@ record NodeProcess(Path clusterDir, int index) {
     }
 
     /** Since it was last started. */
-    boolean hasServed() throws IOException {
+    boolean hasServed() {
         return printed().stream().anyMatch(line -> line.startsWith(NodeCommand.SERVING));
     }
 
-    private List<String> printed() throws IOException {
-        return Files.exists(output()) ? Files.readAllLines(output()) : List.of();
+    private List<String> printed() {
+        try {
+            return Files.readAllLines(output());
+        } catch (IOException _) {
+            // Such as on a disk that has been taken away.
+            return List.of();
+        }
     }
 
     void forget() throws IOException {
