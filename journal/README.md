@@ -44,6 +44,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [Launching nodes](launching-nodes.md) | One number for memory, and the JVM's flags |
 | [Backups and formats](backups-and-formats.md) | A backup without a pause; what a release refuses to read |
 | [The console and model files](console-and-model-files.md) | A console that is only a client; export and import |
+| [Silent gateways](silent-gateways.md) | How a command tells a slow gateway from one that is gone |
 
 | How we know | |
 |---|---|
