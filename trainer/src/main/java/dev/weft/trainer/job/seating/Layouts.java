@@ -150,8 +150,13 @@ public final class Layouts {
                         || paysBack(present, other.workers().size(), secondsLeft));
     }
 
+    /** For a job that is running, which must not suffer if this gateway has no room to plan just now. */
     Optional<Seating> seatTheAble(Job job, Model model, List<Worker> trusted, Map<String, Double> speeds) {
-        return seat(job, model, withoutLaggards(job, model, trusted, speeds), speeds);
+        try {
+            return seat(job, model, withoutLaggards(job, model, trusted, speeds), speeds);
+        } catch (ClusterException | ModelException _) {
+            return Optional.empty();
+        }
     }
 
     /** One node in hundreds is lost in the error of a plan's price, but over a night it is worth a new epoch. */
