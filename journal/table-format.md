@@ -81,6 +81,14 @@ A wrong guess: each writer first sent all but its first file to a random copy
 group, in case it was the only writer. That is three transfers instead of two for nearly every byte of a large load. It
 now does so only after 2 GB.
 
+## A footer too large to read
+
+Files used to end at 128 MB of data and nowhere else, and we read them with Trino's default limits. But the footer grows with
+row groups times columns, by up to 4 KB each, however little they hold. Three million rows with 300 text columns, nearly all NULL,
+made a file of 42 MB of which 27 MB were footer. The write was confirmed, and every read of the table then failed at Trino's
+limit of 15 MB. We found it by asking what the reader refuses that the writer allows. The reader now has no such limits, so
+that file can be read, and a file ends at 8,192 column chunks, so that a footer stays under about 35 MB.
+
 ## Known weaknesses
 
 - Buckets prune, but joins do not yet use them to avoid a shuffle.
