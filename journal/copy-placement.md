@@ -84,7 +84,11 @@ before the move has ended and the steward's own list is complete. With that one 
 copies of a file, unnoticed, while the third holder drained, and the only good copy was deleted. Now they read their copies of the
 group again before a leaver may go (`Scrubber.audit`); a bad one counts as missing, and is fetched from the leaver. That reads the
 group once more on each, which is as much as a newcomer writes. Trusting the newcomer's reading instead would leave one copy
-verified, and none when three copies shrink to two. The same goes for copies that a recovery had lost track of.
+verified, and none when three copies shrink to two.
+
+A node that came back after its group had moved on used to delete its copies at once, even if the group had lost its own meanwhile. Only after a recovery were such
+strays spared. Now they always are, until the group's holders have been audited and lack nothing; if they lack something, the node joins the group again as a leaver.
+That removed the special case. 2,500 schedules of the simulation pass, and leave no stray.
 
 Faster scrubbing would only have narrowed the gap. At 2 MB/s a pass over 100 GB takes 14 hours, by arithmetic, so two copies of one chunk must rot,
 or one rot and a disk fail, within about that time. We kept the rate, since it takes little from training. But 4 TB would have taken 23 days, so the rate now rises to read a disk in about a week.

@@ -48,7 +48,7 @@ Sparing every stray from an earlier lineage would leak disk for ever, and still 
 all nodes would be a second way to find a file, for every miss. We built neither. Instead a node spares such a stray only
 while the group's holders have not shown that they have every live file, and reports it. The steward adds the node to the
 group as a holder that is leaving, and from there on it is an ordinary move. It needs no record of the recovery, so it also
-works for a node that comes back much later. A cluster that was never recovered behaves as before.
+works for a node that comes back much later. It has since become [the rule for every stray](copy-placement.md#moving-a-group).
 
 Once, by hand, we began lineages at random in 600 schedules of the store's simulation, losing no changes. All but one lost
 nothing and left no stray. That one fails without this change too: both staying copies of a file rotted unnoticed while the

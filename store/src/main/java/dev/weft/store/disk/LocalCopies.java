@@ -128,7 +128,7 @@ public final class LocalCopies {
         try {
             disk.syncNames();
         } catch (IOException e) {
-            if (!present.contains(file)) {
+            if (!present.contains(file) && !damaged.contains(file)) {
                 delete(file);
             }
             throw e;

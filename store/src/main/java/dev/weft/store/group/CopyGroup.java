@@ -48,7 +48,7 @@ public record CopyGroup(int id, int copies, List<Holder> holders) {
 
     /**
      * Whether the node may leave. It stays so while its entry does, since no group takes in a node that is draining,
-     * except to fetch copies that a recovery had lost track of.
+     * except to fetch copies that its holders lack.
      */
     public static boolean hasDrained(Snapshot snapshot, String node) {
         return Member.in(snapshot, node)

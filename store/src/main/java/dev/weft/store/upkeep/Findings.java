@@ -83,10 +83,10 @@ record Findings(Map<String, Member> members, Reachability live, Map<String, Repo
                                         report != null && report.of(group.id()).missing() == 0));
     }
 
-    /** Nodes outside the group that have some of its files, perhaps from a move that a recovery has lost. */
+    /** Nodes outside the group that have some of its files: former holders, or those of a move that a recovery has lost. */
     List<Member> finders(CopyGroup group) {
         return reports.entrySet().stream()
-                .filter(report -> report.getValue().oldGroups().contains(group.id()))
+                .filter(report -> report.getValue().of(group.id()).kept() > 0)
                 .filter(report -> !group.nodes().contains(report.getKey()))
                 .map(report -> members.get(report.getKey()))
                 .toList();

@@ -18,9 +18,9 @@ record Horizon(long revision, Set<Long> openLeases, long uncertainUpTo) {
         return uncertainUpTo == 0 && openLeases.stream().allMatch(lease -> lease > earlier);
     }
 
-    /** Whether the file is from before a recovery, so that the catalog may have lost track of where its copies went. */
-    boolean predatesRecovery(FileRef file) {
-        return file.id().lease() < Lineage.startOf(revision);
+    /** Whether a group that was whole at an earlier horizon still is: no recovery has come between, and no more files are known. */
+    boolean upholds(Horizon earlier) {
+        return Lineage.startOf(revision) == Lineage.startOf(earlier.revision) && uncertainUpTo >= earlier.uncertainUpTo;
     }
 
     boolean covers(FileRef file) {

@@ -11,7 +11,6 @@ import com.google.common.collect.Sets;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.catalog.Entry;
-import dev.weft.cluster.catalog.Lineage;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.membership.Member;
 import dev.weft.store.FileRef;
@@ -46,11 +45,10 @@ public final class Steward {
     private final ListSender lists;
     private final GroupMover mover;
     private Findings lastFindings = new Findings(Map.of(), live, Map.of());
+    private Horizon lastHorizon = new Horizon(0, Set.of(), 0);
 
-    /** The groups that had every live file in the last round, and that round's lineage. */
+    /** The groups that had every live file in the last round. */
     private Set<Integer> wholeGroups = Set.of();
-
-    private long lineage;
 
     /** @param grace how long a node may be silent before its leases are ended and its copies made elsewhere */
     public Steward(
@@ -78,9 +76,9 @@ public final class Steward {
         List<CopyGroup> groups = snapshot.scan(CopyGroup.PREFIX, CopyGroup.class);
         Map<String, Member> members = Member.allIn(snapshot).stream().collect(toMap(Member::id, member -> member));
         lastFindings = new Findings(members, live, sweep(snapshot, groups, horizon));
-        lineage = Lineage.startOf(snapshot.revision());
+        lastHorizon = horizon;
         wholeGroups = groups.stream()
-                .filter(group -> uncertainUpTo == 0 && lastFindings.isWhole(group) && !lastFindings.awaitsAudit(group))
+                .filter(group -> lastFindings.isWhole(group) && !lastFindings.awaitsAudit(group))
                 .map(CopyGroup::id)
                 .collect(toSet());
         StoreStatus status = lastFindings.status(groups);
@@ -107,7 +105,7 @@ public final class Steward {
                         groupsByNode.get(node.id()),
                         groupsRevision,
                         horizon,
-                        doubtedGroups(snapshot, node),
+                        doubtedGroups(horizon, node),
                         audits.get(node.id())));
     }
 
@@ -123,14 +121,12 @@ public final class Steward {
     }
 
     /**
-     * A recovery may lose a group's move, so that its files are only on nodes which the catalog does not name. The last
-     * round's word is good enough to let those go, since no file from before a recovery can come alive after it;
-     * but not for a node that missed that round, since nobody checked the holders' copies on its account.
+     * A node may have the only sound copies of a group that it is not in: it was away for long, or a recovery has lost a
+     * move. It may let them go on the last round's word, if it took part in that round and so had the holders audited.
      */
-    private Set<Integer> doubtedGroups(Snapshot snapshot, Member node) {
-        long current = Lineage.startOf(snapshot.revision());
-        boolean judged = current == lineage && lastFindings.reports().containsKey(node.id());
-        return current == 0 ? Set.of() : Sets.difference(live.groups(), judged ? wholeGroups : Set.of());
+    private Set<Integer> doubtedGroups(Horizon horizon, Member node) {
+        boolean judged = horizon.upholds(lastHorizon) && lastFindings.reports().containsKey(node.id());
+        return Sets.difference(live.groups(), judged ? wholeGroups : Set.of());
     }
 
     private Report sweep(

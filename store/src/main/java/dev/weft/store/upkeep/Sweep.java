@@ -14,7 +14,7 @@ import java.util.Set;
  * @param groupsRevision when a group last changed
  * @param movingGroups those of the node's groups that are moving
  * @param unlisted files of those groups that another holder has and that may yet turn out to be alive
- * @param doubtedGroups groups of other nodes, who are not known to have all their files
+ * @param doubtedGroups groups of other nodes, who are not known to have sound copies of all their files
  * @param audits groups whose copies the node must read again, because another node is waiting to give up its own
  */
 record Sweep(
@@ -36,18 +36,11 @@ record Sweep(
 
     /**
      * @param groups those in which the node has or lacks anything
-     * @param oldGroups those in which it keeps copies from before a recovery
      * @param audited those of the order's audits that were done before the rest of the report was made
      */
-    record Report(
-            long files,
-            long bytes,
-            long freeBytes,
-            Map<Integer, Holding> groups,
-            Set<Integer> oldGroups,
-            Set<Integer> audited) {
+    record Report(long files, long bytes, long freeBytes, Map<Integer, Holding> groups, Set<Integer> audited) {
         Holding of(int group) {
-            return groups.getOrDefault(group, new Holding(0, 0, List.of()));
+            return groups.getOrDefault(group, Holding.NONE);
         }
     }
 
@@ -56,5 +49,7 @@ record Sweep(
      * @param missing how many listed files it has no good copy of
      * @param unlisted if the group is moving, the kept files that are not on the list
      */
-    record Holding(long kept, long missing, List<FileRef> unlisted) {}
+    record Holding(long kept, long missing, List<FileRef> unlisted) {
+        static final Holding NONE = new Holding(0, 0, List.of());
+    }
 }

@@ -103,8 +103,7 @@ public final class Sweeper {
     }
 
     private boolean isGarbage(FileRef file, Sweep sweep) {
-        boolean mayBeLastCopy =
-                sweep.horizon().predatesRecovery(file) && sweep.doubtedGroups().contains(file.group());
+        boolean mayBeLastCopy = sweep.doubtedGroups().contains(file.group());
         return sweep.horizon().covers(file) && !listed.contains(file) && !mayBeLastCopy;
     }
 
@@ -113,7 +112,6 @@ public final class Sweeper {
         missingFiles.forEach(file -> missing.add(file.group()));
         Multiset<Integer> kept = HashMultiset.create();
         ListMultimap<Integer, FileRef> unlisted = ArrayListMultimap.create();
-        Set<Integer> oldGroups = new HashSet<>();
         long files = 0;
         long bytes = 0;
         for (FileRef file : copies.good()) {
@@ -121,9 +119,6 @@ public final class Sweeper {
             bytes += file.size();
             if (!isGarbage(file, sweep)) {
                 kept.add(file.group());
-                if (sweep.horizon().predatesRecovery(file)) {
-                    oldGroups.add(file.group());
-                }
                 if (sweep.movingGroups().contains(file.group()) && !listed.contains(file)) {
                     unlisted.put(file.group(), file);
                 }
@@ -133,7 +128,7 @@ public final class Sweeper {
         for (int group : Sets.union(kept.elementSet(), missing.elementSet())) {
             groups.put(group, new Holding(kept.count(group), missing.count(group), unlisted.get(group)));
         }
-        return new Report(files, bytes, copies.freeBytes(), groups, oldGroups, audited);
+        return new Report(files, bytes, copies.freeBytes(), groups, audited);
     }
 
     private void requireList(long stamp) {

@@ -97,6 +97,21 @@ final class LocalCopiesTest {
         assertThat(disk.names()).isEmpty();
     }
 
+    /** It may have been pieced together from the old one, which it has replaced. */
+    @Test
+    void aMendedCopyWhoseNameCannotBeSyncedCanStillBeRead() {
+        byte[] bytes = randomBytes(100);
+        FileRef file = write(1, bytes);
+        disk.flipBit(file.toString(), 5);
+        assertThat(copies.read(file, 0, ByteBuffer.allocate(100))).isFalse();
+
+        disk.failNextSyncOfNames = true;
+        assertThatThrownBy(() -> write(1, bytes)).hasMessageContaining("Input/output error");
+
+        assertThat(copies.has(file)).isFalse();
+        assertThat(copies.read(file, 0, ByteBuffer.allocate(100))).isTrue();
+    }
+
     @Test
     void stopsAtTheReserveAndLeavesNothingBehind() {
         disk.full = true;

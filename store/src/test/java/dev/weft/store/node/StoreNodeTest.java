@@ -310,6 +310,26 @@ final class StoreNodeTest {
         assertThat(store(0).readAll(child)).isEqualTo(bytes);
     }
 
+    @Test
+    void aDiskThatComesBackAfterItsGroupHasMovedOnMendsWhatTheGroupHasLostSince() throws IOException {
+        start(3);
+        FileRef file = commit("t", Placement.modelVersion());
+        int away = copiesOf(file).getLast();
+        Member withDisk = nodes.get(away).cluster().self();
+        nodes.set(away, open(cluster.start(withEmptyDisk(withDisk))));
+        upkeep();
+        assertThat(groupOf(file).nodes()).doesNotContain(withDisk.id());
+        for (int holder : copiesOf(file)) {
+            flipBit(holder, file, 3_000_000);
+        }
+
+        nodes.set(away, open(cluster.start(withDisk)));
+        upkeep();
+
+        assertThat(store(0).readAll(file)).isEqualTo(bytes);
+        assertThat(copiesOf(file)).hasSize(2);
+    }
+
     private static Member withEmptyDisk(Member old) {
         return new Member(
                 old.id() + "-empty",

@@ -23,6 +23,7 @@ public final class FakeDisk {
     private SortedMap<String, Inode> durableNames = new TreeMap<>();
     public boolean full;
     public boolean failNextSync;
+    public boolean failNextSyncOfNames;
 
     public void losePower() {
         names = new TreeMap<>(durableNames);
@@ -120,8 +121,12 @@ public final class FakeDisk {
         }
 
         @Override
-        public void syncNames() {
+        public void syncNames() throws IOException {
             beforeChange.run();
+            if (failNextSyncOfNames) {
+                failNextSyncOfNames = false;
+                throw new IOException("Input/output error");
+            }
             durableNames = new TreeMap<>(names);
         }
 
