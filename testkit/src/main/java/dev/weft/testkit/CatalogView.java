@@ -4,7 +4,6 @@ import dev.weft.cluster.base.Registration;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.catalog.Outcome;
-import dev.weft.cluster.catalog.Publisher;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import java.util.function.Consumer;
@@ -12,7 +11,7 @@ import java.util.function.Consumer;
 /** One node's access to a shared catalog, with a leadership of its own. It ends when the node is killed. */
 final class CatalogView implements Catalog {
     private final Catalog shared;
-    private final Publisher leadership = new Publisher(Snapshot.EMPTY, Runnable::run);
+    private volatile boolean leader;
     private volatile boolean cutOff;
 
     CatalogView(Catalog shared) {
@@ -20,7 +19,7 @@ final class CatalogView implements Catalog {
     }
 
     void setLeader(boolean leads) {
-        leadership.setLeader(leads);
+        leader = leads;
     }
 
     void cutOff() {
@@ -64,11 +63,6 @@ final class CatalogView implements Catalog {
 
     @Override
     public boolean isLeader() {
-        return leadership.isLeader();
-    }
-
-    @Override
-    public Registration onLeadership(Consumer<Boolean> listener) {
-        return leadership.onLeadership(listener);
+        return leader;
     }
 }

@@ -15,8 +15,6 @@ import java.util.function.Consumer;
 public final class MemoryCatalog implements Catalog {
     private final CatalogState state = new CatalogState();
     private final Listeners<Snapshot> changes = new Listeners<>();
-    private final Listeners<Boolean> leadership = new Listeners<>();
-    private volatile boolean leader = true;
 
     @Override
     public Snapshot snapshot(String... prefixes) {
@@ -49,7 +47,7 @@ public final class MemoryCatalog implements Catalog {
 
     @Override
     public boolean isLeader() {
-        return leader;
+        return true;
     }
 
     /** Begins the next lineage, as a forced recovery does, but loses nothing by itself. */
@@ -58,17 +56,5 @@ public final class MemoryCatalog implements Catalog {
             state.enter(Lineage.after(state.snapshot().revision(), Instant.EPOCH));
         }
         changes.tell(state.snapshot());
-    }
-
-    public void setLeader(boolean leads) {
-        leader = leads;
-        leadership.tell(leads);
-    }
-
-    @Override
-    public Registration onLeadership(Consumer<Boolean> listener) {
-        Registration registration = leadership.add(listener);
-        listener.accept(leader);
-        return registration;
     }
 }

@@ -82,7 +82,4 @@ public interface Catalog {
 
     /** Whether this node leads the gateways. A hint: two may briefly think so, so fence with conditions. */
     boolean isLeader();
-
-    /** Tells the present value of {@link #isLeader} and then each change, in order, on the listeners' thread. */
-    Registration onLeadership(Consumer<Boolean> listener);
 }

@@ -9,15 +9,12 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
-/** Holds a node's latest snapshot and whether it leads, and tells listeners of both, in order, on their own thread. */
+/** Holds a node's latest snapshot, and tells listeners of it on their own thread. */
 public final class Publisher {
     private final Executor listenerThread;
     private final Listeners<Snapshot> changes = new Listeners<>();
-    private final Listeners<Boolean> leadership = new Listeners<>();
     private final AtomicBoolean changePending = new AtomicBoolean();
     private volatile Snapshot latest;
-    private volatile boolean leader;
-    private boolean leaderAsTold;
 
     /** @param listenerThread runs one task at a time */
     public Publisher(Snapshot initial, Executor listenerThread) {
@@ -56,30 +53,5 @@ public final class Publisher {
 
     public Registration onChange(Consumer<Snapshot> listener) {
         return changes.add(listener);
-    }
-
-    public boolean isLeader() {
-        return leader;
-    }
-
-    public synchronized void setLeader(boolean leads) {
-        if (leader != leads) {
-            leader = leads;
-            listenerThread.execute(() -> {
-                leaderAsTold = leads;
-                leadership.tell(leads);
-            });
-        }
-    }
-
-    public Registration onLeadership(Consumer<Boolean> listener) {
-        Listeners<Boolean> own = new Listeners<>();
-        Registration registration = own.add(listener);
-        // On the listeners' thread, so that no change falls between the present value and the first one told.
-        listenerThread.execute(() -> {
-            leadership.add(own::tell);
-            own.tell(leaderAsTold);
-        });
-        return registration;
     }
 }

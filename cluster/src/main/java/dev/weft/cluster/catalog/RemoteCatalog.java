@@ -104,9 +104,4 @@ public final class RemoteCatalog implements Catalog {
     public boolean isLeader() {
         return false;
     }
-
-    @Override
-    public Registration onLeadership(Consumer<Boolean> listener) {
-        return publisher.onLeadership(listener);
-    }
 }

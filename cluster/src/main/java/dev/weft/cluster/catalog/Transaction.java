@@ -68,7 +68,7 @@ public record Transaction(
         private final List<Condition> conditions = new ArrayList<>();
         private final Map<String, Put> puts = new LinkedHashMap<>();
         private final Set<String> deletes = new LinkedHashSet<>();
-        private String requestId = UUID.randomUUID().toString();
+        private final String requestId = UUID.randomUUID().toString();
 
         private Builder(Snapshot snapshot) {
             this.snapshot = snapshot;
@@ -76,12 +76,6 @@ public record Transaction(
 
         public Snapshot snapshot() {
             return snapshot;
-        }
-
-        /** Replaces the random id. A refusal is remembered too, so a transaction made afresh needs a fresh id. */
-        public Builder requestId(String id) {
-            requestId = id;
-            return this;
         }
 
         public Builder require(Condition condition) {

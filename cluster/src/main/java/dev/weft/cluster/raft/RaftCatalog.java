@@ -79,7 +79,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
         this.self = self;
         this.rpc = rpc;
         this.publisher = new Publisher(Snapshot.EMPTY, listenerThread);
-        this.keeper = new ReplicaKeeper(directory, self, gateways, clusterId, rpc, threads, publisher);
+        this.keeper = new ReplicaKeeper(directory, self, gateways, clusterId, rpc, threads, publisher::offer);
         serve(
                 RatisTransport.VOTE,
                 (replica, in) ->
@@ -268,12 +268,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
 
     @Override
     public boolean isLeader() {
-        return publisher.isLeader();
-    }
-
-    @Override
-    public Registration onLeadership(Consumer<Boolean> listener) {
-        return publisher.onLeadership(listener);
+        return keeper.leads();
     }
 
     @Override

@@ -5,7 +5,7 @@ import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.base.Loop;
 import dev.weft.cluster.base.UnknownFormat;
-import dev.weft.cluster.catalog.Publisher;
+import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Rpc;
 import io.airlift.log.Logger;
@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Keeps a replica running: opens it, sees it through the rejoin rule, and opens another if it stops working. */
@@ -34,11 +35,12 @@ final class ReplicaKeeper implements AutoCloseable {
     private final Supplier<String> clusterId;
     private final Rpc rpc;
     private final Executor threads;
-    private final Publisher publisher;
+    private final Consumer<Snapshot> onSnapshot;
     private final Lives lives;
     private final Loop loop;
     private volatile Replica replica;
     private volatile Rejoiner rejoiner;
+    private volatile boolean leads;
     private Deadline nextReopen = Deadline.after(Duration.ZERO);
     private long ledTerm;
     private boolean closed;
@@ -50,14 +52,14 @@ final class ReplicaKeeper implements AutoCloseable {
             Supplier<String> clusterId,
             Rpc rpc,
             Executor threads,
-            Publisher publisher) {
+            Consumer<Snapshot> onSnapshot) {
         this.directory = directory;
         this.self = self;
         this.gateways = gateways;
         this.clusterId = clusterId;
         this.rpc = rpc;
         this.threads = threads;
-        this.publisher = publisher;
+        this.onSnapshot = onSnapshot;
         this.lives = new Lives(directory.resolveSibling("lives.json"));
         open();
         this.loop = Loop.start("catalog-keeper", () -> TICK, this::tick);
@@ -71,22 +73,23 @@ final class ReplicaKeeper implements AutoCloseable {
         return rejoiner;
     }
 
+    boolean leads() {
+        return leads;
+    }
+
     private void tick() {
         if (!replica.isWorking()) {
-            publisher.setLeader(false);
+            leads = false;
             reopen();
         } else if (!replica.isCaughtUp()) {
             rejoiner.step(clusterId.get());
         } else {
             long term = replica.term();
-            boolean leads = replica.isLeader();
+            leads = replica.isLeader();
             if (leads && term != ledTerm) {
-                // Another may have led in between, even if we never saw ourselves follow.
-                publisher.setLeader(false);
                 ledTerm = term;
                 log.info("This gateway leads the catalog, in term %d", term);
             }
-            publisher.setLeader(leads);
         }
     }
 
@@ -144,7 +147,7 @@ final class ReplicaKeeper implements AutoCloseable {
     }
 
     private Replica newReplica() throws IOException {
-        return new Replica(directory, self, gateways, new Voice(self, rpc, lives), publisher::offer);
+        return new Replica(directory, self, gateways, new Voice(self, rpc, lives), onSnapshot);
     }
 
     @Override
@@ -152,6 +155,6 @@ final class ReplicaKeeper implements AutoCloseable {
         closed = true;
         loop.close();
         replica.close();
-        publisher.setLeader(false);
+        leads = false;
     }
 }

@@ -70,7 +70,7 @@ final class CatalogStateTest {
         Transaction first = begin().put("a", "first").build();
         state.apply(first);
         for (int later = 1; later < CatalogState.OUTCOMES_REMEMBERED; later++) {
-            apply(begin().requestId("later " + later).put("a", "later"));
+            apply(begin().put("a", "later"));
         }
         assertThat(state.apply(first)).contains(new Outcome.Committed(1));
         apply(begin());

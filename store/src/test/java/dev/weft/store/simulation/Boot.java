@@ -254,11 +254,6 @@ final class Boot implements ClusterNode {
         public Registration onChange(Consumer<Snapshot> listener) {
             throw new UnsupportedOperationException();
         }
-
-        @Override
-        public Registration onLeadership(Consumer<Boolean> listener) {
-            throw new UnsupportedOperationException();
-        }
     }
 
     private final class FakeMembership implements Membership {

@@ -92,6 +92,7 @@ public final class Consensus {
         private final Server server;
         private final Publisher publisher;
         private long unawareUntil;
+        private boolean leadsAsTold;
 
         private Replica(Boot boot, Executor listenerThread) {
             this.boot = boot;
@@ -119,7 +120,7 @@ public final class Consensus {
             Snapshot news = isServed() ? truth() : latest();
             if (isAwake() && (news != latest() || isLeader() != believesItLeads())) {
                 world.scheduler.spawn(boot.life, () -> {
-                    publisher.setLeader(believesItLeads());
+                    leadsAsTold = believesItLeads();
                     world.network.travel();
                     publisher.offer(news);
                 });
@@ -194,12 +195,7 @@ public final class Consensus {
 
         @Override
         public boolean isLeader() {
-            return publisher.isLeader();
-        }
-
-        @Override
-        public Registration onLeadership(Consumer<Boolean> listener) {
-            return publisher.onLeadership(listener);
+            return leadsAsTold;
         }
     }
 }
