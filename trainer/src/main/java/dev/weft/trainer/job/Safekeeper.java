@@ -7,6 +7,7 @@ import dev.weft.cluster.base.Loop;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.rpc.Endpoint;
+import dev.weft.cluster.rpc.Unreachable;
 import dev.weft.store.FileRef;
 import dev.weft.store.FileWriter;
 import dev.weft.store.Lease;
@@ -23,12 +24,14 @@ import dev.weft.trainer.version.Versions;
 import io.airlift.log.Logger;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * Now and then writes a model's latest version again, with three copies. A job writes two, always to the same pair of
@@ -123,13 +126,30 @@ public final class Safekeeper implements AutoCloseable {
         return store.writeManifest(lease, SAFE, safe.toManifest()).ref();
     }
 
+    /** By any holder that will: one may be starting, or may go down and never answer. */
     private FileRef copy(FileRef file, Lease lease) {
-        List<Member> holders = store.holders(file);
-        if (holders.isEmpty()) {
-            throw new ClusterException("No node that holds file %s is up".formatted(file));
+        List<Member> holders = new ArrayList<>(store.holders(file));
+        Collections.shuffle(holders);
+        var failure = new ClusterException("No node that holds file %s is up".formatted(file));
+        for (Member holder : holders) {
+            var copied = new AtomicReference<FileRef>();
+            try {
+                Together.run(
+                        List.of(new Copy(file, lease)),
+                        copy -> copied.set(cluster.rpc().call(holder, COPY, copy, COPY_TIMEOUT)),
+                        () -> requireAlive(holder));
+                return copied.get();
+            } catch (Unreachable e) {
+                failure = e;
+            }
         }
-        Member holder = holders.get(ThreadLocalRandom.current().nextInt(holders.size()));
-        return cluster.rpc().call(holder, COPY, new Copy(file, lease), COPY_TIMEOUT);
+        throw failure;
+    }
+
+    private void requireAlive(Member holder) {
+        if (!cluster.membership().isAlive(holder.id())) {
+            throw new Unreachable(holder, "it is down", null);
+        }
     }
 
     private FileRef rewrite(Copy copy) {
