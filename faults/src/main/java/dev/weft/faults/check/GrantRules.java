@@ -5,7 +5,9 @@ import dev.weft.faults.record.Event.Call;
 import dev.weft.faults.record.Refusal;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Rules about users, each of whom is admitted once and then expelled for good. */
 final class GrantRules {
@@ -21,11 +23,17 @@ final class GrantRules {
         history.sent(Ask.EXPEL).forEach(call -> expelling.putIfAbsent(call.subject(), call.start()));
         Map<String, Call> expelled = new HashMap<>();
         history.answers(Ask.EXPEL).forEach(call -> expelled.putIfAbsent(call.subject(), call));
+        Set<Long> signed = history.answers(Ask.SIGNATURES).stream()
+                .flatMap(call -> call.rows().stream())
+                .map(row -> History.number(row, 0))
+                .collect(Collectors.toSet());
         for (Call visit : history.sent(Ask.VISIT)) {
             Call expulsion = expelled.get(visit.subject());
-            if (visit.succeeded() && expulsion != null && expulsion.end() < visit.start()) {
-                violation.accept("%s read the table after %s was confirmed at %d"
-                        .formatted(visit.describe(), expulsion.sql(), expulsion.end()));
+            if ((visit.succeeded() || signed.contains(visit.argument()))
+                    && expulsion != null
+                    && expulsion.end() < visit.start()) {
+                violation.accept("%s ran %s after %s was confirmed at %d"
+                        .formatted(visit.describe(), visit.sql(), expulsion.sql(), expulsion.end()));
             }
             if (admitted.getOrDefault(visit.subject(), Long.MAX_VALUE) < visit.start()
                     && visit.end() < expelling.getOrDefault(visit.subject(), Long.MAX_VALUE)

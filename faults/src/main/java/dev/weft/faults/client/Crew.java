@@ -3,7 +3,8 @@ package dev.weft.faults.client;
 import dev.weft.faults.record.Recorder;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -14,7 +15,7 @@ public final class Crew {
 
     private final List<Gateway> gateways;
     private final Recorder recorder;
-    private final List<Thread> repeating = new CopyOnWriteArrayList<>();
+    private final Queue<Thread> unjoined = new ConcurrentLinkedQueue<>();
     private final ReadWriteLock definitions = new ReentrantReadWriteLock(true);
     private volatile boolean over;
 
@@ -45,12 +46,17 @@ public final class Crew {
 
     /** Takes the step again and again, with a pause after each, until {@link #dismiss}. */
     public void repeat(Duration pause, Runnable step) {
-        repeating.add(spawn("client", () -> {
+        once(() -> {
             while (!over) {
                 step.run();
                 LockSupport.parkNanos(pause.toNanos());
             }
-        }));
+        });
+    }
+
+    /** Does the work in the background. {@link #dismiss} waits for it. */
+    public void once(Runnable work) {
+        unjoined.add(spawn("client", work));
     }
 
     public Thread spawn(String name, Runnable work) {
@@ -82,7 +88,9 @@ public final class Crew {
 
     public void dismiss() {
         over = true;
-        repeating.forEach(Crew::join);
+        while (!unjoined.isEmpty()) {
+            join(unjoined.remove());
+        }
     }
 
     public static void join(Thread thread) {

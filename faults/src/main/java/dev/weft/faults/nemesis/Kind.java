@@ -37,6 +37,7 @@ public enum Kind {
     RECOVER_BEHIND(Harm.RECOVER_BEHIND, Victims.ALL_GATEWAYS_BUT_ONE, 2, 8, 3),
     POWER_LOSS_IN_TRANSFER(Harm.POWER_LOSS_IN_TRANSFER, Victims.GATEWAY, 0, 3, 2),
     OUTAGE_IN_TRANSFER(Harm.OUTAGE_IN_TRANSFER, Victims.GATEWAY, 0, 1, 1),
+    CUT_GATEWAY_LONG(Harm.CUT, Victims.GATEWAY, 18, 26, 2),
     CLOCK_JUMP(Harm.SET_CLOCK, Victims.ANY, 8, 20, 8);
 
     final Harm harm;

@@ -42,12 +42,14 @@ public enum Ask {
     MARKS,
     /** {@code weft backup}. What a restore of it shows is recorded as having been read while it ran. */
     BACKUP,
-    /** Gives the user who is the subject the right to read a table. It is sent once only. */
+    /** Gives the user who is the subject the right to read and write a table. It is sent once only. */
     ADMIT,
     /** Takes that right away for good. */
     EXPEL,
-    /** A read of that table by that user. */
+    /** A read of that table by that user or, with an argument, a write of that number. */
     VISIT,
+    /** All the numbers in that table. */
+    SIGNATURES,
     DROP,
     /** Any other statement. No rule reads its answer. */
     OTHER;
@@ -55,8 +57,19 @@ public enum Ask {
     /** Whether it is SQL that only reads. */
     public boolean isQuery() {
         return switch (this) {
-            case BLOCKS, PREDICT, BLOCK, VERSIONS, LOSSES, PLACEMENT, JOBS, RUNS, SCHEDULES, BATCHES, LOOKUP, MARKS ->
-                true;
+            case BLOCKS,
+                    PREDICT,
+                    BLOCK,
+                    VERSIONS,
+                    LOSSES,
+                    PLACEMENT,
+                    JOBS,
+                    RUNS,
+                    SCHEDULES,
+                    SIGNATURES,
+                    BATCHES,
+                    LOOKUP,
+                    MARKS -> true;
             case EXPORT, DISKS, TRAIN, STOP, APPEND, DELETE, MARK, BACKUP, ADMIT, EXPEL, VISIT, DROP, OTHER -> false;
         };
     }

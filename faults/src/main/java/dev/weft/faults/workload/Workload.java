@@ -40,6 +40,7 @@ public final class Workload {
     private final NightShift nightShift;
     private final Operator operator;
     private Optional<Backups> backups = Optional.empty();
+    private Optional<Guests> guests = Optional.empty();
     private Optional<Auditor> auditor = Optional.empty();
 
     public Workload(List<Gateway> gateways, int nodes, Recorder recorder, long seed, Shape shape, Path folder) {
@@ -121,9 +122,10 @@ public final class Workload {
         hotKeys.startUpdates();
     }
 
-    /** Adds users who gain and lose the right to read. The cluster must ask for passwords. */
+    /** Adds users who gain and lose the right to a table. The cluster must ask for passwords. */
     public void addGuests() {
-        new Guests(crew, archive).start();
+        guests = Optional.of(new Guests(crew, new Table(source.name() + "_book")));
+        guests.get().start();
     }
 
     /** Adds a client that counts the copies of each version's files by looking at the disks. */
@@ -152,6 +154,7 @@ public final class Workload {
             tableReads.forEach(client::insist);
         }
         auditor.ifPresent(own -> models.forEach(own::auditRepair));
+        guests.ifPresent(Guests::finish);
         Client cleaner = crew.client("cleaner");
         models.stream().map(Model::drop).forEach(cleaner::insist);
         tables.stream().map(Table::drop).forEach(cleaner::insist);

@@ -278,6 +278,17 @@ final class PromiseTest {
         assertBroken(Promise.GRANTS_HOLD);
     }
 
+    @Test
+    void rejectsAWriteByAUserWhoHasLostTheRightEvenIfItWasNotConfirmed() {
+        answer("host", 60, Ask.EXPEL, "ann", NO_ARGUMENT);
+        fail(59, Ask.VISIT, "ann", 1, "Authentication failed");
+        fail(61, Ask.VISIT, "ann", 2, "Authentication failed");
+        answer(LAST, 200, Ask.SIGNATURES, "book", NO_ARGUMENT, "1");
+        assertBroken();
+        answer(LAST, 201, Ask.SIGNATURES, "book", NO_ARGUMENT, "1", "2");
+        assertBroken(Promise.GRANTS_HOLD);
+    }
+
     @ParameterizedTest
     @CsvSource({"56, Access Denied", "90, Authentication failed"})
     void letsOnlyAGatewayInTroubleNotKnowAUser(int second, String error) {
