@@ -1,14 +1,19 @@
 package dev.weft.faults.check;
 
+import dev.weft.faults.check.History.Commit;
 import dev.weft.faults.record.Ask;
 import dev.weft.faults.record.Effect;
+import dev.weft.faults.record.Event.Call;
 import dev.weft.faults.record.Event.Fault;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongUnaryOperator;
 
 /** How long each episode of faults held up training and reads. */
 final class Recoveries {
@@ -32,9 +37,20 @@ final class Recoveries {
     private final NavigableSet<Long> commits;
     private final Map<String, NavigableSet<Long>> reads = new HashMap<>();
 
+    /** From each job's last commit to when the next was asked for. A client that a fault holds up is no stalled job. */
+    private final NavigableMap<Long, Long> idle = new TreeMap<>();
+
     private Recoveries(History history) {
         this.history = history;
-        commits = new TreeSet<>(history.trustedCommitTimes().values());
+        Map<Commit, Long> times = history.trustedCommitTimes();
+        commits = new TreeSet<>(times.values());
+        var starts = new TreeSet<>(
+                history.answers(Ask.START).stream().map(Call::start).toList());
+        times.forEach((commit, at) -> {
+            if (commit.version() == history.setup().target() && starts.higher(at) != null) {
+                idle.put(at, starts.higher(at));
+            }
+        });
         history.answers(Ask.BLOCKS, Ask.PREDICT, Ask.VERSIONS)
                 .forEach(call -> reads.computeIfAbsent(call.gateway(), _ -> new TreeSet<>())
                         .add(call.end()));
@@ -80,20 +96,26 @@ final class Recoveries {
         long from = ridesOut ? first.start() : end(episode);
         long read = history.setup().gateways().stream()
                 .filter(gateway -> !ridesOut || !first.nodes().contains(gateway))
-                .mapToLong(gateway -> longestWait(reads.getOrDefault(gateway, new TreeSet<>()), from, until))
+                .mapToLong(gateway -> longestWait(reads.getOrDefault(gateway, new TreeSet<>()), from, until, at -> at))
                 .max()
                 .orElse(0);
         String label = (episode.size() == 1 ? first.kind() : "several at once") + (ridesOut ? "" : " (from its end)");
-        return new Recovery(label, episode, ridesOut, longestWait(commits, from, until), read);
+        return new Recovery(label, episode, ridesOut, longestWait(commits, from, until, this::jobFrom), read);
+    }
+
+    /** The first moment from this one on at which there is a job. */
+    private long jobFrom(long moment) {
+        var span = idle.floorEntry(moment);
+        return span == null ? moment : Math.max(moment, span.getValue());
     }
 
     /** A wait that the next episode interrupts counts up to there. The last one counts until it is over. */
-    private long longestWait(NavigableSet<Long> moments, long from, long until) {
+    private long longestWait(NavigableSet<Long> moments, long from, long until, LongUnaryOperator countsFrom) {
         boolean isLast = until > history.faults().getLast().start();
         long longest = 0;
         long previous = from;
         for (long moment : moments.tailSet(from, false)) {
-            longest = Math.max(longest, (isLast ? moment : Math.min(moment, until)) - previous);
+            longest = Math.max(longest, (isLast ? moment : Math.min(moment, until)) - countsFrom.applyAsLong(previous));
             if (moment >= until) {
                 break;
             }

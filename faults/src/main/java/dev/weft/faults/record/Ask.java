@@ -20,6 +20,8 @@ public enum Ask {
     DISKS,
     /** {@code job_id, state, stalled_because, activity, iteration, committed_version, epoch, error}. */
     JOBS,
+    /** TRAIN without waiting. */
+    START,
     /** TRAIN with waiting: {@code model, version, iterations, loss, seconds, samples_per_second, fingerprint, job_id}. */
     TRAIN,
     /** STOP TRAINING: the same, if it stopped a job. */
@@ -70,7 +72,8 @@ public enum Ask {
                     BATCHES,
                     LOOKUP,
                     MARKS -> true;
-            case EXPORT, DISKS, TRAIN, STOP, APPEND, DELETE, MARK, BACKUP, ADMIT, EXPEL, VISIT, DROP, OTHER -> false;
+            case EXPORT, DISKS, START, TRAIN, STOP, APPEND, DELETE, MARK, BACKUP, ADMIT, EXPEL, VISIT, DROP, OTHER ->
+                false;
         };
     }
 }

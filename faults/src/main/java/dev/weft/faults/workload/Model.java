@@ -51,7 +51,7 @@ record Model(Table source, int round, Shape shape) {
     }
 
     Statement start(int nodes) {
-        return other(train(nodes, false));
+        return new Statement(Ask.START, name(), train(nodes, false));
     }
 
     Statement finish(int nodes) {

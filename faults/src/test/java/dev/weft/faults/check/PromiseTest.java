@@ -436,6 +436,15 @@ final class PromiseTest {
         assertThat(recovery.missesTarget()).isTrue();
     }
 
+    @Test
+    void doesNotTimeTheWaitForAJobThatNobodyHasAskedFor() {
+        events.add(new Fault("kill", Effect.DOWN, List.of("node-4"), 101_000, 102_000));
+        answer("trainer", 130, Ask.START, "n", NO_ARGUMENT);
+        answer("analyst", 140, Ask.VERSIONS, "n", NO_ARGUMENT, "10 f10 2 133000");
+        assertThat(Recoveries.in(History.of(events)).getFirst().trainingMillis())
+                .isEqualTo(3_000);
+    }
+
     private void assertBroken(Promise... expected) {
         History history = History.of(events);
         assertThat(Stream.of(Promise.values())
