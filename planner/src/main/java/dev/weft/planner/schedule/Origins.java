@@ -58,6 +58,14 @@ final class Origins {
 
     /** Whether an operator takes its input at an index a slice at a time. */
     boolean slices(int operator, int index, int input) {
+        // A fixed matrix with a row for each example is held whole, but a slice meets only its own rows of it.
+        boolean meetsRows = operators.get(operator) instanceof Operator.Apply apply
+                && apply.shape().batched()
+                && operators.get(input).shape().rows() > 1;
+        return meetsRows || streams(operator, index, input);
+    }
+
+    private boolean streams(int operator, int index, int input) {
         boolean stays = operators.get(operator) instanceof Operator.Product
                 && index == 1
                 && paces[operator] == Pace.MICRO_BATCH;
@@ -79,7 +87,7 @@ final class Origins {
     }
 
     private int passesBetween(int input, int reader) {
-        boolean rowByRow = slices(reader, operators.get(reader).inputs().lastIndexOf(input), input);
+        boolean rowByRow = streams(reader, operators.get(reader).inputs().lastIndexOf(input), input);
         return paces[input] == Pace.ONCE || rowByRow ? 0 : 1;
     }
 

@@ -166,7 +166,9 @@ public final class Recomputation {
                 // It has since been overwritten in place.
                 return false;
             }
-            if (!input.sliced() || input.keptUntil() >= origin.phase()) {
+            // A packed slice can only be read as the whole that it was packed as.
+            boolean readable = !(input.firstWriter().work() instanceof Work.Pack) || input.firstWriter().pace() == pace;
+            if (!input.sliced() || (readable && input.keptUntil() >= origin.phase())) {
                 sources.add(input.id());
                 return true;
             }

@@ -47,9 +47,11 @@ final class TaskList {
         }
     }
 
+    private record Packed(View view, int phase) {}
+
     private final IntPredicate wanted;
     private final List<Task> tasks = new ArrayList<>();
-    private final Map<Packing, View> packings = new HashMap<>();
+    private final Map<Packing, Packed> packings = new HashMap<>();
     private final int transfersPerOperator;
     private int values;
     private int transfers;
@@ -94,11 +96,15 @@ final class TaskList {
     /** Packs an operand once, however many products on the node use it. */
     View packed(int node, View source, Work.Pack pack, Pace pace) {
         Pace ownPace = source.sliced() ? pace : Pace.ONCE;
-        return packings.computeIfAbsent(new Packing(node, source.value(), source.rect(), pack, ownPace), _ -> {
-            View packed = new View(newValue(), source.rect(), source.sliced());
-            add(pack, node, ownPace, List.of(source), packed);
-            return packed;
-        });
+        Packing packing = new Packing(node, source.value(), source.rect(), pack, ownPace);
+        Packed packed = packings.get(packing);
+        // Rows that are packed in a later phase would wait in its window for this one to end.
+        if (packed == null || (source.sliced() && packed.phase() > origin.phase())) {
+            packed = new Packed(new View(newValue(), source.rect(), source.sliced()), origin.phase());
+            add(pack, node, ownPace, List.of(source), packed.view());
+            packings.put(packing, packed);
+        }
+        return packed.view();
     }
 
     /** Brings the finished pieces of a box to all other nodes that need a part of them. */

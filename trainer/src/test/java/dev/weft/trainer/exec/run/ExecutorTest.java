@@ -88,6 +88,13 @@ final class ExecutorTest {
         check(bind(text, 8, 1, 0), random);
     }
 
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void anyProgramOnAnyLayoutGivesTheReferenceBits(int seed) throws IOException {
+        Random random = new Random(seed * 15_485_863L);
+        check(new RandomProgram(random).bind(), random);
+    }
+
     @Test
     void aHundredThousandOperatorsInFramesThatNeverRepeatGiveTheReferenceBits() throws IOException {
         String text = """

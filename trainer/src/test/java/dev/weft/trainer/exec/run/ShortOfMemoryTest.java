@@ -76,11 +76,26 @@ final class ShortOfMemoryTest {
         return IntStream.concat(IntStream.range(0, Integer.getInteger("executor.seeds", 22)), IntStream.of(64));
     }
 
+    /** In 5181 two phases pack the same rows. In 5812 a gradient's copy is made from rows that are packed already. */
+    static IntStream programSeeds() {
+        return IntStream.concat(seeds(), IntStream.of(5181, 5812));
+    }
+
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("seeds")
     void anyWindowAndAnyRecomputingOnAnyLayoutGiveTheReferenceBits(int seed) throws IOException {
         Random random = new Random(seed * 7919L);
-        Program program = anyProgram(random);
+        checkAnyThrift(anyProgram(random), random);
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("programSeeds")
+    void soDoTheyForAProgramThatIsNoNetwork(int seed) throws IOException {
+        Random random = new Random(seed * 15_485_863L);
+        checkAnyThrift(new RandomProgram(random).bind(), random);
+    }
+
+    private static void checkAnyThrift(Program program, Random random) throws IOException {
         int nodes = pick(random, 1, 2, 3, 4, 7);
         Layout layout = Planner.plan(program, anyGeometry(random, nodes), machines(nodes, 1L << 30), Costs.LOOPBACK)
                 .layout();
