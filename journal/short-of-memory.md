@@ -111,3 +111,17 @@ On an idle machine, later, [all cases met it](../docs/benchmarks.md#planning).
   than 20,000 operators, since those get no window.
 - The disk's speed is assumed, and a thread waits for its own reads and writes.
 - A job that began in what another job had left keeps its plan until its next epoch.
+
+## Programs that are no networks
+
+The random tests drew only networks and a few fixed programs. `RandomProgram` wires every kind of operator at random, with the batch's length among
+its few lengths. No run gave wrong bits, but three kinds of program failed, and are mended:
+
+| | Met in | Cause |
+|---|---|---|
+| A fixed matrix, or state, that meets the batch element by element | 4 of 40 runs | Each micro-batch was given all of its rows |
+| A copy for a gradient, made from rows that another product had packed | 2 of 3,000 with random recomputing | The copy ran for each group, and the packed rows were a micro-batch |
+| Two phases that pack the same rows, with a window | 1 of the same 3,000 | The later phase packed them for both, and each window waited for the other |
+
+After that, 3,000 further runs with narrow windows and 600 with shifting tiles gave the reference bits. At budgets from the least that the planner
+accepts upwards, 2 of 80 such programs with matrices of up to 25 MB still ran out of memory. We did not find out why.

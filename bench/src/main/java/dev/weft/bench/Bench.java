@@ -1,6 +1,7 @@
 package dev.weft.bench;
 
 import dev.weft.bench.analysts.Analysts;
+import dev.weft.bench.kernels.CompilationSpread;
 import dev.weft.bench.kernels.KernelBenchmark;
 import dev.weft.harness.Sql;
 import picocli.CommandLine;
@@ -10,7 +11,14 @@ import picocli.CommandLine;
         name = "weft bench",
         mixinStandardHelpOptions = true,
         scope = CommandLine.ScopeType.INHERIT,
-        subcommands = {Training.class, Planning.class, Peak.class, Queries.class, Analysts.class, KernelBenchmark.class
+        subcommands = {
+            Training.class,
+            Planning.class,
+            Peak.class,
+            Queries.class,
+            Analysts.class,
+            KernelBenchmark.class,
+            CompilationSpread.class
         })
 public final class Bench {
     private Bench() {}

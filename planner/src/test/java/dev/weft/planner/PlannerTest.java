@@ -10,16 +10,20 @@ import dev.weft.algebra.language.StandardNetwork;
 import dev.weft.algebra.language.StandardNetwork.Activation;
 import dev.weft.algebra.language.StandardNetwork.Optimizer;
 import dev.weft.algebra.language.StandardNetwork.Options;
-import dev.weft.algebra.language.StandardNetwork.Task;
 import dev.weft.planner.cost.Estimate;
 import dev.weft.planner.cost.NodeLoad;
 import dev.weft.planner.explain.Explanation;
+import dev.weft.planner.frame.Frame;
 import dev.weft.planner.layout.Costs;
 import dev.weft.planner.layout.Geometry;
 import dev.weft.planner.layout.Layout;
 import dev.weft.planner.layout.Lineup;
 import dev.weft.planner.layout.Machine;
 import dev.weft.planner.layout.Thrift;
+import dev.weft.planner.layout.Workload;
+import dev.weft.planner.schedule.Scheduler;
+import dev.weft.planner.task.Task;
+import dev.weft.planner.task.Work;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -131,6 +135,42 @@ final class PlannerTest {
                 .allMatch(tile -> tile.rect().bytes() < 300_000_000);
     }
 
+    /** On one node, a single tile has that many elements. */
+    @ParameterizedTest(name = "{0} nodes")
+    @CsvSource({"1, 200000", "7, 30000", "400, 1600"})
+    void nothingIsMiscountedInAMatrixOfMoreThanFourBillionElements(int nodes, long megabytes) {
+        Program program = network(List.of(77_003, 77_003), 512);
+        long weights = (256L + 77_003 + 16) * 77_003;
+        long parameters = weights + 2 * 77_003 + 16;
+        Plan plan = plan(program, Collections.nCopies(nodes, withBudget(megabytes)));
+        List<Frame> iteration = Planner.steadyIteration(program);
+        List<Task> tasks = new Scheduler(plan.layout(), iteration, _ -> true)
+                .next(iteration.getFirst())
+                .tasks();
+
+        assertThat(Workload.of(program).stateBytes()).isEqualTo(parameters * Float.BYTES);
+        assertThat(tasks.stream()
+                        .filter(task -> task.work() instanceof Work.Keep)
+                        .mapToLong(task -> task.reads().getFirst().rect().elements())
+                        .sum())
+                .isEqualTo(parameters);
+        // Three products for each layer, but no errors go back to the features.
+        assertThat(plan.estimate().nodes().stream().mapToDouble(NodeLoad::flops).sum())
+                .isEqualTo(2.0 * 512 * (3 * weights - 256L * 77_003));
+        assertThat(plan.estimate().nodes().stream()
+                        .mapToLong(NodeLoad::memoryBytes)
+                        .sum())
+                .isBetween(2 * parameters * Float.BYTES, 10 * parameters * Float.BYTES);
+        List<Task> sends =
+                tasks.stream().filter(task -> task.work() instanceof Work.Send).toList();
+        assertThat(sends.stream()
+                        .map(task -> ((Work.Send) task.work()).transfer())
+                        .distinct()
+                        .count())
+                .isEqualTo(sends.size());
+        assertThat(sends).allMatch(task -> task.reads().getFirst().rect().bytes() < 100_000_000);
+    }
+
     @Test
     void whenMemoryIsShortOperandsAreNotKept() {
         Program program = network(Collections.nCopies(11, 6110), 512);
@@ -201,7 +241,7 @@ final class PlannerTest {
     }
 
     private static Program network(List<Integer> hidden, int batch, Activation activation, Optimizer optimizer) {
-        Options options = new Options(Task.CLASSIFICATION, hidden, activation, optimizer, 0, 0, false);
+        Options options = new Options(StandardNetwork.Task.CLASSIFICATION, hidden, activation, optimizer, 0, 0, false);
         return Programs.bind(
                 StandardNetwork.text(options), new Signature(batch, 256, 16, 7, Map.of("learning_rate", 0.01)));
     }

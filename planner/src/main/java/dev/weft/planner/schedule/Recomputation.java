@@ -167,7 +167,8 @@ public final class Recomputation {
                 return false;
             }
             // A packed slice can only be read as the whole that it was packed as.
-            boolean readable = !(input.firstWriter().work() instanceof Work.Pack) || input.firstWriter().pace() == pace;
+            boolean readable = !(input.firstWriter().work() instanceof Work.Pack)
+                    || input.firstWriter().pace() == pace;
             if (!input.sliced() || (readable && input.keptUntil() >= origin.phase())) {
                 sources.add(input.id());
                 return true;

@@ -45,7 +45,8 @@ final class RandomProgram {
                 .map(table -> "SELECT sum(total(tanh(m))) AS m FROM " + table.name())
                 .toList();
         definitions.add("cost[i:1...%d] AS (SELECT sum(total(m)) FROM s1[i])".formatted(first - 1));
-        definitions.add("cost[i:%d...] AS (SELECT sum(m) FROM (%s))".formatted(first, String.join(" UNION ALL ", totals)));
+        definitions.add(
+                "cost[i:%d...] AS (SELECT sum(m) FROM (%s))".formatted(first, String.join(" UNION ALL ", totals)));
     }
 
     Program bind() {
@@ -102,7 +103,8 @@ final class RandomProgram {
         define(
                 a.rows(),
                 a.cols(),
-                "SELECT a.r, a.c, %s FROM %s a JOIN %s b ON %s AND %s".formatted(value, a.name(), b.name(), rows, cols));
+                "SELECT a.r, a.c, %s FROM %s a JOIN %s b ON %s AND %s"
+                        .formatted(value, a.name(), b.name(), rows, cols));
     }
 
     /** A single row or column is repeated, unless it may be a batch of one. */
