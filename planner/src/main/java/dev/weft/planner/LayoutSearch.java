@@ -37,14 +37,14 @@ final class LayoutSearch {
 
     private final Arrangements arrangements;
     private final Workload workload;
-    private final List<Frame> iteration;
+    private final Frame iteration;
     private final List<Machine> machines;
     private final Costs costs;
     private long effort;
     private boolean wasShort;
     private long neededBytes = Long.MAX_VALUE;
 
-    LayoutSearch(Arrangements arrangements, List<Frame> iteration, Costs costs) {
+    LayoutSearch(Arrangements arrangements, Frame iteration, Costs costs) {
         this.arrangements = arrangements;
         this.workload = arrangements.workload();
         this.iteration = iteration;

@@ -13,8 +13,6 @@ import dev.weft.planner.layout.Lineup;
 import dev.weft.planner.layout.Machine;
 import dev.weft.planner.layout.Thrift;
 import dev.weft.planner.layout.Workload;
-import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 
@@ -37,8 +35,7 @@ public final class Planner {
     }
 
     /** For a caller that has the program's {@link #steadyIteration} already. */
-    public static Plan plan(
-            Program program, List<Frame> iteration, Geometry geometry, List<Machine> machines, Costs costs) {
+    public static Plan plan(Program program, Frame iteration, Geometry geometry, List<Machine> machines, Costs costs) {
         return search(arrangements(program, geometry, machines, Optional.empty()), iteration, costs);
     }
 
@@ -49,7 +46,7 @@ public final class Planner {
      */
     public static void requireFit(Program program, Geometry geometry, List<Machine> machines, Costs costs) {
         Arrangements arrangements = arrangements(program, geometry, machines, Optional.empty());
-        List<Frame> iteration = steadyIteration(program);
+        Frame iteration = steadyIteration(program);
         if (!new LayoutSearch(arrangements, iteration, costs).fitsAtOnce()) {
             search(arrangements, iteration, costs);
         }
@@ -73,7 +70,7 @@ public final class Planner {
                 .at(layout.microBatch());
     }
 
-    private static Plan search(Arrangements arrangements, List<Frame> iteration, Costs costs) {
+    private static Plan search(Arrangements arrangements, Frame iteration, Costs costs) {
         LayoutSearch search = new LayoutSearch(arrangements, iteration, costs);
         Optional<Plan> withAll = search.best();
         // Nodes with little memory may be more of a burden than a help.
@@ -135,13 +132,8 @@ public final class Planner {
         }
     }
 
-    /** The frames of one typical iteration, cut off from its neighbours. */
-    public static List<Frame> steadyIteration(Program program) {
-        Iterator<Frame> frames = Frames.oneIterationEach(program, program.steadyFrom());
-        List<Frame> iteration = new ArrayList<>();
-        do {
-            iteration.add(frames.next());
-        } while (iteration.getLast().completes() == 0);
-        return iteration;
+    /** One typical iteration, cut off from its neighbours. */
+    public static Frame steadyIteration(Program program) {
+        return Frames.oneIterationEach(program, program.steadyFrom()).next();
     }
 }

@@ -43,13 +43,13 @@ final class Pricing {
     private final Map<List<Integer>, Estimate> times = new HashMap<>();
     private Footprints footprints;
 
-    Pricing(Layout tiling, Means means, List<Frame> iteration, int batchRows, List<Machine> machines, Costs costs) {
+    Pricing(Layout tiling, Means means, Frame iteration, int batchRows, List<Machine> machines, Costs costs) {
         this.tiling = tiling.with(new Thrift(0, false, means.repacks(), List.of()));
         this.means = means;
         this.machines = machines;
         this.costs = costs;
         this.batchRows = batchRows;
-        this.schedule = new Scheduler(this.tiling, iteration, _ -> true).next(iteration.getFirst());
+        this.schedule = new Scheduler(this.tiling, iteration, _ -> true).next(iteration);
     }
 
     int taskCount() {
@@ -65,7 +65,7 @@ final class Pricing {
     private Estimate time(Layout layout) {
         return times.computeIfAbsent(
                 List.of(layout.microBatch(), layout.groupRows()),
-                _ -> Estimator.estimate(List.of(schedule), layout, machines, costs));
+                _ -> Estimator.estimate(schedule, layout, machines, costs));
     }
 
     /** If nothing fits, the plan that comes nearest. */
@@ -164,7 +164,7 @@ final class Pricing {
                         .toList());
         Layout layout = sketch.layout().with(thrift);
         Schedule real = Recomputation.apply(schedule, thrift.recomputed());
-        Estimate time = Estimator.estimate(List.of(real), layout, machines, costs);
+        Estimate time = Estimator.estimate(real, layout, machines, costs);
         Footprints held = real == schedule ? footprints : new Footprints(real, layout.nodeCount(), batchRows);
         Set<Relief.Kind> allowed = sketch.estimate().spills() ? Set.of(Relief.Kind.SPILL) : Set.of();
         return new Plan(layout, held.addTo(time, layout, machines, allowed).plus(recomputed));

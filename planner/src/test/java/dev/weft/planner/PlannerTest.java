@@ -143,9 +143,9 @@ final class PlannerTest {
         long weights = (256L + 77_003 + 16) * 77_003;
         long parameters = weights + 2 * 77_003 + 16;
         Plan plan = plan(program, Collections.nCopies(nodes, withBudget(megabytes)));
-        List<Frame> iteration = Planner.steadyIteration(program);
+        Frame iteration = Planner.steadyIteration(program);
         List<Task> tasks = new Scheduler(plan.layout(), iteration, _ -> true)
-                .next(iteration.getFirst())
+                .next(iteration)
                 .tasks();
 
         assertThat(Workload.of(program).stateBytes()).isEqualTo(parameters * Float.BYTES);

@@ -2,7 +2,6 @@ package dev.weft.algebra.bind;
 
 import dev.weft.algebra.Checkpoint;
 import dev.weft.algebra.ProgramException;
-import dev.weft.algebra.bind.Blocks.Contraction;
 import dev.weft.algebra.bind.Meaning.Block;
 import dev.weft.algebra.bind.Meaning.Key;
 import dev.weft.algebra.bind.Meaning.Numeric;
@@ -10,7 +9,6 @@ import dev.weft.algebra.bind.Meaning.Type;
 import dev.weft.algebra.syntax.Position;
 import dev.weft.algebra.template.Arithmetic;
 import dev.weft.algebra.template.Term;
-import dev.weft.tensor.Fold;
 import dev.weft.tensor.Formula.UnaryFunction;
 import io.trino.sql.tree.ArithmeticBinaryExpression;
 import io.trino.sql.tree.ArithmeticUnaryExpression;
@@ -43,16 +41,11 @@ final class ExpressionBinder {
     /** Terms, numbers and formulas are all walked by recursion, so their depth is bounded here. */
     private static final int DEPTH_MAX = 128;
 
-    private static final Arithmetic TWO = new Arithmetic.Constant(2);
-
     private final Function<Node, Position> positions;
     private final Names names;
     private final Scope scope;
-    private final Keys keys;
     private final Blocks blocks;
-    /** Present while an aggregate may appear: in a select list, outside other aggregates. */
-    private Optional<Grouping> grouping;
-
+    private final CallBinder calls;
     private int depth;
 
     ExpressionBinder(
@@ -60,9 +53,8 @@ final class ExpressionBinder {
         this.positions = positions;
         this.names = names;
         this.scope = scope;
-        this.keys = keys;
         this.blocks = new Blocks(keys);
-        this.grouping = grouping;
+        this.calls = new CallBinder(this, positions, keys, grouping);
     }
 
     /** For expressions that see no table. */
@@ -82,8 +74,8 @@ final class ExpressionBinder {
             case DereferenceExpression qualified -> qualified(qualified);
             case ArithmeticUnaryExpression signed -> signed(signed);
             case ArithmeticBinaryExpression binary ->
-                call(binary, binary.getOperator().getValue(), List.of(binary.getLeft(), binary.getRight()));
-            case FunctionCall call -> call(call, nameOf(call), call.argumentValues());
+                calls.call(binary, binary.getOperator().getValue(), List.of(binary.getLeft(), binary.getRight()));
+            case FunctionCall call -> calls.call(call);
             case SubscriptExpression subscript -> element(subscript);
             case IfExpression choice ->
                 choice(choice.getCondition(), choice.getTrueValue(), orElse(choice, choice.getFalseValue()));
@@ -151,7 +143,7 @@ final class ExpressionBinder {
     /** The meaning of a column, as its use here. */
     Meaning use(Node node, Scope.Column column) {
         if (!(column.meaning() instanceof Key)) {
-            grouping.ifPresent(open -> open.usedOutside(positions.apply(node)));
+            calls.noteColumnAt(node);
         }
         return column.meaning() instanceof Block(var term, var rows, var cols)
                 ? blocks.block(positions.apply(node), term, rows, cols)
@@ -203,117 +195,6 @@ final class ExpressionBinder {
         return Numbers.call("-", List.of(Names.constant(0, Type.INTEGER), operand))
                 .map(Meaning.class::cast)
                 .orElseGet(() -> Blocks.unary(UnaryFunction.NEGATE, asBlock(signed, operand)));
-    }
-
-    private String nameOf(FunctionCall call) {
-        if (call.isDistinct()
-                || call.hasNamedArguments()
-                || call.getWindow().isPresent()
-                || call.getFilter().isPresent()
-                || call.getOrderBy().isPresent()
-                || call.getNullTreatment().isPresent()
-                || call.getProcessingMode().isPresent()) {
-            throw error(call, "a function here takes plain arguments: no names, DISTINCT, FILTER, ORDER BY or OVER");
-        }
-        return call.getName().toString().toLowerCase(Locale.ROOT);
-    }
-
-    private Meaning call(Node node, String name, List<Expression> arguments) {
-        if (name.equals("sum") || name.equals("max")) {
-            requireArguments(node, name, arguments, 1);
-            return aggregate(node, name.equals("sum") ? Fold.SUM : Fold.MAX, arguments.getFirst());
-        }
-        List<Meaning> operands = arguments.stream().map(this::bind).toList();
-        Optional<Numeric> number = Numbers.call(name, operands);
-        return number.isPresent() ? number.get() : blockCall(node, name, operands);
-    }
-
-    private Block blockCall(Node node, String name, List<Meaning> operands) {
-        Position position = positions.apply(node);
-        if (!Blocks.NAMES.contains(name)) {
-            throw position.error(
-                    Numbers.knows(name)
-                            ? name + " takes only plain numbers, and one or two of them"
-                            : "unknown function " + name + Names.hint(name, Blocks.NAMES));
-        }
-        requireArguments(node, name, operands, arity(name));
-        List<Block> all =
-                operands.stream().map(operand -> asBlock(node, operand)).toList();
-        Block first = all.getFirst();
-        return switch (name) {
-            case "transpose" -> Blocks.transposed(first);
-            case "pow", "power" -> Blocks.power(position, first, plain(node, name, operands.get(1)));
-            case "dropout" ->
-                Blocks.like(
-                        first,
-                        new Term.Dropout(
-                                first.term(), plain(node, name, operands.get(1)), plain(node, name, operands.get(2))));
-            case "norm" ->
-                Blocks.unary(
-                        UnaryFunction.SQRT,
-                        alone(
-                                position,
-                                squares(position, first),
-                                "norm sees one block; write sqrt(sum(pow(norm(m), 2)))"));
-            case String _ when Blocks.UNARY.containsKey(name) -> Blocks.unary(Blocks.UNARY.get(name), first);
-            case String _
-            when Blocks.BINARY.containsKey(name) ->
-                blocks.binary(position, Blocks.BINARY.get(name), first, all.getLast());
-            default -> {
-                String aggregate = Blocks.CONTRACTIONS.get(name).name().toLowerCase(Locale.ROOT);
-                String otherwise = name + " sees one block; it must stand directly inside " + aggregate + "(...)";
-                yield alone(position, blocks.contract(position, name, all), otherwise);
-            }
-        };
-    }
-
-    private static int arity(String name) {
-        return switch (name) {
-            case "dropout" -> 3;
-            case "matmul", "pow", "power" -> 2;
-            default -> Blocks.BINARY.containsKey(name) ? 2 : 1;
-        };
-    }
-
-    /** A contraction that no aggregate carries on across blocks. */
-    private Block alone(Position position, Contraction contraction, String otherwise) {
-        keys.requireSingle(position, contraction.along(), otherwise);
-        return contraction.result();
-    }
-
-    private Contraction squares(Position position, Block block) {
-        return blocks.contract(position, "total", List.of(Blocks.like(block, new Term.Power(block.term(), TWO))));
-    }
-
-    private Block aggregate(Node node, Fold fold, Expression argument) {
-        Grouping open = grouping.orElseThrow(() -> error(node, "an aggregate is not allowed here"));
-        grouping = Optional.empty();
-        Contraction contraction = contraction(fold, argument);
-        grouping = Optional.of(open);
-        return open.aggregate(positions.apply(node), fold, contraction);
-    }
-
-    private Contraction contraction(Fold fold, Expression argument) {
-        if (argument instanceof FunctionCall call) {
-            Position position = positions.apply(call);
-            String name = nameOf(call);
-            List<Expression> operands = call.argumentValues();
-            if (Blocks.CONTRACTIONS.get(name) == fold) {
-                requireArguments(call, name, operands, arity(name));
-                return blocks.contract(
-                        position, name, operands.stream().map(this::block).toList());
-            }
-            if (fold == Fold.SUM
-                    && (name.equals("pow") || name.equals("power"))
-                    && operands.size() == 2
-                    && operands.getFirst() instanceof FunctionCall base
-                    && nameOf(base).equals("norm")
-                    && base.argumentValues().size() == 1
-                    && number(operands.getLast()).value().equals(TWO)) {
-                return squares(position, block(base.argumentValues().getFirst()));
-            }
-        }
-        return new Contraction(block(argument), Set.of());
     }
 
     private Numeric element(SubscriptExpression subscript) {
@@ -371,19 +252,6 @@ final class ExpressionBinder {
                         .reduce(function::of)
                         .orElseThrow(),
                 Type.BOOLEAN);
-    }
-
-    private Arithmetic plain(Node node, String function, Meaning operand) {
-        if (operand instanceof Numeric number) {
-            return number.value();
-        }
-        throw error(node, "only the first argument of " + function + " may come from a table");
-    }
-
-    private void requireArguments(Node node, String function, List<?> arguments, int count) {
-        if (arguments.size() != count) {
-            throw error(node, function + " takes " + count + (count == 1 ? " argument" : " arguments"));
-        }
     }
 
     private void deepen(Node node, int levels) {

@@ -59,16 +59,12 @@ public final class Estimator {
     /**
      * Time and traffic. {@link Footprints} adds memory, and what a lack of it costs.
      *
-     * @param iteration the schedules of one iteration, with the tasks of all nodes
+     * @param iteration the schedule of one iteration, with the tasks of all nodes
      */
-    public static Estimate estimate(List<Schedule> iteration, Layout layout, List<Machine> offered, Costs costs) {
+    public static Estimate estimate(Schedule iteration, Layout layout, List<Machine> offered, Costs costs) {
         Estimator estimator = new Estimator(layout, offered, costs);
-        double roundTrip = 0;
-        for (Schedule schedule : iteration) {
-            RoundTrip trip = new RoundTrip(layout.nodeCount());
-            schedule.tasks().forEach(task -> estimator.price(task, trip));
-            roundTrip += trip.seconds();
-        }
+        RoundTrip trip = new RoundTrip(layout.nodeCount());
+        iteration.tasks().forEach(task -> estimator.price(task, trip));
         List<NodeLoad> loads = new ArrayList<>();
         for (int node = 0; node < layout.nodeCount(); node++) {
             Tally tally = estimator.tallies.get(node);
@@ -85,7 +81,7 @@ public final class Estimator {
                     0,
                     tally.senders.cardinality()));
         }
-        return new Estimate(loads, roundTrip, estimator.blockOperations, Estimate.InFlight.ALL, List.of());
+        return new Estimate(loads, trip.seconds(), estimator.blockOperations, Estimate.InFlight.ALL, List.of());
     }
 
     private void price(Task task, RoundTrip trip) {

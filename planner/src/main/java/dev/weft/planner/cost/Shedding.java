@@ -107,7 +107,7 @@ final class Shedding {
             sources.addAll(option.sources());
         }
         // One iteration's export is the next one's import, and is written and read only once.
-        for (Holding same : holding.slot() == null ? List.of(holding) : versionsOf(holding)) {
+        for (Holding same : holding.slot() == null ? List.of(holding) : bySlot.get(holding.slot())) {
             shed.add(same);
             BitSet uses = footprint.uses(same.value());
             for (int moment = same.first(); moment <= same.last(); moment++) {
@@ -115,10 +115,6 @@ final class Shedding {
                         - (uses.get(moment) ? bytesInUse(same, option.relief().kind()) : 0);
             }
         }
-    }
-
-    private List<Holding> versionsOf(Holding holding) {
-        return bySlot.get(holding.slot());
     }
 
     /** What is still held of it at a moment when it is used. */

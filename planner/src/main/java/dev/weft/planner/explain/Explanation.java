@@ -3,6 +3,7 @@ package dev.weft.planner.explain;
 import dev.weft.algebra.Checkpoint;
 import dev.weft.algebra.Operator;
 import dev.weft.algebra.Program;
+import dev.weft.algebra.Shape;
 import dev.weft.planner.Plan;
 import dev.weft.planner.Planner;
 import dev.weft.planner.cost.Estimate;
@@ -56,7 +57,7 @@ public record Explanation(
             Geometry geometry,
             List<Machine> machines,
             Costs costs) {
-        List<Frame> steady = Planner.steadyIteration(program);
+        Frame steady = Planner.steadyIteration(program);
         return of(
                 Planner.plan(program, steady, geometry, machines, costs),
                 program,
@@ -67,12 +68,7 @@ public record Explanation(
     }
 
     private static Explanation of(
-            Plan plan,
-            Program program,
-            List<Frame> steady,
-            long firstIteration,
-            long iterations,
-            List<Machine> machines) {
+            Plan plan, Program program, Frame steady, long firstIteration, long iterations, List<Machine> machines) {
         List<Frame> shapes = new ArrayList<>();
         Iterator<Frame> cut = Planner.frames(program, firstIteration, plan.layout());
         long end = firstIteration + iterations;
@@ -115,12 +111,12 @@ public record Explanation(
                 largest,
                 span,
                 cutBytes,
-                new Shortage(plan, steady.getFirst(), workload.batchRows()));
+                new Shortage(plan, steady, workload.batchRows()));
     }
 
     /** As the nodes will, each for itself. What is explained is thus known to be what they can run. */
     private static void scheduleAllNodes(
-            Layout layout, Program program, List<Frame> steady, long firstIteration, List<Frame> frames) {
+            Layout layout, Program program, Frame steady, long firstIteration, List<Frame> frames) {
         Runnable check = Checkpoint.current();
         IntStream.range(0, Math.ceilDiv(layout.nodeCount(), NODES_AT_A_TIME))
                 .parallel()
@@ -246,7 +242,7 @@ public record Explanation(
     }
 
     private static void describe(StringBuilder text, Layout.Home home) {
-        Rect whole = home.tiles().stream().map(Tile::rect).reduce(Rect::hull).orElseThrow();
+        Rect whole = Tile.hull(home.tiles());
         long strips =
                 home.tiles().stream().map(tile -> tile.rect().cols()).distinct().count();
         line(
@@ -263,7 +259,7 @@ public record Explanation(
         return frame.exports().values().stream()
                 .map(frame.operators()::get)
                 .map(Operator::shape)
-                .mapToLong(shape -> shape.bytes())
+                .mapToLong(Shape::bytes)
                 .sum();
     }
 

@@ -29,7 +29,7 @@ final class Split {
     private final Map<Integer, Slot> carriers = new HashMap<>();
 
     static List<Frame> of(Frame whole, Cutter cutter) {
-        Dependencies work = Dependencies.of(whole.operators(), whole.exports());
+        Dependencies work = new Dependencies(whole.operators(), whole.exports());
         int[] assigned = cutter.assign(work);
         int count = Arrays.stream(assigned).max().orElse(0) + 1;
         if (count == 1) {

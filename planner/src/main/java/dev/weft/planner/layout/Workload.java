@@ -30,10 +30,7 @@ public record Workload(List<Load> heavy, double flops, long stateBytes, int batc
 
     /** Of a typical iteration. */
     public static Workload of(Program program) {
-        return of(program.step(program.steadyFrom()));
-    }
-
-    public static Workload of(Step step) {
+        Step step = program.step(program.steadyFrom());
         List<Operator> operators = step.operators();
         Kinship kinship = new Kinship(operators, step.state().entrySet());
         Map<Integer, Slot> slots = new HashMap<>();

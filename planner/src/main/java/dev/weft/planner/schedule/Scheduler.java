@@ -37,17 +37,14 @@ public final class Scheduler {
     private Planned last;
 
     /**
-     * @param steady the frames of a typical iteration, whose needs settle where the light slots live
+     * @param steady a typical iteration, whose needs settle where the light slots live
      * @param nodes those whose tasks are wanted
      */
-    public Scheduler(Layout layout, List<Frame> steady, IntPredicate nodes) {
+    public Scheduler(Layout layout, Frame steady, IntPredicate nodes) {
         this.layout = layout;
         this.nodes = nodes;
         this.homes = new Homes(layout);
-        for (Frame frame : steady) {
-            Placement placement = new Placement(frame, layout, homes, slots);
-            advance(frame, outlets(frame, placement));
-        }
+        advance(steady, outlets(steady, new Placement(steady, layout, homes, slots)));
         // Map.copyOf probes linearly, which takes quadratic time for slots that are numbered in a row.
         this.steadySlots = new HashMap<>(slots);
         slots.clear();

@@ -25,7 +25,8 @@ public final class Dependencies {
     private final int[][] predecessors;
     private final int[][] successors;
 
-    private Dependencies(List<Operator> operators, Map<Slot, Integer> exports) {
+    /** @param exports each slot that is filled, and the operator that computes its value */
+    public Dependencies(List<Operator> operators, Map<Slot, Integer> exports) {
         this.operators = operators;
         positions = IntStream.range(0, operators.size())
                 .filter(id -> computes(operators.get(id)))
@@ -46,11 +47,6 @@ public final class Dependencies {
             predecessors[Arrays.binarySearch(positions, writer)] = nodes(readers);
         });
         successors = reversed(predecessors);
-    }
-
-    /** @param exports each slot that is filled, and the operator that computes its value */
-    public static Dependencies of(List<Operator> operators, Map<Slot, Integer> exports) {
-        return new Dependencies(operators, exports);
     }
 
     public static boolean computes(Operator operator) {

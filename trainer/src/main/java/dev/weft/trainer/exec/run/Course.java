@@ -9,7 +9,6 @@ import dev.weft.planner.schedule.Schedule;
 import dev.weft.planner.schedule.Scheduler;
 import dev.weft.trainer.exec.Retiling;
 import dev.weft.trainer.exec.RunSpec;
-import java.util.List;
 import java.util.Optional;
 
 /**
@@ -25,7 +24,7 @@ final class Course {
     private static final int ITERATIONS_TO_SETTLE = 8;
 
     private final RunSpec spec;
-    private final List<Frame> steady;
+    private final Frame steady;
     private final Frames frames;
     private final boolean longIterations;
     private Layout layout;
