@@ -2,7 +2,6 @@ package dev.weft.bench.kernels;
 
 import dev.weft.harness.Command;
 import dev.weft.tensor.calibration.Calibration;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,6 +23,9 @@ public final class CompilationSpread implements Callable<Integer> {
     private static final double SLOW = 0.55;
     /** The best of these counts, since other work on the machine passes and bad code stays. */
     private static final int READINGS = 20;
+
+    private static final List<String> NODE_FLAGS = List.of(
+            "--add-modules=jdk.incubator.vector", "--enable-native-access=ALL-UNNAMED", "-XX:+UseCompactObjectHeaders");
 
     @Option(names = "--jvms", description = "How many, one after another. Default: ${DEFAULT-VALUE}.")
     private int jvms = 100;
@@ -50,7 +52,7 @@ public final class CompilationSpread implements Callable<Integer> {
     private double inFreshJvm() {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
+        command.addAll(NODE_FLAGS);
         command.addAll(flags);
         command.addAll(List.of("-cp", System.getProperty("java.class.path"), CompilationSpread.class.getName()));
         return Double.parseDouble(
