@@ -32,6 +32,14 @@ gateway finished through it 33 and 35 s after they began. A load, a query and a 
 The other way round, an export, a backup and a load were stopped midway, and the model and table dropped. The store held 871 MB; 743 MB after
 152 s; and 1 MB after 203 s, when the export's thread had ended too.
 
+## An export that looked whole
+
+The first fault run after this change (seed 910001, with failing disks and power losses) kept `RECOVERS` but broke `SAME_BITS`: an export
+answered 200, ended normally, and held 1,536 of its 327,196 bytes of weights. Both holders of a block had gone midway. We had relied on
+`Content-Length` to show that, but for a client that accepts gzip the HTTP server compresses, drops the length, and ends the stream in good
+order when the writer fails. `weft export` accepts no compression, and so never saw it; `curl --compressed` exited with 0 on 86,700 bytes
+of 110 MB. These answers are now never compressed, and the same `curl` fails.
+
 ## What is left
 
 A gateway whose HTTP threads are all taken for 30 s is given up on, and `--patience` is the remedy. If something between the two drops only

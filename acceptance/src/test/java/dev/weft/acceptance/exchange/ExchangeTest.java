@@ -13,6 +13,9 @@ import dev.weft.harness.Command;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
 import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -68,6 +71,20 @@ final class ExchangeTest {
     void onnxRuntimeClassifiesAsPredictDoes() throws OrtException {
         Path file = export("exported", "classifier.onnx", "--model-version=10");
         assertSameClasses(OnnxFile.run(file, rawColumns()), predict("exported", ", version => 10"));
+    }
+
+    /** Without it, an export that broke off would look whole to a browser, or to most HTTP libraries. */
+    @Test
+    void aClientThatAcceptsCompressionIsToldTheLength() throws IOException, InterruptedException {
+        var request = HttpRequest.newBuilder(cluster.server(0).resolve("/weft/models/v1/safetensors?model=exported"))
+                .header("X-Trino-User", "test")
+                .header("Accept-Encoding", "gzip, br, zstd");
+        try (var http =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+            var response = http.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+            assertThat(response.headers().firstValueAsLong("Content-Length")).hasValue(response.body().length);
+            assertThat(export("exported", "plain.safetensors")).hasBinaryContent(response.body());
+        }
     }
 
     @Test

@@ -93,7 +93,8 @@ public final class WebResource {
         try {
             WebService.Response response = service.answer(
                     new WebService.Request(request.getMethod(), path.subList(2, path.size()), parameters, user, body));
-            return ok(response).build();
+            // Compression would drop the length, which is all that tells a client that a body broke off.
+            return ok(response).encoding("identity").build();
         } catch (IOException | RuntimeException e) {
             return Response.status(
                             e instanceof AccessDeniedException
