@@ -36,7 +36,8 @@ final class Evictions {
         return true;
     }
 
-    synchronized boolean mayReturn(String node, long now) {
+    /** Whether to think about the node again. That goes too for one that stayed, because the model needs its memory. */
+    synchronized boolean isDue(String node, long now) {
         return !sentences.containsKey(node) || now >= sentences.get(node).until;
     }
 }

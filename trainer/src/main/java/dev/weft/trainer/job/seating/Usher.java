@@ -75,9 +75,7 @@ public final class Usher {
         if (sitting.isEnding()) {
             return Optional.empty();
         }
-        speeds.measureAgain(laggards(sitting, trusted, speedsFor(sitting.model)).stream()
-                .filter(node -> evictions.mayReturn(node, now))
-                .toList());
+        speeds.measureAgain(laggardsDue(sitting, trusted, speedsFor(sitting.model), now));
         Optional<Seating> larger =
                 layouts.larger(job, sitting.model, sitting.seating(), trusted, speedsFor(sitting.model), secondsLeft);
         larger.ifPresentOrElse(next -> sitting.giveWayTo(next, trusted), () -> sitting.keepDespite(trusted));
@@ -101,7 +99,7 @@ public final class Usher {
             return Optional.empty();
         }
         speeds.learn(lasting);
-        List<String> laggards = laggards(sitting, present.workers(), lasting);
+        List<String> laggards = laggardsDue(sitting, present.workers(), lasting, now);
         if (laggards.isEmpty() || !present.repaysAnEpoch(secondsLeft) || !evictions.record(laggards, now)) {
             return Optional.empty();
         }
@@ -128,11 +126,12 @@ public final class Usher {
                 });
     }
 
-    private List<String> laggards(Sitting sitting, List<Worker> workers, Map<String, Double> shown) {
+    private List<String> laggardsDue(Sitting sitting, List<Worker> workers, Map<String, Double> shown, long now) {
         List<Worker> able = Layouts.withoutLaggards(job, sitting.model, workers, shown);
         return workers.stream()
                 .filter(worker -> !able.contains(worker))
                 .map(Worker::id)
+                .filter(node -> evictions.isDue(node, now))
                 .toList();
     }
 

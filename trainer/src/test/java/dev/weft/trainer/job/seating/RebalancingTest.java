@@ -202,6 +202,18 @@ final class RebalancingTest {
     }
 
     @Test
+    void aLaggardThatCannotBeSparedDoesNotUseUpTheEvictions() {
+        Sitting sitting = sit(Optional.empty());
+        new Run(sitting, SLOW).iterate(3, 5);
+        nodes.forEach(node -> offer(node, 1 << 20));
+        for (long now = 0; now < 60_000; now += 6_000) {
+            assertThat(usher.review(sitting, HOUR, now)).isEmpty();
+        }
+        nodes.forEach(node -> offer(node, AMPLE_BYTES));
+        assertThat(usher.review(sitting, HOUR, 180_000)).containsInstanceOf(Usher.Reseat.class);
+    }
+
+    @Test
     void aJobThatIsNearlyOverKeepsItsLaggard() {
         Sitting sitting = sit(Optional.empty());
         new Run(sitting, SLOW).iterate(3, 5);
