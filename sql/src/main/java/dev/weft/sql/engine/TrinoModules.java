@@ -1,5 +1,7 @@
 package dev.weft.sql.engine;
 
+import dev.weft.sql.engine.nodes.Rehearsals;
+import com.google.inject.Provider;
 import static io.airlift.jaxrs.JaxrsBinder.jaxrsBinder;
 
 import com.google.inject.Binder;
@@ -147,7 +149,10 @@ final class TrinoModules {
 
     private static void bindGateway(Binder binder, ClusterNode node, Exposure exposure, Scopes scopes) {
         binder.bind(Scopes.class).toInstance(scopes);
-        binder.bind(LiveNodes.class).toInstance(new LiveNodes(node, exposure, new NodeVersion(Engine.TRINO_VERSION)));
+        Provider<GatewayQueries> queries = binder.getProvider(GatewayQueries.class);
+var rehearsals = new Rehearsals(node.clock(), query -> queries.get().rows(query));
+binder.bind(Rehearsals.class).toInstance(rehearsals);
+binder.bind(LiveNodes.class).toInstance(new LiveNodes(node, exposure, new NodeVersion(Engine.TRINO_VERSION), rehearsals));
         binder.bind(InternalNodeManager.class).to(LiveNodes.class);
         binder.bind(ClusterMemoryManager.class).to(QuietMemoryManager.class).in(Singleton.class);
         binder.bind(UniformNodeSelectorFactory.class).in(Singleton.class);

@@ -34,17 +34,19 @@ public final class LiveNodes implements InternalNodeManager {
     private final Exposure exposure;
     private final NodeVersion version;
     private final BrokenLinks brokenLinks;
+private final Rehearsals rehearsals;
     private final Listeners<AllNodes> listeners = new Listeners<>();
     private final Map<Consumer<AllNodes>, Registration> registrations = new ConcurrentHashMap<>();
     private volatile Map<String, String> bootIds = Map.of();
     private volatile AllNodes view;
 
-    public LiveNodes(ClusterNode node, Exposure exposure, NodeVersion version) {
-        this.version = version;
+    public LiveNodes(ClusterNode node, Exposure exposure, NodeVersion version, Rehearsals rehearsals) {
+this.version = version;
+this.rehearsals = rehearsals;
         this.brokenLinks = new BrokenLinks(node.self().address(), node.clock());
         this.node = node;
         this.exposure = exposure;
-        refreshNodes(true);
+refreshNodes(true);
     }
 
     /** A member is alive some seconds before its engine is, so the engine speaks for itself. */
@@ -98,10 +100,12 @@ public final class LiveNodes implements InternalNodeManager {
             pulse.ifPresent(last -> boots.put(member.id(), last.bootId()));
             (pulse.isEmpty() ? down : member.state() == Member.State.DRAINING ? draining : active).add(toTrino(member));
         }
-        for (InternalNode avoided : toAvoid(active)) {
-            active.remove(avoided);
-            down.add(avoided);
-        }
+        Consumer<InternalNode> setAside = each -> {
+active.remove(each);
+down.add(each);
+};
+cold(active, boots).forEach(setAside);
+toAvoid(active).forEach(setAside);
         Set<InternalNode> gateways =
                 active.stream().filter(InternalNode::isCoordinator).collect(Collectors.toSet());
         AllNodes next = new AllNodes(active, down, draining, Set.of(), Set.of(), gateways);
@@ -135,10 +139,21 @@ public final class LiveNodes implements InternalNodeManager {
         Optional.ofNullable(registrations.remove(listener)).ifPresent(Registration::close);
     }
 
-    private List<InternalNode> toAvoid(Set<InternalNode> active) {
+    /** A cold node is better than none. */
+private List<InternalNode> cold(Set<InternalNode> active, Map<String, String> boots) {
+List<InternalNode> cold = computing(active).stream()
+.filter(each -> !rehearsals.isReady(addressOf(each), boots.get(each.getNodeIdentifier()), each)).toList();
+return cold.size() < computing(active).size() ? cold : List.of();
+}
+
+private List<InternalNode> computing(Set<InternalNode> nodes) {
+return nodes.stream().filter(each -> node.self().computes() || !each.isCoordinator()).toList();
+}
+
+private List<InternalNode> toAvoid(Set<InternalNode> active) {
         Set<Address> avoided = brokenLinks.toAvoid(
                 active.stream().map(this::addressOf).collect(Collectors.toSet()),
-                active.size() - (node.self().computes() ? 0 : 1));
+                computing(active).size());
         return active.stream().filter(each -> avoided.contains(addressOf(each))).toList();
     }
 

@@ -11,14 +11,14 @@ import io.trino.node.InternalNode;
 import java.util.List;
 import java.util.Set;
 
-/** Shows the scheduler a cluster of one node, for {@link SmallStatements}. */
-record GatewayOnly(InternalNode gateway) implements NodeSelector {
+/** Shows the scheduler a cluster of one node, for {@link SmallStatements} and {@link Rehearsals}. */
+record OneNode(InternalNode node, InternalNode gateway) implements NodeSelector {
     @Override
     public void lockDownNodes() {}
 
     @Override
     public List<InternalNode> allNodes() {
-        return List.of(gateway);
+        return List.of(node);
     }
 
     @Override
@@ -28,7 +28,7 @@ record GatewayOnly(InternalNode gateway) implements NodeSelector {
 
     @Override
     public List<InternalNode> selectRandomNodes(int limit, Set<InternalNode> excluded) {
-        return excluded.contains(gateway) ? List.of() : allNodes();
+        return excluded.contains(node) ? List.of() : allNodes();
     }
 
     @Override
@@ -36,7 +36,7 @@ record GatewayOnly(InternalNode gateway) implements NodeSelector {
         return new SplitPlacementResult(
                 Futures.immediateVoidFuture(),
                 ImmutableMultimap.<InternalNode, Split>builder()
-                        .putAll(gateway, splits)
+                        .putAll(node, splits)
                         .build());
     }
 
