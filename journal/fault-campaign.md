@@ -241,7 +241,7 @@ left as it is: the later run passed only because it did not meet the case. By re
 | Partition, from its end | 5 | 2.5 / 3.9 | 2.1 / 2.9 |
 | Power loss everywhere, from its end | 1 | 29.6 | 28.1 |
 
-Reads still miss their 10 s during pauses: in two of these four, and in one of six at d71ed1c (14.7 s). We did not isolate the cause. On one machine
+Reads still miss their 10 s during pauses: in two of these four, and in one of six at d71ed1c (14.7 s). The two here were [waits for a gateway that had just restarted](tasks-without-http.md#a-second-reading). On one machine
 a killed leader once cost 16.8 s without a commit.
 
 ### The simulation found a bug

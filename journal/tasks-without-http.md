@@ -89,6 +89,31 @@ things were worse, and we changed both:
 With both changes (9187190, seed 7103, small queries spread out, 16 faults, a load of about 40) every rule held, and the longest wait for a read was
 5.8 s, in a broken link. It was 5.0 s after six pauses, four of them of the leader, 4.9 s under packet loss and 3.0 s in three jumps of a clock.
 
+## A second reading
+
+Someone who had not written the engine read it beside Trino's source. No way was found to repeat or drop a row across a restart. These were:
+
+- **`TRY_CAST` turned a want of memory into `NULL`.** It swallows every exception, those of the [heap's guard](full-heaps.md) too. Casting 60 MB of control
+  characters to JSON on a heap of 512 MB answered `NULL`, with no error. The functions that forgive now repeat the guard's refusal.
+- **A write could be told to try again after it had committed.** The commit runs in a task, and that task can be failed from outside. Six pauses of a gateway under
+  eight writers failed three `INSERT`s in this way, though none of them had got as far as its commit. Now the commit and the advice race for one flag, in `Outcomes`.
+- **Trino judges silence by the wall clock**, so a jump forward, or a long pause, ended every statement and task on the node. We could have given that error better
+  advice. Instead `Abandonment` counts the seconds in which this node was awake and nobody asked, and nothing is ended that should not be.
+- **The long waits "during pauses" were waits for a cold process.** In [the last run on real machines](fault-campaign.md#the-check-of-the-final-code), both pauses that
+  missed the target began about two seconds before a restarted gateway began to serve. The reads at all gateways ended when that gateway's first ones did, in one case five seconds
+  after the pause. Another restart, with no pause, held reads at the other gateways for 10 s. So a restarted node now gets no client's tasks from other gateways until it has run a
+  query of ours (`Rehearsals`).
+
+The slowest read of a model just after a gateway's restart, in seconds; 0.2 to 0.4 is usual. Five nodes pinned to two cores each, all training, on one machine with a load of 50 to 130, three runs each:
+
+| | Without a rehearsal | With one |
+|---|---|---|
+| At the other gateways | 2.5, 1.9, 2.2 | 1.2, 0.7, 0.9 |
+| At the restarted gateway | 5.2, 3.7, 4.5 | 5.4, 4.5, 7.7 |
+
+The restarted gateway's own clients gain nothing, and may lose, since it now rehearses while it plans their first statements. The 15.0 s on real machines were such a gateway's own.
+Nothing was measured there again.
+
 ## Not done
 
 - Gateways still ask for a node's memory over HTTP, with a token that a node with a far-off clock refuses. Its memory is then not watched.

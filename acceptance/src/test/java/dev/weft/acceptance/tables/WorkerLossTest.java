@@ -74,19 +74,18 @@ final class WorkerLossTest {
     }
 
     @Test
-void aWorkerThatHasRestartedRehearsesBeforeItGetsAClientsTasks() {
-    cluster.node(1).restart();
+    void aWorkerThatHasRestartedRehearsesBeforeItGetsAClientsTasks() {
+        cluster.node(1).restart();
 
-    assertThat(sql.column("""
+        assertThat(sql.column("""
             SELECT DISTINCT starts_with(user, 'rehearsal') AND queries.state = 'FINISHED'
             FROM system.runtime.tasks JOIN system.runtime.nodes USING (node_id)
             JOIN system.runtime.queries USING (query_id)
-            WHERE url_extract_port(http_uri) = %d AND query NOT LIKE '%%system.runtime%%' AND query <> 'SHOW SCHEMAS'"""
-            .formatted(cluster.node(1).port()))).containsExactly(true);
-}
+            WHERE url_extract_port(http_uri) = %d AND query NOT LIKE '%%system.runtime%%' AND query <> 'SHOW SCHEMAS'""".formatted(cluster.node(1).port()))).containsExactly(true);
+    }
 
-@Test
-void aSmallQueryGivesNoTaskToAWorkerThatCouldHoldItUp() {
+    @Test
+    void aSmallQueryGivesNoTaskToAWorkerThatCouldHoldItUp() {
         sql.execute("CREATE TABLE nations AS SELECT * FROM tpch.tiny.nation");
         String grouped = "SELECT regionkey, count(*) FROM nations GROUP BY 1 ORDER BY 1";
         String multiplied = "SELECT n, count(*) FROM nations, UNNEST(sequence(0, nationkey)) t(n) GROUP BY 1";

@@ -15,7 +15,9 @@ public sealed class CatalogUnavailable extends ClusterException {
     /** For callers that must tell an outage during a commit from one before it. */
     public static final class DuringCommit extends CatalogUnavailable {
         DuringCommit(CatalogUnavailable outage) {
-            super("The statement may or may not have taken effect: no majority of the gateways answered in time", outage);
+            super(
+                    "The statement may or may not have taken effect: no majority of the gateways answered in time",
+                    outage);
         }
     }
 }

@@ -1,11 +1,10 @@
 package dev.weft.sql.engine;
 
-import dev.weft.sql.engine.nodes.Rehearsals;
-import com.google.inject.Provider;
 import static io.airlift.jaxrs.JaxrsBinder.jaxrsBinder;
 
 import com.google.inject.Binder;
 import com.google.inject.Module;
+import com.google.inject.Provider;
 import com.google.inject.Singleton;
 import com.google.inject.multibindings.Multibinder;
 import com.google.inject.multibindings.OptionalBinder;
@@ -32,6 +31,7 @@ import dev.weft.sql.engine.heap.SampleText;
 import dev.weft.sql.engine.internal.GatewayQueries;
 import dev.weft.sql.engine.internal.InternalSessions;
 import dev.weft.sql.engine.nodes.LiveNodes;
+import dev.weft.sql.engine.nodes.Rehearsals;
 import dev.weft.sql.engine.nodes.SmallStatements;
 import dev.weft.sql.engine.nodes.WarmNodeSelector;
 import dev.weft.sql.engine.plan.Optimizers;
@@ -150,9 +150,10 @@ final class TrinoModules {
     private static void bindGateway(Binder binder, ClusterNode node, Exposure exposure, Scopes scopes) {
         binder.bind(Scopes.class).toInstance(scopes);
         Provider<GatewayQueries> queries = binder.getProvider(GatewayQueries.class);
-var rehearsals = new Rehearsals(node.clock(), query -> queries.get().rows(query));
-binder.bind(Rehearsals.class).toInstance(rehearsals);
-binder.bind(LiveNodes.class).toInstance(new LiveNodes(node, exposure, new NodeVersion(Engine.TRINO_VERSION), rehearsals));
+        var rehearsals = new Rehearsals(node.clock(), query -> queries.get().rows(query));
+        binder.bind(Rehearsals.class).toInstance(rehearsals);
+        binder.bind(LiveNodes.class)
+                .toInstance(new LiveNodes(node, exposure, new NodeVersion(Engine.TRINO_VERSION), rehearsals));
         binder.bind(InternalNodeManager.class).to(LiveNodes.class);
         binder.bind(ClusterMemoryManager.class).to(QuietMemoryManager.class).in(Singleton.class);
         binder.bind(UniformNodeSelectorFactory.class).in(Singleton.class);

@@ -34,19 +34,19 @@ public final class LiveNodes implements InternalNodeManager {
     private final Exposure exposure;
     private final NodeVersion version;
     private final BrokenLinks brokenLinks;
-private final Rehearsals rehearsals;
+    private final Rehearsals rehearsals;
     private final Listeners<AllNodes> listeners = new Listeners<>();
     private final Map<Consumer<AllNodes>, Registration> registrations = new ConcurrentHashMap<>();
     private volatile Map<String, String> bootIds = Map.of();
     private volatile AllNodes view;
 
     public LiveNodes(ClusterNode node, Exposure exposure, NodeVersion version, Rehearsals rehearsals) {
-this.version = version;
-this.rehearsals = rehearsals;
+        this.version = version;
+        this.rehearsals = rehearsals;
         this.brokenLinks = new BrokenLinks(node.self().address(), node.clock());
         this.node = node;
         this.exposure = exposure;
-refreshNodes(true);
+        refreshNodes(true);
     }
 
     /** A member is alive some seconds before its engine is, so the engine speaks for itself. */
@@ -101,11 +101,11 @@ refreshNodes(true);
             (pulse.isEmpty() ? down : member.state() == Member.State.DRAINING ? draining : active).add(toTrino(member));
         }
         Consumer<InternalNode> setAside = each -> {
-active.remove(each);
-down.add(each);
-};
-cold(active, boots).forEach(setAside);
-toAvoid(active).forEach(setAside);
+            active.remove(each);
+            down.add(each);
+        };
+        cold(active, boots).forEach(setAside);
+        toAvoid(active).forEach(setAside);
         Set<InternalNode> gateways =
                 active.stream().filter(InternalNode::isCoordinator).collect(Collectors.toSet());
         AllNodes next = new AllNodes(active, down, draining, Set.of(), Set.of(), gateways);
@@ -140,17 +140,20 @@ toAvoid(active).forEach(setAside);
     }
 
     /** A cold node is better than none. */
-private List<InternalNode> cold(Set<InternalNode> active, Map<String, String> boots) {
-List<InternalNode> cold = computing(active).stream()
-.filter(each -> !rehearsals.isReady(addressOf(each), boots.get(each.getNodeIdentifier()), each)).toList();
-return cold.size() < computing(active).size() ? cold : List.of();
-}
+    private List<InternalNode> cold(Set<InternalNode> active, Map<String, String> boots) {
+        List<InternalNode> cold = computing(active).stream()
+                .filter(each -> !rehearsals.isReady(addressOf(each), boots.get(each.getNodeIdentifier()), each))
+                .toList();
+        return cold.size() < computing(active).size() ? cold : List.of();
+    }
 
-private List<InternalNode> computing(Set<InternalNode> nodes) {
-return nodes.stream().filter(each -> node.self().computes() || !each.isCoordinator()).toList();
-}
+    private List<InternalNode> computing(Set<InternalNode> nodes) {
+        return nodes.stream()
+                .filter(each -> node.self().computes() || !each.isCoordinator())
+                .toList();
+    }
 
-private List<InternalNode> toAvoid(Set<InternalNode> active) {
+    private List<InternalNode> toAvoid(Set<InternalNode> active) {
         Set<Address> avoided = brokenLinks.toAvoid(
                 active.stream().map(this::addressOf).collect(Collectors.toSet()),
                 computing(active).size());

@@ -1,10 +1,10 @@
 package dev.weft.sql.engine.nodes;
 
-import io.airlift.concurrent.BoundedExecutor;
 import dev.weft.cluster.base.Clock;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.sql.extension.query.Query;
+import io.airlift.concurrent.BoundedExecutor;
 import io.airlift.log.Logger;
 import io.trino.node.InternalNode;
 import java.time.Duration;
@@ -24,7 +24,7 @@ public final class Rehearsals {
     static final Duration TIME_MAX = Duration.ofSeconds(20);
 
     private static final int AT_ONCE_MAX = 8;
-private static final Logger log = Logger.get(Rehearsals.class);
+    private static final Logger log = Logger.get(Rehearsals.class);
     private static final String SQL = """
             SELECT n % 7, count(*), max(n), sum(sin(n)), to_hex(checksum(ROW(n, CAST(n AS varchar), ARRAY[sin(m)])))
             FROM TABLE(sequence(1, 1000)) a(n) JOIN TABLE(sequence(1, 10)) b(m) ON n % 10 = m
@@ -50,10 +50,10 @@ private static final Logger log = Logger.get(Rehearsals.class);
     }
 
     public Rehearsals(Clock clock, Consumer<Query> queries) {
-this(clock, new BoundedExecutor(Thread::startVirtualThread, AT_ONCE_MAX), queries);
-}
+        this(clock, new BoundedExecutor(Thread::startVirtualThread, AT_ONCE_MAX), queries);
+    }
 
-Rehearsals(Clock clock, Executor threads, Consumer<Query> queries) {
+    Rehearsals(Clock clock, Executor threads, Consumer<Query> queries) {
         this.clock = clock;
         this.threads = threads;
         this.queries = queries;

@@ -1,6 +1,5 @@
 package dev.weft.sql.engine.nodes;
 
-import java.util.Optional;
 import com.google.inject.Inject;
 import io.airlift.slice.XxHash64;
 import io.trino.Session;
@@ -16,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -26,15 +26,19 @@ import java.util.stream.Collectors;
 public record WarmNodeSelector(NodeSelector uniform) implements NodeSelector {
     private static final int WARM_NODES_MIN = 8;
 
-    public record Factory(UniformNodeSelectorFactory uniform, SmallStatements small, Rehearsals rehearsals, InternalNode gateway)
+    public record Factory(
+            UniformNodeSelectorFactory uniform, SmallStatements small, Rehearsals rehearsals, InternalNode gateway)
             implements NodeSelectorFactory {
         @Inject
         public Factory {}
 
         @Override
         public NodeSelector createNodeSelector(Session session) {
-            Optional<InternalNode> only = small.contains(session.getQueryId()) ? Optional.of(gateway) : rehearsals.nodeFor(session.getUser());
-return only.isPresent() ? new OneNode(only.get(), gateway) : new WarmNodeSelector(uniform.createNodeSelector(session));
+            Optional<InternalNode> only =
+                    small.contains(session.getQueryId()) ? Optional.of(gateway) : rehearsals.nodeFor(session.getUser());
+            return only.isPresent()
+                    ? new OneNode(only.get(), gateway)
+                    : new WarmNodeSelector(uniform.createNodeSelector(session));
         }
     }
 

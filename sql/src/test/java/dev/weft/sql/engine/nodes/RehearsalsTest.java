@@ -17,7 +17,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class RehearsalsTest implements Clock {
-    private static final InternalNode NODE = new InternalNode("a", URI.create("http://a:1"), new NodeVersion("1"), false);
+    private static final InternalNode NODE =
+            new InternalNode("a", URI.create("http://a:1"), new NodeVersion("1"), false);
 
     private final Deque<Runnable> due = new ArrayDeque<>();
     private final List<InternalNode> rehearsedOn = new ArrayList<>();
