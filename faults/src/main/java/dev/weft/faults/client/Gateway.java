@@ -66,6 +66,10 @@ public record Gateway(String name, URI url, Optional<Login> login) {
 
     public byte[] get(String path) {
         var request = new Request.Builder().url(url.resolve(path).toString()).header("X-Trino-User", user());
+        if (ThreadLocalRandom.current().nextBoolean()) {
+            // Otherwise the client accepts gzip, and an answer that breaks off must show that in another way.
+            request.header("Accept-Encoding", "identity");
+        }
         login.ifPresent(own -> request.header("Authorization", Credentials.basic(own.user(), own.password())));
         try (Response response = login.map(own -> own.trusting(HTTP))
                 .orElse(HTTP)
