@@ -173,7 +173,8 @@ public final class Faults implements Callable<Integer> {
                     "A run needs three gateways or more, a worker, and a kind of fault that is possible here");
         }
         if (guarded && !Sandbox.isInside()) {
-            throw new IllegalArgumentException("Nodes on loopback ask for no password, so --guarded needs root, nftables and xfsprogs");
+            throw new IllegalArgumentException(
+                    "Nodes on loopback ask for no password, so --guarded needs root, nftables and xfsprogs");
         }
         var blueprint = new Blueprint(nodes, gateways, dedicated, guarded, memory);
         try (var rig = new Rig(blueprint, folder, possible.contains(Kind.CLOCK_JUMP))) {

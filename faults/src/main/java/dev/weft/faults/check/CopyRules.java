@@ -72,6 +72,18 @@ final class CopyRules {
                 .sum();
     }
 
+    /** The first count is from before anything was written, and the last from after all of it was dropped. */
+    static void spaceReturns(History history, Consumer<String> violation) {
+        List<Long> counts = history.answers(Ask.FILES).stream()
+                .flatMap(call -> call.rows().stream())
+                .map(row -> number(row, 0))
+                .toList();
+        if (!counts.isEmpty() && counts.getLast() > counts.getFirst()) {
+            violation.accept("the nodes still hold %d files, and had %d before the run"
+                    .formatted(counts.getLast(), counts.getFirst()));
+        }
+    }
+
     /** The documents allow one false alarm: to a statement on a gateway that has been out of touch for a minute. */
     static void nothingLost(History history, Consumer<String> violation) {
         for (Call call : history.calls()) {

@@ -24,6 +24,7 @@ public enum Promise {
     STOPS_ALIKE("early stopping ends where the held-out losses say", NightlyRules::stopsAlike),
     FIRES_ONCE("each time of a schedule starts one job, or says why not", NightlyRules::firesOnce),
     NOTHING_LOST("no file is reported lost", CopyRules::nothingLost),
+    SPACE_RETURNS("files that nothing needs are deleted", CopyRules::spaceReturns),
     STALLS_EXPLAINED("a stalled job says why", ProgressRules::stallsExplained),
     RECOVERS("jobs finish, statements end and nodes stay up", ProgressRules::recovers);
 

@@ -18,6 +18,8 @@ public enum Ask {
     PLACEMENT,
     /** {@code version}, and the fewest disks on which one of its files was found by looking. */
     DISKS,
+    /** How many files all the nodes hold, or nothing while one of them has not said. */
+    FILES,
     /** {@code job_id, state, stalled_because, activity, iteration, committed_version, epoch, error}. */
     JOBS,
     /** TRAIN without waiting. */
@@ -65,6 +67,7 @@ public enum Ask {
                     VERSIONS,
                     LOSSES,
                     PLACEMENT,
+                    FILES,
                     JOBS,
                     RUNS,
                     SCHEDULES,

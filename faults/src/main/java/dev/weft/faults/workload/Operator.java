@@ -46,6 +46,14 @@ public final class Operator {
         return client.send(aboutNodes("SHOW SCHEMAS")).succeeded();
     }
 
+    long countFiles() {
+        var count =
+                new Statement(Ask.FILES, "nodes", "SELECT sum(files) FROM system.nodes HAVING count(files) = count(*)");
+        return Await.value(
+                "every node has counted its files",
+                () -> Long.valueOf(client.send(count).rows().getFirst().getFirst()));
+    }
+
     /** The machine of the leading gateway, if one is known. */
     public Optional<String> leader() {
         return client.send(aboutNodes("SELECT machine FROM system.nodes WHERE leader")).rows().stream()

@@ -14,17 +14,22 @@ import dev.weft.harness.Await;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 
 /** Trains one model after another, while analysts read the model and the tables and writers add to them. */
 public final class Workload {
     private static final int RECENT_BATCHES = 60;
+
+    /** A gateway may keep the files of a client that has vanished for up to 200 s. */
+    private static final Duration COLLECTING_LIMIT = Duration.ofMinutes(4);
 
     private final Recorder recorder;
     private final Path folder;
@@ -39,6 +44,7 @@ public final class Workload {
     private final HotKeys hotKeys;
     private final NightShift nightShift;
     private final Operator operator;
+    private long filesBefore;
     private Optional<Backups> backups = Optional.empty();
     private Optional<Guests> guests = Optional.empty();
     private Optional<Auditor> auditor = Optional.empty();
@@ -66,6 +72,7 @@ public final class Workload {
     /** Makes the tables, and trains and reads the models that all others must equal. Nothing may fail meanwhile. */
     public void runWithoutFaults() {
         Await.until("the cluster is well", operator::isWell);
+        filesBefore = operator.countFiles();
         Client client = crew.client(Call.REFERENCE);
         Stream.of(source, ledger, archive).forEach(this::create);
         int bulkRows = rounds.reference().shape().bulkRows();
@@ -159,6 +166,10 @@ public final class Workload {
         models.stream().map(Model::drop).forEach(cleaner::insist);
         tables.stream().map(Table::drop).forEach(cleaner::insist);
         Stream.of(rounds.reference().bulk().drop(), marks.drop()).forEach(cleaner::insist);
+        long deadline = recorder.now() + COLLECTING_LIMIT.toMillis();
         backups.ifPresent(made -> made.restore(tableReads, rounds.current()));
+        while (operator.countFiles() > filesBefore && recorder.now() < deadline) {
+            LockSupport.parkNanos(THINKING.toNanos());
+        }
     }
 }

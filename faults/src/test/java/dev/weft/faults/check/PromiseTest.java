@@ -409,6 +409,15 @@ final class PromiseTest {
     }
 
     @Test
+    void rejectsFilesThatAreNeverDeleted() {
+        read(0, Ask.FILES, "4");
+        read(300, Ask.FILES, "5");
+        assertBroken(Promise.SPACE_RETURNS);
+        read(301, Ask.FILES, "4");
+        assertBroken();
+    }
+
+    @Test
     void rejectsAStallWithoutAReason() {
         read(50, Ask.JOBS, "1 stalled NULL NULL 10 10 1 NULL");
         assertBroken(Promise.STALLS_EXPLAINED);
