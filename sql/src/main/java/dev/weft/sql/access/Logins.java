@@ -63,9 +63,17 @@ public final class Logins {
         return secret.derive("the administrator's first password").substring(0, FIRST_PASSWORD_LENGTH);
     }
 
+    public SignIn verify(String user, String password) {
+        try {
+            return isRight(catalog.snapshot(), user, password) ? SignIn.CONFIRMED : SignIn.REFUSED;
+        } catch (CatalogUnavailable _) {
+            return isRight(catalog.latest(), user, password) ? SignIn.PROVISIONAL : SignIn.REFUSED;
+        }
+    }
+
     /** Takes as long to refuse an unknown user as a wrong password. */
-    public boolean verify(String user, String password) {
-        Optional<Account> account = Accounts.find(accounts(), user, Account.Kind.USER);
+    private boolean isRight(Snapshot snapshot, String user, String password) {
+        Optional<Account> account = Accounts.find(snapshot, user, Account.Kind.USER);
         if (account.isPresent() && account.get().password().isEmpty()) {
             return MessageDigest.isEqual(password.getBytes(UTF_8), firstPassword.getBytes(UTF_8));
         }
@@ -101,15 +109,6 @@ public final class Logins {
                 ? sql
                 : sql.substring(0, password.start()) + " HASH '"
                         + inTurn(password::hash).text() + "'" + sql.substring(password.end());
-    }
-
-    /** Without a majority of the gateways, users must still be able to ask what is wrong. */
-    private Snapshot accounts() {
-        try {
-            return catalog.snapshot();
-        } catch (CatalogUnavailable _) {
-            return catalog.latest();
-        }
     }
 
     private <T> T inTurn(Supplier<T> slow) {

@@ -340,6 +340,7 @@ public record TableGuard(Access access) implements ConnectorAccessControl {
 
     /** Inside a view, this is the view's owner rather than the statement's user. */
     private Viewer viewer(ConnectorSecurityContext context) {
+        SignIn.requireConfirmed(context.getIdentity().getExtraCredentials());
         return access.viewer(
                 context.getIdentity().getUser(),
                 StatementScope.of(context.getTransactionHandle()).snapshot());

@@ -6,6 +6,7 @@ import static io.trino.spi.type.VarcharType.VARCHAR;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import dev.weft.sql.access.SignIn;
 import dev.weft.sql.connector.WeftConnector;
 import dev.weft.sql.connector.scope.Scope;
 import dev.weft.sql.extension.Extension;
@@ -149,6 +150,7 @@ public final class Commands {
 
     private void run(ConnectorSession session, Call call, CompletableFuture<List<List<Object>>> result) {
         try (Scope scope = new Scope(store)) {
+            SignIn.requireConfirmed(session.getIdentity().getExtraCredentials());
             scope.identify(session.getUser());
             result.complete(parse(call.sql()).run(new Command.Context(session, call.catalog(), call.schema(), scope)));
         } catch (TrinoException e) {

@@ -3,6 +3,7 @@ package dev.weft.sql.engine.guard;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weft.sql.access.Logins;
+import dev.weft.sql.access.SignIn;
 import io.trino.server.security.AuthenticationException;
 import io.trino.server.security.Authenticator;
 import io.trino.server.security.BasicAuthCredentials;
@@ -31,18 +32,22 @@ record PasswordCheck(Logins logins) implements Authenticator {
                 .orElseThrow(() -> new AuthenticationException("This cluster needs a password", CHALLENGE));
         String user = credentials.getUser();
         try {
-            if (!logins.verify(user, credentials.getPassword().orElseThrow())) {
+            SignIn signIn = logins.verify(user, credentials.getPassword().orElseThrow());
+            if (signIn == SignIn.REFUSED) {
                 throw new AuthenticationException("Wrong user name or password", CHALLENGE);
             }
             if (request.getMethod().equals("POST")
                     && request.getUriInfo().getPath().startsWith("v1/statement")) {
                 concealPassword(request);
             }
+            return Identity.forUser(user)
+                    .withPrincipal(new BasicPrincipal(user))
+                    .withExtraCredentials(signIn.credentials())
+                    .build();
         } catch (Logins.Busy e) {
             // Trino's clients try again by themselves after this status.
             throw new ServiceUnavailableException(e.getMessage());
         }
-        return Identity.forUser(user).withPrincipal(new BasicPrincipal(user)).build();
     }
 
     private void concealPassword(ContainerRequestContext request) {

@@ -9,11 +9,13 @@ import com.google.common.collect.Maps;
 import com.google.common.io.ByteStreams;
 import com.google.inject.Inject;
 import com.google.inject.Module;
+import dev.weft.sql.access.SignIn;
 import dev.weft.sql.extension.Extension;
 import dev.weft.sql.extension.web.WebService;
 import io.trino.server.HttpRequestSessionContextFactory;
 import io.trino.server.security.ResourceSecurity;
 import io.trino.spi.security.AccessDeniedException;
+import io.trino.spi.security.Identity;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.ws.rs.DELETE;
 import jakarta.ws.rs.GET;
@@ -88,11 +90,12 @@ public final class WebResource {
         if (service == null) {
             return Response.status(Response.Status.NOT_FOUND).build();
         }
-        String user = identities.extractAuthorizedIdentity(request, headers).getUser();
+        Identity identity = identities.extractAuthorizedIdentity(request, headers);
         Map<String, String> parameters = Maps.transformValues(uri.getQueryParameters(), List::getFirst);
         try {
-            WebService.Response response = service.answer(
-                    new WebService.Request(request.getMethod(), path.subList(2, path.size()), parameters, user, body));
+            SignIn.requireConfirmed(identity.getExtraCredentials());
+            WebService.Response response = service.answer(new WebService.Request(
+                    request.getMethod(), path.subList(2, path.size()), parameters, identity.getUser(), body));
             // Compression would drop the length, which is all that tells a client that a body broke off.
             return ok(response).encoding("identity").build();
         } catch (IOException | RuntimeException e) {
