@@ -38,9 +38,9 @@ import dev.weft.sql.engine.plan.Optimizers;
 import dev.weft.sql.engine.plan.RepeatableProperty;
 import dev.weft.sql.engine.plan.StreamingPlanner;
 import dev.weft.sql.engine.task.TaskModule;
-import dev.weft.sql.engine.web.LateFailures;
 import dev.weft.sql.engine.web.Porch;
 import dev.weft.sql.engine.web.Probes;
+import dev.weft.sql.engine.web.RetryAdvice;
 import dev.weft.sql.engine.web.WebResource;
 import dev.weft.sql.extension.Extension;
 import io.airlift.configuration.ConfigurationAwareModule;
@@ -121,7 +121,7 @@ final class TrinoModules {
                 bindGateway(binder, node, exposure, scopes);
                 binder.install(WebResource.serving(extensions));
                 jaxrsBinder(binder).bindInstance(new LateColumns(commands));
-                jaxrsBinder(binder).bindInstance(new LateFailures(scopes.outcomes()));
+                jaxrsBinder(binder).bindInstance(new RetryAdvice(scopes.outcomes()));
                 jaxrsBinder(binder).bind(Porch.class);
             } else {
                 binder.bind(InternalNodeManager.class).toInstance(new WorkerInternalNodeManager());

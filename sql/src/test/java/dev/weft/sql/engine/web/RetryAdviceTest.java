@@ -5,23 +5,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.sql.connector.scope.Outcomes;
 import io.trino.client.QueryError;
-import io.trino.client.QueryResults;
-import io.trino.client.StatementStats;
-import java.net.URI;
-import java.util.List;
-import java.util.OptionalDouble;
-import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-final class LateFailuresTest {
+final class RetryAdviceTest {
     private static final String QUERY = "query";
 
     private final Outcomes outcomes = new Outcomes();
+    private final RetryAdvice advice = new RetryAdvice(outcomes);
 
     @ParameterizedTest
-    @ValueSource(strings = {"NODE_FAILED", "CLUSTER_OUT_OF_MEMORY"})
+    @ValueSource(strings = {"NODE_FAILED", "CLUSTER_OUT_OF_MEMORY", "REMOTE_HOST_GONE"})
     void aWriteThatHasBegunToCommitIsNotToBeSentAgain(String error) {
         outcomes.beginCommit(QUERY);
 
@@ -43,24 +38,19 @@ final class LateFailuresTest {
         assertThat(toldAfter("TRANSACTION_CONFLICT")).isEqualTo("TRANSACTION_CONFLICT");
     }
 
+    @Test
+    void trinosOwnErrorGetsAdviceOnce() {
+        QueryError advised = advice.advised(QUERY, error("NO_NODES_AVAILABLE"));
+
+        assertThat(advised.getMessage()).isEqualTo("It failed; the statement can be retried");
+        assertThat(advice.advised(QUERY, advised)).isSameAs(advised);
+    }
+
     private String toldAfter(String error) {
-        StatementStats stats = StatementStats.builder()
-                .setState("FAILED")
-                .setProgressPercentage(OptionalDouble.empty())
-                .setRunningPercentage(OptionalDouble.empty())
-                .build();
-        var failed = new QueryResults(
-                QUERY,
-                URI.create("http://gateway"),
-                null,
-                null,
-                null,
-                null,
-                stats,
-                new QueryError("It can be retried", null, 0, error, "EXTERNAL", null, null),
-                List.of(),
-                "INSERT",
-                OptionalLong.empty());
-        return new LateFailures(outcomes).corrected(failed).getError().getErrorName();
+        return advice.advised(QUERY, error(error)).getErrorName();
+    }
+
+    private static QueryError error(String name) {
+        return new QueryError("It failed", null, 0, name, "EXTERNAL", null, null);
     }
 }
