@@ -74,6 +74,25 @@ final class WorkerLossTest {
     }
 
     @Test
+    void optimizeIsRestartedToo() {
+        sql.execute("CREATE TABLE crumbs (n bigint) WITH (bucketed_by = ARRAY['n'], bucket_count = 8)");
+        sql.execute("INSERT INTO crumbs SELECT * FROM UNNEST(sequence(1, 100))");
+        sql.execute("INSERT INTO crumbs SELECT * FROM UNNEST(sequence(101, 200))");
+        cluster.node(3).pause();
+        try {
+            sql.execute("ALTER TABLE crumbs EXECUTE optimize");
+        } finally {
+            cluster.node(3).resume();
+        }
+        cluster.awaitHealthy();
+
+        assertThat(tasksOnWorkers("query = 'ALTER TABLE crumbs EXECUTE optimize' AND task_id NOT LIKE '%.0'"))
+                .as("tasks of a second attempt")
+                .isPositive();
+        assertThat(sql.rows("SELECT count(*), sum(n) FROM crumbs")).containsExactly(List.of(200L, 20_100L));
+    }
+
+    @Test
     void aWorkerThatHasRestartedRehearsesBeforeItGetsAClientsTasks() {
         cluster.node(1).restart();
 

@@ -36,6 +36,7 @@ import dev.weft.sql.engine.nodes.SmallStatements;
 import dev.weft.sql.engine.nodes.WarmNodeSelector;
 import dev.weft.sql.engine.plan.Optimizers;
 import dev.weft.sql.engine.plan.RepeatableProperty;
+import dev.weft.sql.engine.plan.RestartableProcedures;
 import dev.weft.sql.engine.plan.StreamingPlanner;
 import dev.weft.sql.engine.task.TaskModule;
 import dev.weft.sql.engine.web.Porch;
@@ -56,6 +57,7 @@ import io.trino.connector.CatalogManagerModule;
 import io.trino.eventlistener.EventListenerModule;
 import io.trino.exchange.ExchangeManagerModule;
 import io.trino.execution.QueryPreparer;
+import io.trino.execution.TableExecuteContextManager;
 import io.trino.execution.executor.TaskExecutor;
 import io.trino.execution.scheduler.NodeSelectorFactory;
 import io.trino.execution.scheduler.UniformNodeSelectorFactory;
@@ -167,6 +169,9 @@ final class TrinoModules {
                 .in(Singleton.class);
         binder.bind(PlanOptimizersFactory.class).to(Optimizers.class).in(Singleton.class);
         binder.bind(PlanOptimizers.class).in(Singleton.class);
+        binder.bind(TableExecuteContextManager.class)
+                .to(RestartableProcedures.class)
+                .in(Singleton.class);
         binder.bind(SmallStatements.class).in(Singleton.class);
         binder.bind(Admission.class).in(Singleton.class);
         binder.bind(Abandonment.OfStatements.class).in(Singleton.class);

@@ -68,11 +68,6 @@ final class FileSplitSource implements ConnectorSplitSource {
 
     /** Trino insists on being told something after the scan of an OPTIMIZE. */
     @Override
-    public Optional<List<Object>> getTableExecuteSplitsInfo() {
-        return scan.smallFilesOnly() ? Optional.of(List.of()) : Optional.empty();
-    }
-
-    @Override
     public void close() {}
 
     private synchronized List<ConnectorSplit> nextBatch(int maxSize, Predicate<ManifestEntry> filter) {
