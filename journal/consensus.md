@@ -57,7 +57,7 @@ address. `ClonedGatewayTest` gives each half of the other gateways: both halves 
 A rejoining gateway already questions a majority of the others, so they learn of its life before it promises anything. Every vote, append and question
 carries all the lives that its sender knows, and the caller discards an answer if either end has a successor. With five gateways that is not enough: a candidate
 may count the original's vote first, and hear of the clone only with the next. So an election, a read's confirmation and a rejoin's questioning are void if a new life
-was heard of meanwhile. No test arranges that order. The lives are also kept on disk, since all the others might restart while both run.
+was heard of meanwhile. No test arranges that order. It also covers the forgotten vote above, whose window we keep as slack. The lives are also kept on disk, since all the others might restart while both run.
 
 A superseded replica starts again as a new life. Stopping it for good would be tidier, but a delayed message of a dead life can outrank a living one that began on an empty disk.
 
