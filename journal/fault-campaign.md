@@ -244,6 +244,20 @@ left as it is: the later run passed only because it did not meet the case. By re
 Reads still miss their 10 s during pauses: in two of these four, and in one of six at d71ed1c (14.7 s). The two here were [waits for a gateway that had just restarted](tasks-without-http.md#a-second-reading). On one machine
 a killed leader once cost 16.8 s without a commit.
 
+### Where the time goes when a leader is killed
+
+We ran `weft faults --kinds pause,pause-leader,kill-leader --storms 0 --nodes 6 --seconds 420` on 12 shared cores, and set each wait beside the nodes' logs.
+
+| Commit, seed | Load average | Leaders killed | Longest wait for a commit: within a job; between two | Pauses | Longest wait for a read in a pause |
+|---|---|--:|---|--:|--:|
+| c8ef25b, 901 | Not noted | 8 | 10.7 s once, otherwise 2.5 s; 17.9 s | 27 | 5.1 s |
+| cddb62f, 903 | 57 to 245 | 3 | 3.6 s; 77.5 s | 30 | 5.6 s |
+
+The catalog was not the cause: in the three kills whose logs we read, another gateway led within about 2 s. The long waits *between* jobs are the checker's: the job had ended, and the
+client that starts the next was in JDBC, which retries a dead gateway until it is back. The 16.8 s above may have been the same; we did not have its record. The 10.7 s was the
+driver's, which took the restarted node into the job before its kernels were compiled, and no longer does. In the second run a read at a well gateway once waited
+12.2 s after a kill, under the worst of the load; we did not trace it.
+
 ### The simulation found a bug
 
 At d71ed1c, seed 601064 of the [simulation](simulation.md) failed, alone among 600,000 to 604,999: **a job failed, naming a lost version, though nothing was lost.** A new leader
