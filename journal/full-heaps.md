@@ -59,7 +59,8 @@ Now the last quarter is for users who hold none, and it takes five.
 Two short texts could still end a gateway, and a third every node of a job. We found them by timing hostile programs in one JVM.
 
 - **A program of 365 characters took 624 MB** once bound: 180,000 tables, each with a formula of 80 terms. The limit on tables does not see that.
-  Binding is now watched as planning is, and the cache of programs weighs them, at 150 bytes for each unit of that limit and 10 for each character unrolled.
+  Binding is now watched as planning is, and the cache of programs weighs them, at 150 bytes for each unit of that limit and 24 for each term of a formula.
+  Weighing by characters, as we first did, would have refused a program of 100,000 short operators on the smallest heap.
 - **The SQL parser never forgets.** ANTLR keeps each path that it has looked ahead along in a static cache. `SELECT ((m+m)+(m+m))...` of 404, 4,004, 20,004 and
   48,004 characters, in turn, left 4, 49, 215 and 382 MB more behind, for good. 223 queries from the acceptance tests leave 3 MB. `Predictions` stops
   remembering at a sixteenth of the heap or 64 MB, and starts afresh. The ordinary queries are as fast as before; the longest text took 20 s instead of 9.

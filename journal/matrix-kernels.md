@@ -113,5 +113,7 @@ Eight cores at once, at 7c5fead, in GFLOP/s over all calls. OpenBLAS is 0.3.21, 
    nor marked to be inlined, so if the budget ran out just there, one call stayed in the loop and spilled all the sums. We first
    blamed the profile, and forced the inlining by a directive (a5cd8ab). That left 5 of 32 JVMs slow, under `-XX:MaxInlineSize=10
    -XX:FreqInlineSize=10`. An opaque read is the same instruction and takes no such method: 0 of 24 under the same flags.
+   `weft bench jit` now times the product in 100 fresh JVMs, and fails if one is below 55% of the median. Thirty on a busy Xeon gave 132 to 177 GFLOP/s.
+   With a plain read put back and those two flags, all thirty gave 17 to 24, so look at the median too; with the opaque read, eight gave 177.
 6. **Branches that the warm-up missed** undo a kernel in a job's first iteration, on one node after another. That happened to the
    tile of four rows and to the wire code. `WarmUpTest` now runs real shapes in a fresh JVM.

@@ -169,12 +169,15 @@ final class HungryQueriesTest {
     /** A few lines, that unroll to 600 MB of formulas. */
     @Test
     void bindingThatWouldFillTheGatewayIsStopped() {
-        assertThatThrownBy(() -> sql.execute("""
+        String create = """
                         CREATE MODEL fat AS SELECT CAST(n AS double) AS x FROM UNNEST(sequence(1, 10)) t(n)
                         USING RECURSIVE
                         h[i:1...][0] AS (SELECT r, c, m FROM features[i]),
-                        h[i:1...][l:1...180000] AS (SELECT r, c, m%s FROM h[i][l-1])""".formatted("+l".repeat(80))))
+                        h[i:1...][l:1...%d] AS (SELECT r, c, m%s FROM h[i][l-1])""";
+        assertThatThrownBy(() -> sql.execute(create.formatted(180_000, "+l".repeat(80))))
                 .hasMessageContaining("Planning the program reached a node's memory limit");
+        assertThatThrownBy(() -> sql.execute(create.formatted(40_000, "+l".repeat(80))))
+                .hasMessageContaining("The program is too large: unrolled, it takes about");
     }
 
     /** The gateway plans a typical iteration, so only the nodes meet the billion tasks of the first. */

@@ -12,18 +12,23 @@ final class Budget {
     /** Measured on a long chain of short definitions, and on one of long formulas. */
     private static final int BYTES_PER_UNIT = 150;
 
-    private static final int BYTES_PER_CHARACTER = 10;
+    private static final int BYTES_PER_TERM = 24;
 
     private long spent;
-    private long characters;
+    private long terms;
 
     long heapBytes() {
-        return spent * BYTES_PER_UNIT + characters * BYTES_PER_CHARACTER;
+        return spent * BYTES_PER_UNIT + terms * BYTES_PER_TERM;
+    }
+
+    /** Of formulas. They count towards no limit here, since what fits depends on the heap. */
+    void countTerms(int count) {
+        Checkpoint.pass();
+        terms += count;
     }
 
     /** A long definition has long formulas, or many references, in every one of its tables. */
     void spend(Position position, Template template) {
-        characters += template.characters();
         spend(position, template.characters() / CHARACTERS_PER_UNIT);
     }
 

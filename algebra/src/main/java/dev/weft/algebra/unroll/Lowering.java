@@ -184,7 +184,7 @@ final class Lowering {
 
     private TermLowering terms(Instance instance, List<Value> columns, List<Value> aggregates) {
         return new TermLowering(
-                matrices, mode.signature().seed(), mode.training(), instance.variables(), columns, aggregates);
+                matrices, budget, mode.signature().seed(), mode.training(), instance.variables(), columns, aggregates);
     }
 
     private ProgramException error(Position position, Instance instance, String problem) {

@@ -1,6 +1,5 @@
 package dev.weft.algebra.unroll;
 
-import dev.weft.algebra.Checkpoint;
 import dev.weft.algebra.Operator;
 import dev.weft.algebra.Scalar;
 import dev.weft.algebra.Shape;
@@ -18,7 +17,13 @@ import java.util.List;
  * @param training whether dropout is on
  */
 record TermLowering(
-        Matrices matrices, long seed, boolean training, int[] variables, List<Value> columns, List<Value> aggregates) {
+        Matrices matrices,
+        Budget budget,
+        long seed,
+        boolean training,
+        int[] variables,
+        List<Value> columns,
+        List<Value> aggregates) {
     Value lower(Term term) {
         return switch (term) {
             case Term.Column(int index) -> columns.get(index);
@@ -54,7 +59,7 @@ record TermLowering(
     }
 
     private Formula formula(Term term, Elementwise work) {
-        Checkpoint.pass();
+        budget.countTerms(1);
         return switch (term) {
             case Term.Numeric(var value) -> work.number(value.given(variables));
             case Term.Unary(var function, var operand) -> new Formula.Unary(function, formula(operand, work));
@@ -92,6 +97,16 @@ record TermLowering(
                 new Formula.Binary(BinaryFunction.GATE, scaled, margin), work.inputs, work.parameters, true);
     }
 
+    private static int size(Scalar scalar) {
+        return switch (scalar) {
+            case RandomKey key -> 1 + size(key.stream());
+            case Arithmetic.Call(var _, var left, var right) -> 1 + size(left) + size(right);
+            case Arithmetic.If(var condition, var then, var otherwise) ->
+                1 + size(condition) + size(then) + size(otherwise);
+            default -> 1;
+        };
+    }
+
     private static double finite(double constant) {
         if (!Float.isFinite((float) constant)) {
             throw new ArithmeticException("a constant is " + constant + ", which is not a finite REAL");
@@ -100,7 +115,7 @@ record TermLowering(
     }
 
     /** The inputs and parameters of a formula in the making. */
-    private static final class Elementwise {
+    private final class Elementwise {
         final List<Value> inputs = new ArrayList<>();
         final List<Scalar> parameters = new ArrayList<>();
 
@@ -109,6 +124,7 @@ record TermLowering(
         }
 
         int parameter(Scalar scalar) {
+            budget.countTerms(size(scalar));
             return place(parameters, scalar);
         }
 
