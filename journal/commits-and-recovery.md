@@ -65,7 +65,7 @@ Heartbeats find dead and paused nodes, but two workers that cannot reach each ot
 node probe every other would be 160,000 calls on 400 nodes. Instead the executor's links notice their own silence, and each
 failing node names a peer. A node that fails drops its other links, so the accusations spread; the driver listens for 300 ms and
 follows them to their end, a node that accuses nobody or a circle. That node is left out for 20 s, and twice as long each
-further time. If most nodes seem to fail at once, nobody is left out, since it was more likely the driver that was cut off.
+further time, until it has been well for half an hour. If most nodes seem to fail at once, nobody is left out, since it was more likely the driver that was cut off.
 At first this was tested only in simulation and with paused processes. The [fault campaign](fault-campaign.md) has since put it through real
 one-way partitions and broken links.
 

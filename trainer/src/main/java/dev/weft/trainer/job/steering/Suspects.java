@@ -16,13 +16,17 @@ final class Suspects {
     private static final long FIRST_BAN_MILLIS = 20_000;
     private static final int DOUBLINGS_MAX = 6;
 
+    /** Otherwise a switch that fails now and then would, by the end of a night, bar all its nodes for twenty minutes. */
+    private static final long FORGIVEN_AFTER_MILLIS = 1_800_000;
+
     private record Ban(String boot, int strikes, long until) {}
 
     private final Map<String, Ban> bans = new HashMap<>();
 
     /** Each ban of a node is twice as long as its last, so that a lasting fault costs a shrinking share of the time. */
     void ban(Worker worker, long now) {
-        int strikes = bans.containsKey(worker.id()) ? bans.get(worker.id()).strikes() : 0;
+        Ban last = bans.get(worker.id());
+        int strikes = last == null || now - last.until() > FORGIVEN_AFTER_MILLIS ? 0 : last.strikes();
         long length = FIRST_BAN_MILLIS << Math.min(strikes, DOUBLINGS_MAX);
         bans.put(worker.id(), new Ban(worker.boot(), strikes + 1, now + length));
     }

@@ -72,6 +72,24 @@ final class SteeringTest {
     }
 
     @Test
+    void bansGrowWhileANodeKeepsFailingAndAreForgottenWhenItHasBeenWell() {
+        World world = new World(3, ENDLESS);
+        world.iterationMillis = 1_000;
+        assertThat(List.of(secondsOut(world, 60_000), secondsOut(world, 60_000), secondsOut(world, 2_000_000)))
+                .extracting(seconds -> seconds / 10)
+                .containsExactly(2L, 4L, 2L);
+    }
+
+    private static long secondsOut(World world, long millisWellBefore) {
+        world.runFor(millisWellBefore);
+        long brokenAt = world.now;
+        world.breakLink(world.alive.getFirst(), world.alive.getLast());
+        world.runUntil(() -> world.crew.size() == 2);
+        world.runUntil(() -> world.crew.size() == 3);
+        return (world.now - brokenAt) / 1_000;
+    }
+
+    @Test
     void sparesGetFurtherLooksEverMoreRarely() {
         World world = new World(3, ENDLESS);
         world.iterationMillis = 1_000;
