@@ -47,8 +47,10 @@ public final class Operator {
     }
 
     long countFiles() {
-        var count =
-                new Statement(Ask.FILES, "nodes", "SELECT sum(files) FROM system.nodes HAVING count(files) = count(*)");
+        var count = new Statement(
+                Ask.FILES,
+                "nodes",
+                "SELECT sum(files) FROM system.nodes WHERE computes HAVING count(files) = count(*)");
         return Await.value(
                 "every node has counted its files",
                 () -> Long.valueOf(client.send(count).rows().getFirst().getFirst()));
