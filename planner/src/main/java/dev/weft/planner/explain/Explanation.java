@@ -171,17 +171,17 @@ public record Explanation(
         line(text, "Frames");
         line(
                 text,
-                "  %,d iterations unroll to %,d operators, and run as %,d block operations",
-                iterations,
+                "  %s, unrolled to %,d operators and run as %,d block operations",
+                count(iterations, "iteration"),
                 operators,
                 estimate.blockOperations() * iterations);
         line(
                 text,
-                "  %,d frames of %,d shapes; the largest has %,d operators, the longest ends %d iterations",
-                frames,
-                frameShapes,
+                "  %s of %s; the largest has %,d operators, the longest ends %s",
+                count(frames, "frame"),
+                count(frameShapes, "shape"),
                 largestFrame,
-                iterationsPerFrame);
+                count(iterationsPerFrame, "iteration"));
         line(
                 text,
                 "  %s cross the cuts%s",
@@ -191,10 +191,10 @@ public record Explanation(
         line(text, "Layout: %s", layout.strategy());
         line(
                 text,
-                "  %d of %d nodes, in %d replicas; blocks of %d, micro-batches of %d rows",
+                "  %d of %s, in %s; blocks of %d, micro-batches of %d rows",
                 layout.nodeCount(),
-                machinesOffered,
-                layout.replicas(),
+                count(machinesOffered, "node"),
+                count(layout.replicas(), "replica"),
                 layout.block(),
                 layout.microBatch());
         layout.homes().stream().limit(HOMES_SHOWN_MAX).forEach(home -> describe(text, home));
@@ -211,20 +211,20 @@ public record Explanation(
                 estimate.maxFanIn());
         line(
                 text,
-                "  the busiest node: %.3f s arithmetic, %.3f s packing, %.3f s network; the mean node: %.3f s in all",
-                busiest.arithmeticSeconds(),
-                busiest.packingSeconds(),
-                busiest.networkSeconds(),
-                estimate.meanSeconds());
+                "  the busiest node: %s arithmetic, %s packing, %s network; the mean node: %s in all",
+                time(busiest.arithmeticSeconds()),
+                time(busiest.packingSeconds()),
+                time(busiest.networkSeconds()),
+                time(estimate.meanSeconds()));
         line(
                 text,
-                "  a micro-batch's round trip takes %.3f s; a node needs at most %s of memory",
-                estimate.roundTripSeconds(),
+                "  a micro-batch's round trip takes %s; a node needs at most %s of memory",
+                time(estimate.roundTripSeconds()),
                 size(estimate.maxMemoryBytes()));
         line(
                 text,
-                "Expected: %.3f s an iteration, %,.0f samples a second, %.0f%% of the cluster's peak",
-                estimate.seconds(),
+                "Expected: %s an iteration, %,.0f samples a second, %.0f%% of the cluster's peak",
+                time(estimate.seconds()),
                 workload.batchRows() / estimate.seconds(),
                 100 * shareOfPeak());
         return text.toString();
@@ -247,12 +247,12 @@ public record Explanation(
                 home.tiles().stream().map(tile -> tile.rect().cols()).distinct().count();
         line(
                 text,
-                "  %s, %,d x %,d: %d tiles in %d strips",
+                "  %s, %,d x %,d: %s in %s",
                 home.slot(),
                 whole.rows().length(),
                 whole.cols().length(),
-                home.tiles().size(),
-                strips);
+                count(home.tiles().size(), "tile"),
+                count(strips, "strip"));
     }
 
     private static long crossingBytes(Frame frame) {
@@ -261,6 +261,16 @@ public record Explanation(
                 .map(Operator::shape)
                 .mapToLong(Shape::bytes)
                 .sum();
+    }
+
+    private static String count(long count, String noun) {
+        return String.format(Locale.ROOT, "%,d %s%s", count, noun, count == 1 ? "" : "s");
+    }
+
+    private static String time(double seconds) {
+        return seconds < 0.01
+                ? String.format(Locale.ROOT, "%.2f ms", 1e3 * seconds)
+                : String.format(Locale.ROOT, "%.3f s", seconds);
     }
 
     public static String size(long bytes) {
