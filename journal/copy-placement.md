@@ -93,6 +93,10 @@ That removed the special case. 2,500 schedules of the simulation pass, and leave
 Faster scrubbing would only have narrowed the gap. At 2 MB/s a pass over 100 GB takes 14 hours, by arithmetic, so two copies of one chunk must rot,
 or one rot and a disk fail, within about that time. We kept the rate, since it takes little from training. But 4 TB would have taken 23 days, so the rate now rises to read a disk in about a week.
 
+That arithmetic takes rot to strike one copy at a time. `weft faults` (seed 904, at 65a62f2) flipped bits in 40 files of one disk, and 12 s later wiped its partner's. The first bad copy
+was found within two seconds, but the scrubber went on at its own pace, and nine files lost both copies. So now one bad copy has the whole disk read at once. Rot that nothing has yet
+found, with the partner's disk lost, is still two lost copies.
+
 ## A third copy of a model
 
 Fixed pairs make a loss rare, but total: every kept version of a model has a part on the same two disks.

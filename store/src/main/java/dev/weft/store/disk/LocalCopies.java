@@ -32,6 +32,7 @@ public final class LocalCopies {
     private final Set<FileRef> damaged = ConcurrentHashMap.newKeySet();
 
     private final AtomicLong drafts = new AtomicLong();
+    private final AtomicLong losses = new AtomicLong();
 
     public LocalCopies(Disk disk, String machine) {
         this.disk = disk;
@@ -79,6 +80,11 @@ public final class LocalCopies {
         return Collections.unmodifiableSet(damaged);
     }
 
+    /** How many copies have been found bad or gone since the start. */
+    public long losses() {
+        return losses.get();
+    }
+
     /** Fills the buffer with verified bytes, or leaves its position alone and returns false. */
     public boolean read(FileRef file, long position, ByteBuffer into) {
         if (!present.contains(file) && !damaged.contains(file)) {
@@ -93,11 +99,13 @@ public final class LocalCopies {
         } catch (NoSuchFileException _) {
             damaged.remove(file);
             if (present.remove(file)) {
+                losses.incrementAndGet();
                 log.warn("The copy of file %s has vanished", file);
             }
         } catch (IOException e) {
             if (present.remove(file)) {
                 damaged.add(file);
+                losses.incrementAndGet();
                 log.warn("The copy of file %s is bad: %s", file, e.getMessage());
             }
         }

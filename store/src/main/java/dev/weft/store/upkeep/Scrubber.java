@@ -44,6 +44,11 @@ public final class Scrubber {
     private Pass patrol = new Pass(List.of());
     private Deadline nextPatrol;
 
+    /** A disk that has spoiled one copy has probably spoiled others, so the patrol after a loss is as quick as an audit. */
+    private boolean hurried;
+
+    private long lossesSeen;
+
     public Scrubber(LocalCopies copies, Clock clock, RandomGenerator random) {
         this.copies = copies;
         this.clock = clock;
@@ -56,14 +61,26 @@ public final class Scrubber {
         for (Pass audit : audits.values()) {
             budget = audit.advance(budget);
         }
-        if (patrol.done && nextPatrol.passed()) {
-            nextPatrol = Deadline.after(PATROL_INTERVAL_MIN, clock);
-            List<FileRef> files = new ArrayList<>(copies.good());
-            // Otherwise a node that restarts often would never reach its last files.
-            Collections.shuffle(files, random);
-            patrol = new Pass(files);
+        if (!hurried && copies.losses() > lossesSeen) {
+            hurried = true;
+            beginPatrol();
+        } else if (patrol.done && nextPatrol.passed()) {
+            beginPatrol();
         }
-        patrol.advance(Math.max(PATROL_BYTES_PER_STEP_MIN, patrol.bytes / PATROL_LENGTH_MAX.dividedBy(PAUSE)));
+        long pace = Math.max(PATROL_BYTES_PER_STEP_MIN, patrol.bytes / PATROL_LENGTH_MAX.dividedBy(PAUSE));
+        patrol.advance(hurried ? Math.max(pace, budget) : pace);
+        if (hurried && patrol.done) {
+            hurried = false;
+            lossesSeen = copies.losses();
+        }
+    }
+
+    private void beginPatrol() {
+        nextPatrol = Deadline.after(PATROL_INTERVAL_MIN, clock);
+        List<FileRef> files = new ArrayList<>(copies.good());
+        // Otherwise a node that restarts often would never reach its last files.
+        Collections.shuffle(files, random);
+        patrol = new Pass(files);
     }
 
     /**

@@ -218,6 +218,21 @@ final class StoreNodeTest {
         assertThat(Member.in(cluster.catalog().snapshot(), id(1))).isEmpty();
     }
 
+    @Test
+    void oneBadCopyHasTheWholeDiskReadAtOnce() throws IOException {
+        start(2);
+        upkeep(); // The scrubbers' first pass finds nothing, and the next is far off.
+        FileRef read = commit("read", Placement.modelVersion());
+        FileRef unread = commit("unread", Placement.modelVersion());
+        flipBit(0, read, 10);
+        flipBit(0, unread, 3_000_000);
+
+        assertThat(store(0).readAll(read)).isEqualTo(bytes);
+        upkeep();
+
+        assertThat(copy(0, unread)).hasSameBinaryContentAs(copy(1, unread));
+    }
+
     /** Nobody takes the leaver's place, so no newcomer reads the file either. */
     @Test
     void aDrainKeepsTheOnlyCopyThatHasNotRottedUnnoticed() throws IOException {
