@@ -20,8 +20,12 @@ public enum SignIn {
         return this == PROVISIONAL ? Map.of(MARK, "true") : Map.of();
     }
 
+    public static boolean isConfirmed(Map<String, String> credentials) {
+        return !credentials.containsKey(MARK);
+    }
+
     public static void requireConfirmed(Map<String, String> credentials) {
-        if (credentials.containsKey(MARK)) {
+        if (!isConfirmed(credentials)) {
             throw WeftError.CATALOG_UNAVAILABLE.withoutRestart(
                     "The password cannot be checked, because no majority of the gateways answers;"
                             + " nothing was changed, and the statement can be retried",

@@ -8,6 +8,7 @@ import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.rpc.Secret;
 import dev.weft.sql.connector.scope.Scope;
+import dev.weft.sql.engine.guard.SystemGuard;
 import dev.weft.sql.extension.statement.Command;
 import dev.weft.sql.extension.statement.StatementScope;
 import dev.weft.testkit.MemoryCluster;
@@ -16,6 +17,7 @@ import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ConnectorSecurityContext;
 import io.trino.spi.connector.SchemaTableName;
 import io.trino.spi.security.ConnectorIdentity;
+import io.trino.spi.security.Identity;
 import java.lang.reflect.InvocationHandler;
 import java.util.Optional;
 import java.util.Set;
@@ -60,6 +62,13 @@ final class CatalogOutageTest {
         assertThatThrownBy(() ->
                         guard.checkCanInsertIntoTable(context, new SchemaTableName("main", "t"), Optional.empty()))
                 .hasMessageContainingAll("The password cannot be checked", "can be retried");
+
+        var others = new SystemGuard(new Access(cutOff, true));
+        Identity.Builder admin = Identity.forUser("admin");
+        others.checkCanKillQueryOwnedBy(admin.build(), Identity.ofUser("ann"));
+        assertThatThrownBy(() -> others.checkCanKillQueryOwnedBy(
+                        admin.withExtraCredentials(signIn.credentials()).build(), Identity.ofUser("ann")))
+                .hasMessageContaining("Access Denied");
     }
 
     private static Catalog failingAt(String failingCall) {

@@ -2,6 +2,7 @@ package dev.weft.sql.engine.guard;
 
 import com.google.common.collect.Sets;
 import dev.weft.sql.access.Access;
+import dev.weft.sql.access.SignIn;
 import dev.weft.sql.access.Viewer;
 import io.trino.plugin.base.security.DefaultSystemAccessControl;
 import io.trino.spi.connector.CatalogSchemaTableName;
@@ -90,6 +91,8 @@ public final class SystemGuard extends DefaultSystemAccessControl {
     }
 
     private boolean isAdministrator(Identity identity) {
-        return !access.enforced() || access.viewer(identity.getUser()).isAdministrator();
+        return !access.enforced()
+                || (SignIn.isConfirmed(identity.getExtraCredentials())
+                        && access.viewer(identity.getUser()).isAdministrator());
     }
 }
