@@ -20,8 +20,17 @@ Ports come from below the range of outgoing connections, and are claimed by list
 `bash .ci/run` in a fresh clone of d90d60d: 797 passed, 0 failed, in 935 s, the last seven minutes of them beside a second run.
 It had 24 cores, shared with other work (a load
 average of about 160), and used about 7,800 CPU-seconds and at most 39 GB. It has not been timed on a quiet machine.
-On two shared cores, the gateways' fault tests, the SQL scripts and the feed's fault tests passed in 394 s; the rest has not
-been run there.
+On two shared cores, the gateways' fault tests, the SQL scripts and the feed's fault tests passed in 394 s.
+
+Later we ran more of it on two cores (`taskset -c 30,31 ./weft test NAME`) of a machine with a load average of about 60 to 100 when we looked, once for each row. None failed.
+
+| Commit | Classes | Tests | Seconds |
+|---|---|--:|--:|
+| c8ef25b | The 63 that had been added or changed since 5096d4a, in all modules, and the SQL scripts | 541 | 1,853 |
+| e45722f | 15 more, all but one of them acceptance tests. The longest was `TrainingPromisesTest`, with 363 s | 73 | 1,214 |
+| 82a31af0 | 37, nearly all that had been added or changed since c8ef25b | 340 | 1,033 |
+
+`DurabilityTest`, `PromisesTest`, the TPC tests, `FashionMnistTest` and many unit tests have not been run there.
 
 ## What running everything at once found
 - A test put a node of its own at its cluster's port + 100, which belonged to another cluster. It now claims a port.
