@@ -94,7 +94,7 @@ Faster scrubbing would only have narrowed the gap. At 2 MB/s a pass over 100 GB 
 or one rot and a disk fail, within about that time. We kept the rate, since it takes little from training. But 4 TB would have taken 23 days, so the rate now rises to read a disk in about a week.
 
 That arithmetic takes rot to strike one copy at a time. `weft faults` (seed 904, at 65a62f2) flipped bits in 40 files of one disk, and 12 s later wiped its partner's. The first bad copy
-was found within two seconds, but the scrubber went on at its own pace, and nine files lost both copies. So now one bad copy has the whole disk read at once. Rot that nothing has yet
+was found within two seconds, but the scrubber went on at its own pace, and nine files lost both copies. So now one bad copy has the whole disk read at once: with the same seed at aec3563, all 40 were found within one second, and every rule held through 20 faults. Rot that nothing has yet
 found, with the partner's disk lost, is still two lost copies.
 
 ## A third copy of a model
