@@ -71,3 +71,20 @@ bits were right, but `EXPLAIN ANALYZE` showed arithmetic on only two. The driver
 decided whether its report should carry its profile, and then gathered the report's news, in two steps. A replica holds none of the
 state, so it saves its share in microseconds, and that news could slip in between: the job then ended without its profile. `ReporterTest`
 met the gap after 187 tries, and the two steps are now one. The first test is unchanged.
+
+## An hour's run
+
+Every test and benchmark lasts minutes, and the job lasts a night. So we ran one job for 54 minutes (9d426992, five local nodes of 2 GB, by hand):
+four hidden layers of 256 with Adam, which made 512,618 iterations, while a client sent three reads and inserts a second and one worker was
+killed and restarted every three minutes. None of the 10,098 statements failed, and the model got a third copy every six or seven minutes, in 23 to 168 ms.
+
+| Of the nodes that were never killed | After 9 minutes | After 54 |
+|---|--:|--:|
+| Live heap, gateways | 81 to 83 MB | 103 to 105 MB |
+| Live heap, worker | 60 MB | 51 MB |
+| Resident, gateways | 580 to 605 MB | 610 to 664 MB |
+| Resident, worker | 406 MB | 455 MB |
+| Open files, gateways | 375 to 385 | 370 to 376 |
+
+Resident memory crept up by about 1 MB a minute, and an hour cannot tell whether that stops. What the run did show was that bans were never forgotten:
+after its seventh death the worker was barred for 21 minutes. They now lapse after half an hour without a fault. No job has yet run for a whole night.
