@@ -29,6 +29,7 @@ Later we ran more of it on two cores (`taskset -c 30,31 ./weft test NAME`) of a 
 | c8ef25b | The 63 that had been added or changed since 5096d4a, in all modules, and the SQL scripts | 541 | 1,853 |
 | e45722f | 15 more, all but one of them acceptance tests. The longest was `TrainingPromisesTest`, with 363 s | 73 | 1,214 |
 | 82a31af0 | 37, nearly all that had been added or changed since c8ef25b | 340 | 1,033 |
+| 47dc0156 | 7 that had changed since 82a31af0 | 74 | 371 |
 
 `DurabilityTest`, `PromisesTest`, the TPC tests, `FashionMnistTest` and many unit tests have not been run there.
 
