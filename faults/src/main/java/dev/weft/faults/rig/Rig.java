@@ -6,6 +6,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -72,8 +73,11 @@ public final class Rig implements AutoCloseable {
     }
 
     public void recoverCatalog() {
-        Distribution.weft("recover", "--gateways=" + gateways, "--secret-file=" + secret)
-                .orThrow();
+        List<String> words = new ArrayList<>(List.of("recover", "--gateways=" + gateways, "--secret-file=" + secret));
+        if (blueprint.guarded()) {
+            words.add("--encrypt");
+        }
+        Distribution.weft(words, Map.of()).orThrow();
     }
 
     /** A copy that is shorter than another does not count. A disk that cannot be looked at does, until it is back. */
