@@ -65,3 +65,16 @@ failed inside Trino's planner, which equates the columns of a `UNION ALL` below 
 The first bound on unrolling was two million tables, picked with time in mind. A one-line endless recursion holds every one
 of them on its path, so the bound that matters is memory on a small gateway. It is now about 250,000, and long definitions
 count for more.
+
+## Is the interpreter itself right?
+
+Every other test compares with the `Interpreter`, which shares its binder with the system. A first comparison with float64 left five of 951 random programs
+unexplained. So at 50bb2ea6 we evaluated the text of 5,000 of `RandomProgram`'s programs, for eight iterations each, with a separate evaluator that we did not keep.
+
+| Compared | Differences |
+|---|---|
+| In float32, borrowing only `tanh` and the random draws | None, in 1,057,642 matrices and every loss |
+| In float64, one step at a time, to 1e-3 | 33 of 39,963 steps: 26 overflows, 4 cancellations, 3 flips of `step()` near zero |
+| In float64, whole runs | 59: 24 overflows, 28 of rounding that grew, 7 flips |
+
+The five were of these kinds. The comparison caught the four errors that we planted for it. It says nothing of what `RandomProgram` does not write, such as second indices, `PREDICT` and `gelu`.
