@@ -29,7 +29,7 @@ enum Harm {
     FAIL_DISK(Effect.CORRUPTED, true),
     CUT(Effect.CUT_OFF, true),
     /**
-     * A cut in two steps. After a plain cut the minority nearly always lacks some block, and stalls whether it is fenced
+     * A cut in steps. After a plain cut the minority nearly always lacks some block, and stalls whether it is fenced
      * or not. So it first commits a version with just one more node, and then has all that it needs to go on.
      */
     SQUEEZE(Effect.CUT_OFF, true),

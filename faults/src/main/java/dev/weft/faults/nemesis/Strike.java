@@ -11,11 +11,11 @@ import dev.weft.faults.workload.Operator;
 import dev.weft.faults.workload.Transfers;
 import dev.weft.harness.Await;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /** One fault, from the harm to its undoing. The recorded span is the time in which it was fully in force. */
 final class Strike {
@@ -200,17 +200,22 @@ final class Strike {
         });
     }
 
+    /** One node at a time, since two that left together might hold both copies of a block, and nothing would move. */
     private void squeeze(Operator operator) {
-        List<Node> early = others.subList(1, others.size());
-        List<Node> late =
-                Stream.concat(victims.stream(), Stream.of(others.getFirst())).toList();
-        Runnable healEarly = early.isEmpty() ? () -> {} : cut(late, early, 100);
-        long cutAt = recorder.now();
-        while (!operator.hasCommittedSince(cutAt + SETTLING_MILLIS) && recorder.now() < cutAt + SQUEEZE_MILLIS_MAX) {
-            sleep(400);
+        List<Runnable> heals = new ArrayList<>();
+        List<Node> inside = new ArrayList<>(victims);
+        inside.addAll(others);
+        while (inside.size() > victims.size() + 1) {
+            List<Node> leaver = List.of(inside.removeLast());
+            heals.add(cut(List.copyOf(inside), leaver, 100));
+            long cutAt = recorder.now();
+            while (!operator.hasCommittedSince(cutAt + SETTLING_MILLIS)
+                    && recorder.now() < cutAt + SQUEEZE_MILLIS_MAX) {
+                sleep(400);
+            }
         }
         holdUntilHealed(cut(others, 100));
-        healEarly.run();
+        heals.forEach(Runnable::run);
     }
 
     private void whileDead(Consumer<Disk> harm) {
