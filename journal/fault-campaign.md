@@ -2,7 +2,8 @@
 
 `weft faults` ([guarantees](../docs/guarantees.md)) first judged 517 faults on real processes: 421 on one machine and 96 in two
 runs on 13 real ones. No data was lost, no bit differed, no version went backwards and no minority committed. It
-found one wrong answer and one unexplained stall. It was then [extended](#the-second-extension), and run again on [the final code](#the-check-of-the-final-code).
+found one wrong answer and one unexplained stall. It was then [extended](#the-second-extension), run again on [what was then the final code](#the-check-of-the-final-code), and
+[extended once more](#the-third-extension) for [the last check](#the-last-check).
 
 ## Design
 
@@ -227,7 +228,7 @@ and a client, with `--server ... --width 512 --iterations 200`, and their fault 
 
 In each run on real machines one power loss took all 13 at once. Five partitions in all left no majority, for 28 to 30 s each.
 
-**The broken rule is not mended.** An export was sent just as its gateway lost power, and had no answer after 180 s. A machine without power closes no
+**The broken rule was mended only [later](#the-third-extension).** An export was sent just as its gateway lost power, and had no answer after 180 s. A machine without power closes no
 connection, and the checker's HTTP client has no timeout for reading, so it waited on a process that no longer existed. That is a flaw of the checker, which was
 left as it is: the later run passed only because it did not meet the case. By reading, `weft export` would wait in the same way, and `weft backup` for up to 30 minutes.
 
@@ -265,10 +266,105 @@ read the catalog, and spent three seconds on its majority. Meanwhile the deposed
 collected. The new leader then looked for that version's files. It now believes a loss only if the model's versions are still the ones that it read. The same schedule then finishes, and **seeds 600,000 to
 609,999 all pass at 9540b5a**, with 835,785 commits. A seed holds for one build only, and no other test pins this case.
 
+## The third extension
+
+A fourth reader listed the promises afresh, and added three rules, three kinds of fault, and `--guarded`, `--gateways`, `--dedicated` and `--chores`.
+
+- **A silent gateway.** Our local power loss had let the kernel close the node's connections, so only real machines could show the hang above. It now drops
+  every packet and forgets the sockets. Two new kinds first stop each connection to a client after 150 kB, so that `weft export` and `weft backup` are part-way.
+- **The checker's own HTTP client** needed a cure too. A limit on reading would have forgiven a gateway that lives and hangs. TCP keep-alive does not, so it has only that.
+- **Guests** are admitted once and expelled for good, so a statement without an answer cannot blur the rule. They write as well as read, because each
+  request is signed in afresh: a write can take effect though its sender never hears of it.
+- **The audit of the disks was weaker than it looked.** It excused one copy for each disk destroyed since the commit, so for the idle model it said nothing
+  after the second. It also counted a copy that was cut short. The last audit now excuses nothing.
+- **Waits for a commit** no longer count the time in which nobody has asked for a job, so from b7d6e95 on they can be shorter than the earlier figures.
+
+All runs were on one shared machine of 32 cores, with a load average of 6 to 240. A commit is the system's; the checker was that of the moment. Counts of faults
+are the report's, which has two for each `recover-behind`.
+
+| Commit | Seed | `weft faults` with | Statements | Faults | Outcome |
+|---|---|---|--:|--:|---|
+| c8ef25b | 910001 | `power-loss-in-transfer` | 7,742 | 1 | **`RECOVERS` broken**: both commands hung for 180 s |
+| c8ef25b | 910011 | `outage-in-transfer` | 3,167 | 1 | **The same** |
+| 1386d6e | 910003 | `power-loss-in-transfer`, `--chores` | 4,602 | 5 | All kept. The commands ended within 11 s of their start |
+| 98f0629 | 910006 | `outage-in-transfer` | 2,406 | 2 | All kept. Within 37 s |
+| 12425d1 | 910002 | `--gateways 5 --guarded --chores --backups`, nine kinds | 5,052 | 19 | All kept |
+| 1386d6e | 910004 | `--dedicated --guarded --chores --backups` | 6,450 | 26 | **`FAILURES_SAY_RETRY` broken** 3 times |
+| 98f0629 | 910005 | `--guarded`, `cut-gateway-long` | 6,320 | 10 | **`GRANTS_HOLD` broken** 3 times |
+| b7d6e95 | 910007 | A model that spills and recomputes | 3,399 | 11 | **`SAME_BITS` and `NO_FORK` broken** by one export |
+| b7d6e95 | 910008 | `--gateways 5 --chores --backups`, mostly disks and recoveries | 9,364 | 17 | **The same**, by three |
+| c046b6d | 910009 | `--dedicated --guarded --chores --backups`, eight kinds | 928 | 0 | Never began: the checker waited for dedicated gateways to count their files |
+| 36a318c | 910009 | The same, with that mended | 8,894 | 23 | All kept |
+
+Besides the hang, which b26f852 mended, they found three bugs in the system:
+
+1. **A changed password could still write.** A gateway that was cut off checked it against what it last knew, and the statement ran when the cut healed.
+   Such a sign-in now gives no rights (33b994f).
+2. **An export that broke off looked whole** to a client that accepts gzip, as our new HTTP client happens to: compression dropped the length. `weft export`
+   was not affected. Nothing under `/weft/` is compressed now (634d99c), and the checker asks both ways.
+3. **A dedicated gateway said only "No worker nodes available"** after a pause or in a cut (2653186).
+
+The records also showed that `optimize` was not restarted after a node failed, which broke no rule. And seed 904 found [a slow scrubber](copy-placement.md).
+
+## The last check
+
+The system is that of bc53d3c in every run; 50bb2ea and 3bd07ec change only the checker and documents. Seeds from 920001 were new. The local runs were
+up to four at a time on the shared machine, with a load average of up to 300.
+
+| Commit | Where | Seed | `weft faults` with | Statements | Faults | Outcome |
+|---|---|---|---|--:|--:|---|
+| bc53d3c | **13 machines** | 920004 | `--server ... --secret-file ... --width 512 --iterations 200 --seconds 520 --chores --backups` | 8,212 | 18 | All 20 rules kept |
+| bc53d3c | One | 920001 | `--chores --backups --seconds 720` | 13,161 | 49 | All kept |
+| bc53d3c | One | 920002 | `--gateways 5 --guarded --chores --seconds 720` | 21,229 | 16 | **`RECOVERS` broken** by the checker's mistake; we stopped it |
+| bc53d3c | One | 920003 | `--nodes 6 --dedicated --guarded --backups --seconds 720`† | 11,347 | 32 | **The same**; 19 kept |
+| 50bb2ea | One | 920002 | As above | 20,008 | 45 | All kept |
+| 50bb2ea | One | 920003 | As above | 16,225 | 65 | All kept |
+| 50bb2ea | One | 920005 | `--nodes 4 --memory 1G --width 3300 --iterations 10 --commit-every 5 --seconds 360` | 5,266 | 26 | All kept |
+| 50bb2ea | One | 904 | `--nodes 5 --seconds 420 --kinds old-disk,wiped-disk,flipped-files,drain,mislaid-disk,pause-long,power-loss,recover-behind`† | 9,744 | 19 | All kept |
+| 50bb2ea | One | 910004 | As when it broke, though a new kind has since changed its draws | 9,224 | 37 | All kept |
+| 50bb2ea | One | 910005 | As when it broke | 5,782 | 10 | All kept |
+| 50bb2ea | One | 910008 | As when it broke† | 13,001 | 25 | All kept |
+| 3bd07ec | One | 920006 | `--kinds squeeze-gateways --storms 0 --faults 4 --seconds 240` | 7,132 | 4 | All kept |
+| 3bd07ec | One | 920007 | The same, with `--nodes 6 --faults 5` | 8,223 | 5 | All kept |
+
+† With third copies every second. Nobody had noted the options of seed 904; these draw the same faults, victims and lengths as its record, as far as they went.
+The plan of seed 920005 recomputes 6.8 MB and spills 87.5 MB an iteration; the checker does not measure what was done.
+
+**The checker's mistake** was to run `weft recover` without `--encrypt`, so that it could not undo its own fault. We added the option, and changed nothing else.
+
+**The real machines** had two cores each, encrypted, and asked for passwords; the clients had two more machines. They met 3 kills, 4 pauses, 4 power losses (one of all 13),
+5 partitions and 2 wiped disks. Two partitions left no majority, for 28 s each. Twice a gateway lost power while `weft export` and `weft backup` were running
+over a link of 1 Mbit/s, with about half of the export received. When it came back at once, both failed within 2 s; when it stayed silent, after 33 s.
+No export was left behind. Only a local run can look at the disks, so there `TWO_COPIES` rests on what the cluster says.
+
+| Seconds, at bc53d3c on 13 machines: median / worst | Times | Commit | Read |
+|---|---|---|---|
+| Kill | 3 | 5.0 / **19.5** | 4.2 / 4.3 |
+| Power loss | 3 | 5.8 / 8.2 | 2.9 / 5.2 |
+| Wiped disk | 2 | worst 4.5 | worst 6.0 |
+| Pause | 4 | 8.7 / 10.0 | 7.5 / 9.3 |
+| One gateway cut off | 2 | worst 11.3 | worst 8.4 |
+| Other partitions, from their end | 3 | worst 6.7 | worst 5.6 |
+| Power loss everywhere, from its end | 1 | 7.9 | 29.2 |
+
+One kill missed its 15 s. That leader was started again at once, and won the election before it could run SQL, which a job needs for its batches; they came 16 s after the kill.
+Locally, one read waited 10.8 s in a pause. And without a majority `SHOW SCHEMAS` takes 41 s to fail, where five are documented.
+
+### A planted bug was missed
+
+Seven of the eight planted bugs were caught on this code, but not the missing fence. `squeeze-gateways` had cut two nodes off at once, and in that cluster they held both copies
+of some tiles, so the model never moved and the minority stalled by itself. Which nodes are paired is chance, so earlier squeezes may have been as empty. It now cuts
+one node at a time (3bd07ec), and caught the bug in both of two runs. Seeds 920006 and 920007 put the real fence through that. The partitions on real machines were plain ones.
+
+In two of the planted runs a paused node "exited by itself". That was a hang-up signal, sent as the shell that had started the run ended: ending a shell in mid-pause
+did it again, also to a stopped `sleep`, and three runs without that kept every rule.
+
 ## Not covered
 
 - The promises that [other tests cover](../docs/guarantees.md#what-weft-faults-does-not-check).
-- Losing both copies, five or dedicated gateways, encryption and passwords.
-- `UPDATE`, `DELETE`, recomputed activations, and queries that fill the heap.
+- Losing both copies, faults during a restore or an import, recursive programs, and queries that fill the heap.
+- Whether one statement reads two tables at the same moment.
+- On real machines: five or dedicated gateways, recoveries, drains and damaged disks.
+- `DELETES_KEPT` and `SPACE_RETURNS` have failed only on doctored records.
 - A single failed sync: `failing-disk` fails every call. Logs are kept off the disk that fills.
 - Faults are timed at random, not aimed at each stage of a commit.
