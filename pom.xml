@@ -8,20 +8,25 @@
   <description>A distributed SQL database that trains neural networks inside itself</description>
 
   <modules>
-    <module>tensor</module>
-    <module>algebra</module>
-    <module>planner</module>
+    <module>core/tensor</module>
+    <module>core/language</module>
+    <module>core/planner</module>
+    <module>core/executor</module>
     <module>cluster</module>
-    <module>testkit</module>
     <module>store</module>
-    <module>trainer</module>
-    <module>sql</module>
+    <module>training</module>
+    <module>sql/spi</module>
+    <module>sql/tables</module>
+    <module>sql/models</module>
+    <module>sql/io</module>
+    <module>sql/trino</module>
     <module>server</module>
-    <module>harness</module>
-    <module>bench</module>
-    <module>faults</module>
-    <module>fuzz</module>
-    <module>acceptance</module>
+    <module>testing/testkit</module>
+    <module>testing/harness</module>
+    <module>testing/acceptance</module>
+    <module>testing/faults</module>
+    <module>testing/fuzz</module>
+    <module>testing/bench</module>
   </modules>
 
   <properties>
@@ -53,7 +58,7 @@
       </dependency>
       <dependency>
         <groupId>dev.weft</groupId>
-        <artifactId>weft-algebra</artifactId>
+        <artifactId>weft-language</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -79,12 +84,37 @@
       </dependency>
       <dependency>
         <groupId>dev.weft</groupId>
-        <artifactId>weft-trainer</artifactId>
+        <artifactId>weft-executor</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
         <groupId>dev.weft</groupId>
-        <artifactId>weft-sql</artifactId>
+        <artifactId>weft-training</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.weft</groupId>
+        <artifactId>weft-sql-spi</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.weft</groupId>
+        <artifactId>weft-sql-tables</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.weft</groupId>
+        <artifactId>weft-sql-models</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.weft</groupId>
+        <artifactId>weft-sql-io</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.weft</groupId>
+        <artifactId>weft-sql-trino</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

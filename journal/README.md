@@ -64,8 +64,8 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | Frame | A piece of the unrolled program that is planned as one, usually a few iterations |
 | Slot | One matrix of the state, such as the weights of layer 3 |
 | Driver | The part of the leading gateway that steers a job |
-| Epoch | One attempt at a job, on one set of nodes. It has nothing to do with passes over the data |
-| Fence | To make the catalog refuse whatever an older epoch still sends |
+| Attempt | One attempt at a job, on one set of nodes. It has nothing to do with passes over the data |
+| Fence | To make the catalog refuse whatever an older attempt still sends |
 | Spool | The examples that a job has drawn and encoded, as files |
 | Packing | Copying a product's operand into the order in which the kernel reads it |
 | Lease, pin | A lease keeps files that are written but not yet committed. A pin keeps those of a snapshot that is being read |

@@ -13,7 +13,7 @@ We considered lowering the SQL threads' priority, and did not try it. The kernel
 cases: fifty threads at the lowest priority still take about 40%, and a lone lookup gets 1.5%. Control groups would do it, but need rights
 that a node may not have.
 
-`CpuRation` instead counts the CPU time of clients' tasks and of the requests about them, and holds tasks back when the node is in debt. Requests
+`TokenBucketQuota` instead counts the CPU time of clients' tasks and of the requests about them, and holds tasks back when the node is in debt. Requests
 are counted but never delayed, because a delayed status request looks like a failing node.
 
 Three workers with one training thread each, not pinned, on a machine with a load of 90 to 150 on 32 cores. The figures are cores used by

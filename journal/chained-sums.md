@@ -20,7 +20,7 @@ trip hides behind the gradients. On 400 it does not, and the question is open ag
 
 ## What the chain buys
 
-- One reference is enough. `algebra.Interpreter` evaluates a step on whole matrices in one thread, and `ExecutorTest`
+- One reference is enough. `language.Interpreter` evaluates a step on whole matrices in one thread, and `ExecutorTest`
   checks 160 random layouts against it, bit for bit: any widths, blocks of 4 to 128, 1 to 13 unequal nodes, pipelines,
   grids and replicas, each wire code, from version 0 or resumed. It passed the first time it ran.
 - Any number of nodes can be kept busy, in shares of any size, and the shares may change [between any two frames](shifting-tiles.md). Losing one of 25

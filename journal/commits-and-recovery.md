@@ -9,14 +9,14 @@ die, pause for minutes or lose one link at any point of an iteration or a commit
 
 | Option | Why not |
 |---|---|
-| Repair a running epoch: give the lost tiles to a spare, and resend what was in flight | The lost node's uncommitted state exists nowhere else, so everyone goes back anyway. Each stage of an iteration would need its own repair, and its own test |
+| Repair a running attempt: give the lost tiles to a spare, and resend what was in flight | The lost node's uncommitted state exists nowhere else, so everyone goes back anyway. Each stage of an iteration would need its own repair, and its own test |
 | Put every iteration in the log | Two synced copies of the whole state for each iteration; see the cost below |
-| **Close the epoch, and open another from the last committed version** | Chosen |
+| **Close the attempt, and open another from the last committed version** | Chosen |
 
 The first was not built. The third is possible because bits depend on neither layout nor timing, so a replay on other nodes
 gives the same weights. It also settles the hardest case for free: a commit whose outcome is unknown needs no inquiry, because
-the transaction that opens the next epoch requires the model's versions to be as its author read them. Either the commit came
-first and the epoch starts from it, or it comes second and is fenced.
+the transaction that opens the next attempt requires the model's versions to be as its author read them. Either the commit came
+first and the attempt starts from it, or it comes second and is fenced.
 
 A version is committed by one transaction, after these steps in this order:
 
@@ -25,10 +25,10 @@ A version is committed by one transaction, after these steps in this order:
 3. The manifest is synced.
 4. A majority of all members has answered a probe.
 
-The transaction requires the job's epoch, the list of versions, the list of members that was probed, and the lease under which
+The transaction requires the job's attempt, the list of versions, the list of members that was probed, and the lease under which
 the files were written. `JobsTest` plays each of those races.
 
-All decisions are in `job.steering`, which has no I/O and no clock. `SteeringTest` runs it against a simulated cluster, with
+All decisions are in `job.steering`, which has no I/O and no clock. `JobStateMachineTest` runs it against a simulated cluster, with
 300 seeded schedules of faults among its cases.
 
 ## Staying out of the way
@@ -52,7 +52,7 @@ later found 1.2%.
 | Default | 7.4, 5.3 |
 | The last only | 8.0, 4.4 |
 
-From the signal until `system.jobs` showed a finished iteration of a later epoch, on the same cluster, once each:
+From the signal until `system.jobs` showed a finished iteration of a later attempt, on the same cluster, once each:
 
 | | `kill -9` | `SIGSTOP` |
 |---|---|---|
@@ -86,7 +86,7 @@ the version's manifest, which is written anyway. Older ones are in segments that
 
 ## What went wrong
 
-- **Both copies corrupt, and the job went round for ever.** The check before an epoch read one byte of each doubtful file. The
+- **Both copies corrupt, and the job went round for ever.** The check before an attempt read one byte of each doubtful file. The
   store keeps damaged copies for the sake of their good chunks, so that byte was there, and the nodes then failed on the bad
   one. A file with no good copy is now read to its end.
 - **JDBC's `execute` did not wait for `TRAIN`.** It returns as soon as it knows the columns, and closing the statement then

@@ -52,7 +52,7 @@ address. `ClonedGatewayTest` gives each half of the other gateways: both halves 
 |---|---|
 | The clone looks for the original as it starts | Already done for another address. A paused or cut-off original is not found |
 | Vote by node id, or by a token on the disk | The clone has the same disk |
-| **Number the lives at each address, and count only the latest** | Built: `Lives` and `Voice`. The idea is that of crash vectors (Michael, Ports, Sharma and Szekeres, 2017) |
+| **Number the lives at each address, and count only the latest** | Built: `Incarnations` and `QuorumCaller`. The idea is that of crash vectors (Michael, Ports, Sharma and Szekeres, 2017) |
 
 A rejoining gateway already questions a majority of the others, so they learn of its life before it promises anything. Every vote, append and question
 carries all the lives that its sender knows, and the caller discards an answer if either end has a successor. With five gateways that is not enough: a candidate

@@ -72,7 +72,7 @@ A move marks holders as joining or leaving, and the group takes no new file unti
 are written but not committed: the steward does not know of them. Waiting for all older leases to end is simple, but a
 training job holds one all night, and a drain would wait as long. So the holders of a moving group report the files that
 the steward did not list, and the newcomers fetch those too. A holder first makes sure that it will refuse later writes
-to the group (`Inbox.fence`), so its report is final.
+to the group (`CopyReceiver.fence`), so its report is final.
 
 **A wrong guess.** Every holder must acknowledge a write, so we first took the report of any one old holder as complete.
 The simulation lost files in 9 of its first 1,500 schedules. In the ones we looked into, a holder had come back with an
@@ -106,18 +106,18 @@ Fixed pairs make a loss rare, but total: every kept version of a model has a par
 | Other pairs for every other version | Doubles the pairs, and so the chance of losing the latest. A finished model would fall back to a version that nobody chose |
 | Three copies of every commit | Doubles what a node sends for each |
 | Three copies of a job's last commit | Misses jobs that fail, imports, and the night before the last commit |
-| **Write the latest version again, in triples, in the background** | Built: `Safekeeper`. By the figures above, losing it to four failed disks of 400 goes from 1.5% to 0.005% |
+| **Write the latest version again, in triples, in the background** | Built: `ThirdCopyService`. By the figures above, losing it to four failed disks of 400 goes from 1.5% to 0.005% |
 
 A reference names its group, so the files get new names, and the version's record a new manifest, as when a lost version is computed again. That costs three
 writes where one would do, but needed nothing new in the store.
 
 **When.** The first rule went by jobs: five minutes after the last one, or half an hour after the oldest that had no safe version. Three patterns escaped it for ever: with
 `keep_versions = 1` a job was never copied; the catalog remembers 200 ended jobs, so jobs less than nine seconds apart never made up half an hour; and a
-version that was dropped while it was copied was taken back only if its job still ran. Now `Exposures` goes by versions and a monotonic clock alone, and the version is held in the catalog
+version that was dropped while it was copied was taken back only if its job still ran. Now `ThirdCopyPolicy` goes by versions and a monotonic clock alone, and the version is held in the catalog
 while it is copied. The wait is a hundred times the last copying, between five minutes and half an hour. So up to 18 s of copying costs a job 1% at most, even if it stood still meanwhile.
 Restarting every gateway begins the wait afresh.
 
-A lost segment of the loss history used to be named by every later version, which would have failed every later backup. It is now marked as lost when an epoch opens.
+A lost segment of the loss history used to be named by every later version, which would have failed every later backup. It is now marked as lost when an attempt opens.
 
 ## Not done
 

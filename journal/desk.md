@@ -38,7 +38,7 @@ its pace promises. We found this by reading, and did not time it apart.
 **What did nothing.** Blocks of 32 instead of 128 gave 1,240 samples a second against 1,238, and micro-batches of 128 gave 1,215.
 Running three variants at once is no way to measure: with 24 cores busy, products fell to 54 GFLOP/s.
 
-**What was left.** Nodes waited 8 to 18% of an iteration, mostly for whichever core is slow just then. Changing shares by a new epoch, as we then did, could not follow that,
+**What was left.** Nodes waited 8 to 18% of an iteration, mostly for whichever core is slow just then. Changing shares by a new attempt, as we then did, could not follow that,
 and once froze a passing slowness into the layout (run EPYC 2 at c1c1f27). The first sampling takes 5 to 9 s. The gateways lose up to 7% more than the workers.
 
 ## Is the waiting ours?

@@ -37,4 +37,4 @@ unchanged. So there is no state in which a run is started but not noted, or note
 gateways believe that they lead. `UnattendedTest` pauses the leader across a due time and wakes it after the run has ended.
 
 Quartz would have brought its own store and its own locks, beside a catalog that already has both. We use cron-utils for the calendar
-only. It skips a time that daylight saving removes, where some crons run it late; `TimetableTest` pins that down.
+only. It skips a time that daylight saving removes, where some crons run it late; `CronTimetableTest` pins that down.

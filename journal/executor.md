@@ -9,7 +9,7 @@ fixed timetable cannot survive nodes whose speed changes by the minute.
 
 - **No schedule is sent.** The scheduler is a pure function of the program and the layout, so each node runs it and keeps
   its own tasks. Transfers get the same numbers at both ends. The driver's message is the layout, about 14 kB for 400
-  nodes. The alternative was a wire format for every kind of task, and 400 different messages an epoch.
+  nodes. The alternative was a wire format for every kind of task, and 400 different messages an attempt.
 - **Order comes from memory, not from a timetable.** An operation follows each earlier one that touches the same
   elements, unless both only read. That one rule covers chains, updates in place and sums over the batch.
 - **Urgency.** Messages first, then micro-batches ([in what order](shifting-tiles.md#the-order-of-work-matters-as-much)), then gradients. That is the "zero bubble" pipeline, without
@@ -35,7 +35,7 @@ which a trace of 25 machines showed to be about 3.3 s, of which the slowest node
 
 | Cause | Seen in the trace | Change |
 |---|---|---|
-| The thin first layer sent its whole batch at once, and the next nodes spent their core on those bytes instead of the first micro-batch | 1 to 1.5 s before the second layer had started | `Intake` spreads the batch over a quarter of an iteration |
+| The thin first layer sent its whole batch at once, and the next nodes spent their core on those bytes instead of the first micro-batch | 1 to 1.5 s before the second layer had started | `InputPacer` spreads the batch over a quarter of an iteration |
 | A micro-batch met a 9 ms piece of a gradient at every hop | | Pieces of 256 rows, 2 ms |
 | Micro-batches of 256 rows | 1.2 s each way | The cost model now prices the bubble truly, and chooses 64 to 128 |
 | The last version waited for the one before it to be committed | 2 s with every node idle | Two versions may be in flight |

@@ -54,7 +54,7 @@ still dropped running statements as abandoned, until we [counted silence in roun
 
 ## Planted bugs
 
-`faults/planted/run` catches one for each of the five promises. Two were missed at first, and both misses were the faults' doing, not the rules'.
+`testing/faults/planted/run` catches one for each of the five promises. Two were missed at first, and both misses were the faults' doing, not the rules'.
 
 | Bug | Caught by | |
 |---|---|---|
@@ -262,7 +262,7 @@ driver's, which took the restarted node into the job before its kernels were com
 ### The simulation found a bug
 
 At d71ed1c, seed 601064 of the [simulation](simulation.md) failed, alone among 600,000 to 604,999: **a job failed, naming a lost version, though nothing was lost.** A new leader
-read the catalog, and spent three seconds on its majority. Meanwhile the deposed leader's epoch, which nothing had fenced yet, committed again, and the version before was
+read the catalog, and spent three seconds on its majority. Meanwhile the deposed leader's attempt, which nothing had fenced yet, committed again, and the version before was
 collected. The new leader then looked for that version's files. It now believes a loss only if the model's versions are still the ones that it read. The same schedule then finishes, and **seeds 600,000 to
 609,999 all pass at 9540b5a**, with 835,785 commits. A seed holds for one build only, and no other test pins this case.
 

@@ -26,13 +26,13 @@ A check is two calls to the runtime, about once for each 256 kB of results. Over
 stopped. Nobody knows what a query holds uncounted, so we add what its splits allocated in their latest turns. That counts garbage too, so a query that is stopped is
 restarted, unless it took half of the heap. With the old headroom, the eight queries all finished, after one such stop.
 
-**One huge array** never reaches a check, and `-XX:+ExitOnOutOfMemoryError` ended the node for it, though the heap was as empty as before. The flag is gone. `FullHeap` ends
+**One huge array** never reaches a check, and `-XX:+ExitOnOutOfMemoryError` ended the node for it, though the heap was as empty as before. The flag is gone. `FullHeapExit` ends
 the process only if a full collection leaves over 96% in use, ten in a row leave 90%, or the error kills a thread that is not a statement's. We gave up certainty there: if the heap is full
 for a moment between two of its looks, another thread may fail, and the node go on.
 
 **What failed.**
 - `json_query` of a 21 MB text builds its tree in one call, and both workers spent over half a minute collecting. Texts for such parsers are now limited.
-  `FullHeap` did not fire, as it then waited for 97%: the serial collector keeps 3.4% empty even then.
+  `FullHeapExit` did not fire, as it then waited for 97%: the serial collector keeps 3.4% empty even then.
 - The planner swallows the failure of a constant, and evaluates it again at every pass. The error is now one that it does not catch.
 
 ## Long statements
@@ -43,7 +43,7 @@ estimate of 300 bytes a token, and what is left of them is cleared when the next
 
 ## Results that nobody reads
 
-300 clients at once asked a gateway of 512 MB for 7 MB each, by a query that is light by its plan, and read none of it. The gateway stood still for over a minute, and `FullHeap` with it,
+300 clients at once asked a gateway of 512 MB for 7 MB each, by a query that is light by its plan, and read none of it. The gateway stood still for over a minute, and `FullHeapExit` with it,
 since its own look at the collector needed memory; it now has a second watcher that needs none. A check on each arriving page was too late, with hundreds of reads under way.
 So a result needs one of a few slots for more than its first 256 kB, and the sender withholds pages until it has one. With that, 16 of the 300 got rows, the rest waited, and
 small queries went on. The price is one more round trip for each large result. At first one user could have three quarters of the slots, so two who read slowly held up everyone's large results.
@@ -62,7 +62,7 @@ Two short texts could still end a gateway, and a third every node of a job. We f
   Binding is now watched as planning is, and the cache of programs weighs them, at 150 bytes for each unit of that limit and 24 for each term of a formula.
   Weighing by characters, as we first did, would have refused a program of 100,000 short operators on the smallest heap.
 - **The SQL parser never forgets.** ANTLR keeps each path that it has looked ahead along in a static cache. `SELECT ((m+m)+(m+m))...` of 404, 4,004, 20,004 and
-  48,004 characters, in turn, left 4, 49, 215 and 382 MB more behind, for good. 223 queries from the acceptance tests leave 3 MB. `Predictions` stops
+  48,004 characters, in turn, left 4, 49, 215 and 382 MB more behind, for good. 223 queries from the acceptance tests leave 3 MB. `ParserCache` stops
   remembering at a sixteenth of the heap or 64 MB, and starts afresh. The ordinary queries are as fast as before; the longest text took 20 s instead of 9.
   A cache for each statement would have been simpler, but those queries take 1.1 s with a cold parser and 0.1 s with a warm one.
 - **An iteration that is not typical** is seen only by the nodes, and one with a billion tasks ended the node, and again after its restart. Nodes now watch their own planning.

@@ -38,7 +38,7 @@ Measured at the sockets, bytes were 0.3% below the prediction on `desk`, and 2 t
 |---|---|
 | Whole grids with spare nodes | 25 nodes under ten layers use 20. Kept as a candidate; it wins from about 20 nodes a layer |
 | Nodes that straddle two matrices | Uses all 25, and 24 after a loss. Chosen for `desk` and `rack` |
-| One flat grid, and data-parallel replicas | Candidates of the same search. `planner/src/test/plans` shows where each is chosen, and [docs/benchmarks.md](../docs/benchmarks.md) where each wins |
+| One flat grid, and data-parallel replicas | Candidates of the same search. `core/planner/src/test/plans` shows where each is chosen, and [docs/benchmarks.md](../docs/benchmarks.md) where each wins |
 | A source that sends to each of its readers | The ends of the chains would send eight times what others do |
 | A relay tree, turned by one for each message | Every node sends about what it receives: the busiest moves 1.1 times the mean, and hears from 11 others |
 | Keeping each weight packed twice, or packing it for each use | Keeping needs about five times the weights' memory, the other twice. The second is used only when the first does not fit, and `EXPLAIN` says so |

@@ -96,7 +96,7 @@ Eight cores at once, at 7c5fead, in GFLOP/s over all calls. OpenBLAS is 0.3.21, 
 ## The JIT was the real danger
 
 1. **Stuck at 1 GFLOP/s.** The first run on both EPYC machines never left C1. With C2 busy, the kernel was compiled at
-   tier 2; tier 3 then failed with "out of virtual registers", and nothing leads from tier 2 to C2. `Jit` adds a compiler
+   tier 2; tier 3 then failed with "out of virtual registers", and nothing leads from tier 2 to C2. `JitDirectives` adds a compiler
    directive that keeps C1 off the large kernels.
 2. **Slow warm-up.** With all kernels cold, C2 spent 5.6 s on some 400 methods, mostly the Vector API's own, and had barely
    begun on ours. With those excluded, everything is compiled in about 3.5 s of one core; 12.6 s if Trino starts on it too.

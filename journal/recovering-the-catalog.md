@@ -15,7 +15,7 @@ showed more than we had foreseen:
 - A lease from before the loss could commit a file of the lost group.
 - A file written and committed *after* the recovery could not be read from a gateway.
 
-Job epochs would have been used twice, too.
+Job attempts would have been used twice, too.
 
 ## Options
 
@@ -25,7 +25,7 @@ We built only the last.
 |---|---|
 | Workers restart when they see a lower revision | The revision catches up, and a paused worker never sees it lower |
 | The command commits a new generation once the gateways are up | Others can commit first, and a crash in between loses the generation |
-| **The recovery raises Raft's term, and revisions follow the term** | Revisions, job ids and epochs become 16-digit numbers |
+| **The recovery raises Raft's term, and revisions follow the term** | Revisions, job ids and attempts become 16-digit numbers |
 
 A forced gateway already refused to help any leader below some term. It now puts that term at the start of the next
 *lineage*, the upper 32 bits. The state machine moves its revision there at the first entry of such a term. So there is no
@@ -33,7 +33,7 @@ moment at which the recovered catalog serves under the old numbers, and no forma
 
 The rest is a comparison of two numbers in each place: a worker's copy from an earlier lineage is fetched afresh; a
 transaction from one is too old to judge; a lease from one cannot commit; a node takes a file only with a view from the
-lineage of the file's lease; and a job's next epoch leaps too.
+lineage of the file's lease; and a job's next attempt leaps too.
 
 A second recovery could lose the first, and choose the same lineage again. So the lineage is also at least the number of
 minutes since 2026.
@@ -57,7 +57,7 @@ third holder drained. It has since been [mended](copy-placement.md#moving-a-grou
 ## Tested, and not
 
 All five cases of `RecoveryTest` failed before the change. Once, by hand, we also recovered five real processes while a job
-was training, after losing one of its epochs. It went on to the same fingerprint as a run without faults.
+was training, after losing one of its attempts. It went on to the same fingerprint as a run without faults.
 
 The simulations have no Raft, and so no forced recovery. `weft faults` had none at the time, and has since
 [gained two kinds](fault-campaign.md#the-second-extension), `recover` and `recover-behind`.

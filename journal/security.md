@@ -70,7 +70,7 @@ minute without progress, or too much allocation. It is not guided by coverage.
 
 | Found | Fix |
 |---|---|
-| **A small uploaded Parquet file could end a node.** Trino's reader allocates what a file claims: 2 GB of heap ran out, and other inputs took 0.2 to 1 GB | `Inspection` checks the footer, the page headers and the lengths of texts first. The worst of 300,000 inputs now takes 33 MB |
+| **A small uploaded Parquet file could end a node.** Trino's reader allocates what a file claims: 2 GB of heap ran out, and other inputs took 0.2 to 1 GB | `SizeInspection` checks the footer, the page headers and the lengths of texts first. The worst of 300,000 inputs now takes 33 MB |
 | A spool's lengths, counts and offsets were believed, and its fuzzers had not finished after nine minutes | They are checked against the segment, the index and the file |
 | The statement parser made 18 MB of garbage from a 20 kB statement | One matcher for each statement, not two for each look at a token: 5.5 MB at worst |
 
@@ -79,6 +79,6 @@ four million empty entries. `ExpandingFilesTest` builds such files, and 300 rand
 sets the size of batches from them, and reserves the worst case before it reads. The mixtures at once found what the first version had missed: a nested column's levels
 are unpacked for a whole page, however short its rows.
 
-`Inspection` decompresses pages of text, lists and deltas a second time; we did not measure that. Reading in a child process with
+`SizeInspection` decompresses pages of text, lists and deltas a second time; we did not measure that. Reading in a child process with
 a small heap would also stop files that expand honestly, but would pay for a JVM and a cold JIT for each row group.
 Nothing was found in handshakes, frames, encrypted records, block links, the matrix code, copies, manifests, versions or CSV.

@@ -15,23 +15,23 @@ once or twice and then lived with what came. In a trace of 100 machines the mean
 | Pairs of nodes hold the same tile, and take micro-batches as they can | Not built. About the same bytes on paper, but every hop would have to be routed on the fly, and the sum over the batch needs each twin's rows to be contiguous |
 | A neighbour computes a late node's gradient | Not built. The round trip already hides most of that gradient |
 | A few slow nodes stand by as spares | Removed (it is in 5096d4a). It never showed a gain, and it left 2 of 100 nodes idle for a whole job on one reading |
-| Move tiles between two iterations, in the same epoch | Built |
+| Move tiles between two iterations, in the same attempt | Built |
 
 The last is possible because [the bits do not depend on the cuts](chained-sums.md). Nothing is committed, and nothing new
-can go wrong: a failure during a move ends the epoch like any other.
+can go wrong: a failure during a move ends the attempt like any other.
 
 ## How it works
 
-- Every report says what the node has done up to that moment. `Gauge` turns that into a speed: the work, as the cost model
+- Every report says what the node has done up to that moment. `SpeedEstimate` turns that into a speed: the work, as the cost model
   prices it, over the time that it took. One number is enough. If the model misjudges a place, the next round corrects it.
 - A long iteration is granted only when the one before it is half over, so that the news is fresh. With the grant may come
   a new layout. A node plans a frame only once it is granted, so all agree on the layout without another message.
-- `Borders` shifts the borders of the present grid. Every tile keeps its node and its neighbours, so a change of 100 nodes'
+- `TileRebalancer` shifts the borders of the present grid. Every tile keeps its node and its neighbours, so a change of 100 nodes'
   shares is planned in 20 to 80 ms (200 to 500 ms for 400), and is priced at 0.3 to 0.8 s of moving. Only if that leaves the nodes
   more than 10% apart is the layout searched again.
-- The move is a frame without operators (`Moves`), made of the same sends and receives as any other.
-- A frame keeps its shares, so frames of long iterations shrink to one iteration while shares keep changing (`Course`).
-- A plan that is short of memory has no room for two tilings, and still changes by a new epoch.
+- The move is a frame without operators (`TileMoves`), made of the same sends and receives as any other.
+- A frame keeps its shares, so frames of long iterations shrink to one iteration while shares keep changing (`ScheduleStream`).
+- A plan that is short of memory has no room for two tilings, and still changes by a new attempt.
 
 ## Which speed to believe
 
@@ -84,4 +84,4 @@ no speeds, and so no shifts: its figures for a gateway leave them out.
   wherever that stands, so we did not build it.
 - That the first iteration's 27 s on `rack` were sampling. A new kernel had been warmed up without ever going round its
   loop, so each node compiled it again when the first micro-batch arrived, one after another. `WarmUpTest` now looks for that.
-- That the cost of links was being learned from each job. The code ran after the epoch had been forgotten, and did nothing.
+- That the cost of links was being learned from each job. The code ran after the attempt had been forgotten, and did nothing.

@@ -12,7 +12,7 @@ showed that to be too coarse:
 
 ## What we built
 
-**The planner follows each node through an iteration** (`cost.Footprint`), where it used to add up all that is ever
+**The planner follows each node through an iteration** (`cost.MemoryTimeline`), where it used to add up all that is ever
 allocated. If the fastest layout does not fit, it prices these against each other:
 
 | Means | Frees | Costs |
@@ -24,13 +24,13 @@ allocated. If the fastest layout does not fit, it prices these against each othe
 | **Recomputing** a value for its late readers, from values that the node keeps anyway | That value | The price of the added tasks |
 | **Spilling** a value while it waits | That value | Twice its bytes at an assumed 500 MB/s |
 
-For each window, `cost.Shedding` prices every waiting value both ways, and gives up the cheapest bytes until the node fits.
+For each window, `cost.SpillPlanner` prices every waiting value both ways, and gives up the cheapest bytes until the node fits.
 So a fast node recomputes the very product that a slow one spills. The disk is not considered if any layout fits as it is.
 
 A window cannot help a value that waits for a sum over the whole batch, and would deadlock on it. So an iteration has
 *phases*, parted by such sums, and each has its own window. What crosses from one to the next is what recomputing is for.
 
-**The executor spills on demand** (`exec.memory.Pool`). When an allocation finds no room, the blocks that will be needed last go
+**The executor spills on demand** (`executor.memory.MemoryPool`). When an allocation finds no room, the blocks that will be needed last go
 to an unnamed scratch file, with a checksum that stays in memory. A block that has not changed since is not written again.
 
 ## Options
@@ -110,7 +110,7 @@ On an idle machine, later, [all cases met it](../docs/benchmarks.md#planning).
 - Hoisted invariants are spilled, never recomputed. So is everything in a layout with replicas, or in an iteration of more
   than 20,000 operators, since those get no window.
 - The disk's speed is assumed, and a thread waits for its own reads and writes.
-- A job that began in what another job had left keeps its plan until its next epoch.
+- A job that began in what another job had left keeps its plan until its next attempt.
 
 ## Programs that are no networks
 

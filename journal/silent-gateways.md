@@ -21,7 +21,7 @@ Only the last was built; the others fell on paper.
 | The same, with an id of the process in the answer | Behind a load balancer the id changes when nothing is wrong |
 | **Ask `/health` every second, on one connection** | One more connection for each command |
 
-That connection shares the fate of the others: it is silent when they are, and a machine that has started again resets it. So `Lookout`
+That connection shares the fate of the others: it is silent when they are, and a machine that has started again resets it. So `GatewayWatchdog`
 needs nothing new of the gateway, and serves JDBC as well. The work runs on a virtual thread, because an interrupt frees that even from a socket's read.
 
 ## What was seen

@@ -9,12 +9,12 @@ wanted the code that commits, recovers and collects to run on a fake clock, disk
 
 ## Getting threaded code into simulated time
 
-The decisions are pure (`Steering`, `Jobs`), but a race would hide in the threads around them: couriers, savers,
+The decisions are pure (`JobStateMachine`, `Jobs`), but a race would hide in the threads around them: couriers, savers,
 reporters, leases, heartbeats.
 
 | Option | For | Against |
 |---|---|---|
-| Simulate only the pure cores | No machinery. `SteeringTest` does it | The glue is rewritten for the test, and so is not tested |
+| Simulate only the pure cores | No machinery. `JobStateMachineTest` does it | The glue is rewritten for the test, and so is not tested |
 | Pass a clock and an executor everywhere, as the store does | Plain Java | Every `wait`, semaphore and lock in two modules needs a seam, and stays harder to read for good |
 | Virtual threads on a scheduler of ours | Untimed waits work as they are | Timed waits and monitors wake from the JDK's own threads, in real time |
 | **Rewrite the classes as a test loads them** | The code under test is the code that ships | A rewriter to maintain, and the JDK's internal continuations |
@@ -91,14 +91,14 @@ only while the model's first job can be replayed from nothing. Both have since b
 At c35f956, seeds 0 to 199 passed. A run of seeds 10,000 to 13,999 was cut off after 400 s on eight busy cores, so we do not
 know how many it finished. **Seed 11557 failed**: a job never ended. Lost disks had taken every copy of a version's manifest,
 but the driver's gateway had it cached and so judged the version whole. The nodes could not load it, and the job opened
-epoch after epoch. `Damage` now asks for a copy of the manifest too. With that, seeds 11,500 to 11,699 pass; but the added
-calls change what each seed does, so `DamageTest` pins the case itself. [Another run](fault-campaign.md#the-simulation-found-a-bug) found a second bug.
+attempt after attempt. `DamageProbe` now asks for a copy of the manifest too. With that, seeds 11,500 to 11,699 pass; but the added
+calls change what each seed does, so `DamageProbeTest` pins the case itself. [Another run](fault-campaign.md#the-simulation-found-a-bug) found a second bug.
 
 ## A thousand nodes
 
 `Growth` runs the same code with three dedicated gateways and a 12-layer model of 15 million parameters a worker, whose
 tiles have shapes but no values. Iterations take 8 s and every fourth is committed. Then a worker is killed. At each
-size the job took one epoch until the kill, and one more after it. Processor time is real thread time, on a busy
+size the job took one attempt until the kill, and one more after it. Processor time is real thread time, on a busy
 machine; it includes JSON and planning, but not sockets, Raft, Trino or garbage collection.
 
 | The leading gateway | 100 workers | 400 | 1,000 |
@@ -132,14 +132,14 @@ list of all nodes:
 | | 100 workers | 400 | 1,000 |
 |---|---|---|---|
 | All join within 5 s: from the leading gateway | 2.2 MB | 32 MB | 194 MB |
-| An epoch opens: assignments from the driver | 0.6 MB | 5.6 MB | 31 MB |
+| An attempt opens: assignments from the driver | 0.6 MB | 5.6 MB | 31 MB |
 | It loads a version: from a holder of the manifest, in all | 0.3 MB | 3.0 MB | 17 MB |
 
 The last two were 28 MB and 15 MB at 400 until we compressed them. Beyond a thousand nodes they would need a tree.
 We also mended three things that we saw while reading for this:
 
 - Any deleted key, such as a retired copy group, made every worker fetch all members and groups again. Replies now list
-  recent deletions (`Digest`), and no longer scan the list for each heartbeat.
+  recent deletions (`DeltaIndex`), and no longer scan the list for each heartbeat.
 - A store's refresh began from nothing although the worker held the same keys.
 - A node that had joined was marked down if fetching the members took it 4.5 s.
 

@@ -23,9 +23,9 @@ All on the same 25 machines, one run each, in seconds an iteration. The mean nod
 | Then a slow first reading believed in full, and a new layout priced at its measured cost | 12.2 | The compiler's thresholds were raised in the same build |
 
 The errors are not symmetric. Too little work for one node costs its share, a few percent of one part in 25. Too much costs
-everyone the whole excess. So a node counted as faster than typical only after twelve windows in one epoch.
+everyone the whole excess. So a node counted as faster than typical only after twelve windows in one attempt.
 
-All of those changed shares by a commit and a new epoch, which cost about 6 s. That design is in 5096d4a.
+All of those changed shares by a commit and a new attempt, which cost about 6 s. That design is in 5096d4a.
 
 ## How it works now
 
@@ -44,16 +44,16 @@ for eight hours, and so did one missed answer to the first measurement.
 
 | Option | Why not, or why |
 |---|---|
-| Ban it for a while, as a node whose links broke | Each trial of a node that is still slow costs two epochs, and the whole job crawls during it |
+| Ban it for a while, as a node whose links broke | Each trial of a node that is still slow costs two attempts, and the whole job crawls during it |
 | Believe its idle readings, which come with every heartbeat | They are the best of five, and said 237 GFLOP/s of a node that did 122 |
 | **Measure it again while it is a spare** | Costs the job nothing unless the node has recovered. Chosen |
 
 Spares get a look after 30 s, then at doubling intervals up to five minutes. A laggard returns if it reads 0.6 of the median, twice the
-mark at which it left, and if the time that remains repays an epoch. A node with bad links passes that test and lags again, so its wait grows
+mark at which it left, and if the time that remains repays an attempt. A node with bad links passes that test and lags again, so its wait grows
 fourfold each time: at most five round trips in a night. Evictions are rationed to five an hour, and a job that is nearly over makes none.
 In `LaggardTest`, on three local nodes, a node that had been slowed was back 32 s after it left. We have not run this on real machines.
 
-The same reading found that a layout planned for the next epoch was used even if a node had joined meanwhile, and that nobody then asked about
+The same reading found that a layout planned for the next attempt was used even if a node had joined meanwhile, and that nobody then asked about
 the newcomer again; and that the layout planned for a returning node was thrown away, and planned again while all nodes stood idle.
 
 ## What is left

@@ -96,13 +96,13 @@ Someone who had not written the engine read it beside Trino's source. No way was
 - **`TRY_CAST` turned a want of memory into `NULL`.** It swallows every exception, those of the [heap's guard](full-heaps.md) too. Casting 60 MB of control
   characters to JSON on a heap of 512 MB answered `NULL`, with no error. The functions that forgive now repeat the guard's refusal.
 - **A write could be told to try again after it had committed.** The commit runs in a task, and that task can be failed from outside. Six pauses of a gateway under
-  eight writers failed three `INSERT`s in this way, though none of them had got as far as its commit. Now the commit and the advice race for one flag, in `Outcomes`.
+  eight writers failed three `INSERT`s in this way, though none of them had got as far as its commit. Now the commit and the advice race for one flag, in `WriteOutcomes`.
 - **Trino judges silence by the wall clock**, so a jump forward, or a long pause, ended every statement and task on the node. We could have given that error better
-  advice. Instead `Abandonment` counts the seconds in which this node was awake and nobody asked, and nothing is ended that should not be.
+  advice. Instead `AbandonedQueryReaper` counts the seconds in which this node was awake and nobody asked, and nothing is ended that should not be.
 - **The long waits "during pauses" were waits for a cold process.** In [the last run on real machines](fault-campaign.md#the-check-of-the-final-code), both pauses that
   missed the target began about two seconds before a restarted gateway began to serve. The reads at all gateways ended when that gateway's first ones did, in one case five seconds
   after the pause. Another restart, with no pause, held reads at the other gateways for 10 s. So a restarted node now gets no client's tasks from other gateways until it has run a
-  query of ours (`Rehearsals`).
+  query of ours (`NodeWarmup`).
 
 The slowest read of a model just after a gateway's restart, in seconds; 0.2 to 0.4 is usual. Five nodes pinned to two cores each, all training, on one machine with a load of 50 to 130, three runs each:
 

@@ -57,7 +57,7 @@ wrong is replaced with one as strict, and someone who did not write the change c
 | The same test: its slowing filter went from 1,500 to 60 hashes a row | **As strict.** The filter only widens the window for the kill, and the test fails unless the kill breaks the scan. Run once more with 1,500, it passes too. The first guess, that 60 leaves too short a window, was wrong: Trino runs the filter below the aggregation, on 200,000 rows and not 5,000, and with 1,500 one scan took 127 s on a busy machine |
 | The same test: not changed, but wrong | **Repaired.** It asked once which worker was sampling, and threw if none was yet. It now waits for one; the author of the checker confirmed that this is as strict |
 | `TrainingPromisesTest`, a model larger than a node: nodes of 1792M rather than 1280M | **As strict, but it was too weak, and is repaired.** The promise is a ratio, and 2.83 GB of weights are still over 1.5 times a node's memory. Nothing shows the promise for nodes of 1280M. But memory was read after the run, when nodes had fallen to 0.39-0.55 GB from peaks of 1.05-1.20 GB. The test now reads the peak |
-| `SteeringTest`: two uncommitted versions of a large model at most, rather than one | **A weaker bound, held as tightly.** The policy changed on purpose, and no document promised one. With three allowed, the test fails. The risk is memory, so the 2.83 GB model was trained by hand on eight 1792M nodes with a commit at each of four iterations: one epoch, and the peaks above |
+| `JobStateMachineTest`: two uncommitted versions of a large model at most, rather than one | **A weaker bound, held as tightly.** The policy changed on purpose, and no document promised one. With three allowed, the test fails. The risk is memory, so the 2.83 GB model was trained by hand on eight 1792M nodes with a commit at each of four iterations: one attempt, and the peaks above |
 | `GatewayFailureTest`: the log is filled with 300 entries of 20 kB rather than 4,500 of 800 bytes, and images come every 64 entries; `GatewayChaosTest` pads its writes | **Stricter.** The first still waits until the log's start is dropped; the second now sends images in the midst of its faults, and found a race |
 | `StoreNodeTest`: the store's background work runs on the calling thread | **As strict** in what it asserts. Real threads are left to `DurabilityTest` and `weft faults` |
 | The checker times a storm's faults as one episode | **No verdict changes**: recovery times are reported, and fail no run |
@@ -70,7 +70,7 @@ wrong is replaced with one as strict, and someone who did not write the change c
 At 5d1a23f, under load, `TrainingPromisesTest.anyLayoutAndCommitIntervalInTwoRuns` failed once for the `data` layout on three nodes. The
 bits were right, but `EXPLAIN ANALYZE` showed arithmetic on only two. The driver's log showed that all three had taken part. A node
 decided whether its report should carry its profile, and then gathered the report's news, in two steps. A replica holds none of the
-state, so it saves its share in microseconds, and that news could slip in between: the job then ended without its profile. `ReporterTest`
+state, so it saves its share in microseconds, and that news could slip in between: the job then ended without its profile. `ProgressReporterTest`
 met the gap after 187 tries, and the two steps are now one. The first test is unchanged.
 
 ## An hour's run

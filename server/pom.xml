@@ -12,7 +12,15 @@
   <dependencies>
     <dependency>
       <groupId>dev.weft</groupId>
-      <artifactId>weft-sql</artifactId>
+      <artifactId>weft-sql-trino</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.weft</groupId>
+      <artifactId>weft-sql-models</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.weft</groupId>
+      <artifactId>weft-sql-io</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>

@@ -19,7 +19,7 @@ public interface ClusterNode extends AutoCloseable {
      *
      * @throws ClusterException for what waiting cannot cure: a taken port, a wrong secret, another cluster's disk
      */
-    static ClusterNode start(Settings settings) {
+    static ClusterNode start(NodeSettings settings) {
         return new NetworkNode(settings, UnaryOperator.identity());
     }
 

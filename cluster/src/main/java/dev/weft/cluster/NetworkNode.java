@@ -6,13 +6,13 @@ import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.RemoteCatalog;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.membership.CatalogMembership;
-import dev.weft.cluster.membership.Hearsay;
 import dev.weft.cluster.membership.HeartbeatMonitor;
 import dev.weft.cluster.membership.HeartbeatSender;
 import dev.weft.cluster.membership.Liveness;
+import dev.weft.cluster.membership.LocalReports;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.Membership;
-import dev.weft.cluster.membership.Reports;
+import dev.weft.cluster.membership.WorkerLiveness;
 import dev.weft.cluster.raft.RaftCatalog;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Handshake;
@@ -35,8 +35,8 @@ import java.util.function.UnaryOperator;
 final class NetworkNode implements ClusterNode {
     private static final Logger log = Logger.get(NetworkNode.class);
 
-    private final Settings settings;
-    private final Location location;
+    private final NodeSettings settings;
+    private final NodeLocation location;
     private final Closer parts = Closer.create();
     private final String bootId = Identity.randomId();
     private final Identity identity;
@@ -46,9 +46,9 @@ final class NetworkNode implements ClusterNode {
     private final Membership membership;
 
     /** @param gatewayLinks stands between the gateways and their sockets, where a test can cut the network */
-    NetworkNode(Settings settings, UnaryOperator<Rpc> gatewayLinks) {
+    NetworkNode(NodeSettings settings, UnaryOperator<Rpc> gatewayLinks) {
         this.settings = settings;
-        this.location = Location.of(settings);
+        this.location = NodeLocation.of(settings);
         try {
             Path directory = settings.directory().resolve("cluster");
             identity = Identity.open(directory);
@@ -60,9 +60,9 @@ final class NetworkNode implements ClusterNode {
                     location.listenOn(location.address().rpcPort()),
                     Thread.ofVirtual().name("rpc-", 0).factory());
             Member self = describeSelf();
-            Joiner joiner = new Joiner(identity, bootId, self, settings.gateways(), rpc);
+            ClusterJoiner joiner = new ClusterJoiner(identity, bootId, self, settings.gateways(), rpc);
             Liveness liveness;
-            Optional<Hearsay> hearsay = Optional.empty();
+            Optional<WorkerLiveness> hearsay = Optional.empty();
             if (location.gateway()) {
                 RaftCatalog replicated = startReplica(directory.resolve("raft"), gatewayLinks);
                 catalog = replicated;
@@ -73,10 +73,10 @@ final class NetworkNode implements ClusterNode {
                         new RemoteCatalog(rpc, this::gateways, bootId.hashCode(), listenerThread("catalog-listeners"));
                 catalog = remote;
                 joiner.join(remote, () -> {});
-                hearsay = Optional.of(new Hearsay(remote, clock(), listenerThread("member-listeners")));
+                hearsay = Optional.of(new WorkerLiveness(remote, clock(), listenerThread("member-listeners")));
                 liveness = hearsay.get();
             }
-            Reports reports = new Reports(self.id(), bootId);
+            LocalReports reports = new LocalReports(self.id(), bootId);
             membership = new CatalogMembership(self, catalog, rpc, liveness, reports, Thread::startVirtualThread);
             parts.register(new HeartbeatSender(clusterId(), reports, catalog, rpc, hearsay)::close);
             log.info("Node %s at %s has joined cluster %s", self.id(), self.address(), clusterId());

@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.CatalogUnavailable;
-import dev.weft.cluster.catalog.Outcome;
 import dev.weft.cluster.catalog.Transaction;
+import dev.weft.cluster.catalog.TransactionOutcome;
 import dev.weft.cluster.membership.Member;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -74,7 +74,7 @@ final class GatewayFailureTest {
         cluster.heal();
         await("an answer", () -> succeeds(() -> catalog.commit(create)));
         assertThat(catalog.commit(create))
-                .isEqualTo(new Outcome.Committed(
+                .isEqualTo(new TransactionOutcome.Committed(
                         catalog.snapshot().get("once").orElseThrow().revision()));
     }
 
@@ -105,7 +105,8 @@ final class GatewayFailureTest {
         cluster.launch(leader, second);
         assertThatThrownBy(() -> cluster.catalog(third).snapshot()).isInstanceOf(CatalogUnavailable.class);
 
-        assertThat(Recovery.force(cluster.gateways(), TestCluster.SECRET, true).get(second))
+        assertThat(CatalogRecovery.force(cluster.gateways(), TestCluster.SECRET, true)
+                        .get(second))
                 .contains("have lost their disks");
         assertThat(cluster.get(second, "key")).contains("old");
     }
@@ -154,7 +155,7 @@ final class GatewayFailureTest {
                 .requireAbsent("once")
                 .put("once", 1)
                 .build();
-        Outcome outcome = cluster.catalog(0).commit(early);
+        TransactionOutcome outcome = cluster.catalog(0).commit(early);
         fillTheLog();
         await(
                 "the log's start to be dropped",

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.cluster.catalog.Catalog;
-import dev.weft.cluster.catalog.Outcome;
 import dev.weft.cluster.catalog.Transaction;
+import dev.weft.cluster.catalog.TransactionOutcome;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.Membership;
 import dev.weft.cluster.membership.Membership.Change;
@@ -69,7 +69,7 @@ final class RunningClusterTest {
                 .requireAbsent("once")
                 .put("once", 1)
                 .build();
-        Outcome first = cluster.catalog(1).commit(create);
+        TransactionOutcome first = cluster.catalog(1).commit(create);
         assertThat(first.committed()).isTrue();
         assertThat(cluster.catalog(4).commit(create)).isEqualTo(first);
     }
@@ -198,14 +198,14 @@ final class RunningClusterTest {
                 .hasMessageContaining("needs the cluster's secret");
         assertThatThrownBy(() -> ClusterNode.start(cluster.settings(0).build()))
                 .hasMessageEndingWith("another node is running in it");
-        assertThatThrownBy(() -> ClusterNode.start(Settings.builder(
+        assertThatThrownBy(() -> ClusterNode.start(NodeSettings.builder(
                                 elsewhere,
                                 cluster.gateways(),
                                 cluster.address(3).port())
                         .build()))
                 .hasMessageStartingWith("Cannot listen on port");
         assertThatThrownBy(() -> ClusterNode.start(
-                        Settings.builder(elsewhere, cluster.gateways().subList(0, 2), 9)
+                        NodeSettings.builder(elsewhere, cluster.gateways().subList(0, 2), 9)
                                 .build()))
                 .hasMessageContaining("one, three or five");
     }
@@ -220,7 +220,7 @@ final class RunningClusterTest {
             assertThat(single.get(0, "kept")).contains("yes");
             foreign = single.directory(0);
         }
-        Settings settings = Settings.builder(
+        NodeSettings settings = NodeSettings.builder(
                         foreign, cluster.gateways(), cluster.address(7).port())
                 .secret(TestCluster.SECRET)
                 .encrypt(true)

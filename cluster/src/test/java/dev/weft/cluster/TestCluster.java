@@ -10,9 +10,9 @@ import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Endpoint;
-import dev.weft.cluster.rpc.Parcel;
 import dev.weft.cluster.rpc.Peer;
 import dev.weft.cluster.rpc.Rpc;
+import dev.weft.cluster.rpc.RpcMessage;
 import dev.weft.cluster.rpc.Secret;
 import dev.weft.cluster.rpc.Unreachable;
 import java.io.IOException;
@@ -66,8 +66,8 @@ public final class TestCluster implements AutoCloseable {
         return root.resolve("node-" + number);
     }
 
-    Settings.Builder settings(int number) {
-        return Settings.builder(directory(number), gateways, basePort + number)
+    NodeSettings.Builder settings(int number) {
+        return NodeSettings.builder(directory(number), gateways, basePort + number)
                 .secret(SECRET)
                 .encrypt(true);
     }
@@ -75,7 +75,7 @@ public final class TestCluster implements AutoCloseable {
     /** Begins to start nodes, which may have to wait for others. */
     void launch(int... numbers) {
         for (int number : numbers) {
-            Settings settings = settings(number).build();
+            NodeSettings settings = settings(number).build();
             CompletableFuture<ClusterNode> node = new CompletableFuture<>();
             Thread thread = Thread.ofPlatform().start(() -> {
                 try {
@@ -214,15 +214,16 @@ public final class TestCluster implements AutoCloseable {
         }
 
         @Override
-        public <Q, R> void handleParcels(Endpoint<Q, R> endpoint, Handler<Parcel<Q>, Parcel<R>> handler) {
+        public <Q, R> void handleParcels(Endpoint<Q, R> endpoint, Handler<RpcMessage<Q>, RpcMessage<R>> handler) {
             real.handleParcels(endpoint, handler);
         }
 
         @Override
-        public <Q, R> Parcel<R> exchange(Peer peer, Endpoint<Q, R> endpoint, Parcel<Q> request, Duration timeout) {
+        public <Q, R> RpcMessage<R> exchange(
+                Peer peer, Endpoint<Q, R> endpoint, RpcMessage<Q> request, Duration timeout) {
             int other = peer.address().port() - basePort;
             if (!blocked.test(self, other)) {
-                Parcel<R> response = real.exchange(peer, endpoint, request, timeout);
+                RpcMessage<R> response = real.exchange(peer, endpoint, request, timeout);
                 if (!blocked.test(other, self)) {
                     return response;
                 }

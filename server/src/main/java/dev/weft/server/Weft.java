@@ -7,13 +7,13 @@ import dev.weft.server.admin.SecretCommand;
 import dev.weft.server.admin.StatusCommand;
 import dev.weft.server.backup.BackupCommand;
 import dev.weft.server.backup.RestoreCommand;
+import dev.weft.server.cli.ByteSize;
 import dev.weft.server.cli.CommandException;
-import dev.weft.server.cli.Size;
 import dev.weft.server.demo.DemoCommand;
-import dev.weft.server.exchange.ExportCommand;
-import dev.weft.server.exchange.ImportCommand;
 import dev.weft.server.load.LoadCommand;
 import dev.weft.server.local.LocalCommand;
+import dev.weft.server.modelfile.ExportCommand;
+import dev.weft.server.modelfile.ImportCommand;
 import dev.weft.server.node.NodeCommand;
 import dev.weft.server.shell.SqlCommand;
 import java.io.PrintStream;
@@ -51,7 +51,7 @@ public final class Weft {
         // A node's logging takes over System.err, and its last words must still reach the terminal.
         PrintStream err = System.err;
         var commandLine = new CommandLine(new Weft())
-                .registerConverter(Size.class, Size::parse)
+                .registerConverter(ByteSize.class, ByteSize::parse)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setParameterExceptionHandler((e, _) -> {

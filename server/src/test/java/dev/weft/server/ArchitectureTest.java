@@ -5,12 +5,18 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPac
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import com.tngtech.archunit.library.dependencies.SliceAssignment;
+import com.tngtech.archunit.library.dependencies.SliceIdentifier;
 import java.io.ObjectInputStream;
 import java.io.ObjectOutputStream;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,13 +30,18 @@ final class ArchitectureTest {
 
     @ParameterizedTest(name = "{0} may use: {1}")
     @CsvSource({
-        "tensor,  ''",
-        "algebra, tensor",
-        "planner, tensor algebra",
-        "cluster, ''",
-        "store,   cluster",
-        "trainer, tensor algebra planner cluster store",
-        "sql,     tensor algebra planner cluster store trainer",
+        "tensor,     ''",
+        "language,   tensor",
+        "planner,    tensor language",
+        "cluster,    ''",
+        "executor,   tensor language planner cluster",
+        "store,      cluster",
+        "training,   tensor language planner cluster executor store",
+        "sql.spi,    cluster",
+        "sql.tables, cluster store training sql.spi",
+        "sql.models, tensor language planner cluster executor store training sql.spi sql.tables",
+        "sql.io,     tensor cluster store training sql.spi sql.tables",
+        "sql.trino,  cluster store training sql.spi sql.tables",
     })
     void modulesDependOnlyDownwards(String module, String below) {
         String[] allowed = Stream.of((module + " " + below).split(" "))
@@ -44,14 +55,53 @@ final class ArchitectureTest {
                 .check(WEFT);
     }
 
+    /** Within each folder, every subfolder counts as a whole, and so do the folder's own files. */
     @Test
-    void packagesHaveNoCycles() {
-        slices().matching("dev.weft.(**)").should().beFreeOfCycles().check(WEFT);
+    void noTwoFoldersDependOnEachOther() {
+        Set<String> folders = new TreeSet<>();
+        for (JavaClass type : WEFT) {
+            for (String name = type.getPackageName(); name.contains("."); name = parentOf(name)) {
+                folders.add(name);
+            }
+        }
+        folders.forEach(folder -> slices().assignedFrom(new PartsOf(folder))
+                .should()
+                .beFreeOfCycles()
+                .check(WEFT));
+    }
+
+    private static String parentOf(String folder) {
+        return folder.substring(0, folder.lastIndexOf('.'));
+    }
+
+    private record PartsOf(String folder) implements SliceAssignment {
+        @Override
+        public SliceIdentifier getIdentifierOf(JavaClass type) {
+            String name = type.getPackageName() + ".";
+            return name.startsWith(folder + ".")
+                    ? SliceIdentifier.of(
+                            folder + "." + name.substring(folder.length() + 1).split("\\.")[0])
+                    : SliceIdentifier.ignore();
+        }
+
+        @Override
+        public String getDescription() {
+            return "the parts of " + folder;
+        }
+    }
+
+    @Test
+    void noTwoClassesHaveOneName() {
+        assertThat(WEFT.stream()
+                        .filter(JavaClass::isTopLevelClass)
+                        .map(JavaClass::getSimpleName)
+                        .filter(name -> !name.equals("package-info")))
+                .doesNotHaveDuplicates();
     }
 
     /** They change with every release of Trino. Its SPI, parser, Parquet library and driver are for others to use. */
     @Test
-    void onlyTheEngineTouchesTrinosInternals() {
+    void onlyOneModuleTouchesTrinosInternals() {
         var published = resideInAnyPackage(
                 "io.trino.spi..",
                 "io.trino.parquet..",
@@ -62,7 +112,7 @@ final class ArchitectureTest {
                 "io.trino.grammar..");
         noClasses()
                 .that()
-                .resideOutsideOfPackage("dev.weft.sql.engine..")
+                .resideOutsideOfPackage("dev.weft.sql.trino..")
                 .should()
                 .dependOnClassesThat(resideInAPackage("io.trino..").and(not(published)))
                 .check(WEFT);

@@ -48,17 +48,17 @@ public interface Store extends AutoCloseable {
     /** Costs one linearizable read of the whole catalog, which is cheap on a gateway, and no commit. */
     PinnedSnapshot pin();
 
-    FileWriter create(Lease lease, Placement placement);
+    FileWriter create(Lease lease, CopyPlacement placement);
 
     /** Writes the remaining bytes as a whole file. */
-    default StoredFile write(Lease lease, Placement placement, ByteBuffer bytes) {
+    default StoredFile write(Lease lease, CopyPlacement placement, ByteBuffer bytes) {
         try (FileWriter writer = create(lease, placement)) {
             writer.write(bytes);
             return writer.finish();
         }
     }
 
-    StoredFile writeManifest(Lease lease, Placement placement, Manifest manifest);
+    StoredFile writeManifest(Lease lease, CopyPlacement placement, Manifest manifest);
 
     /**
      * Fills what remains of the buffer with verified bytes, from this node's copy or else from any other.

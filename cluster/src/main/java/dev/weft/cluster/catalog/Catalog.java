@@ -36,7 +36,7 @@ public interface Catalog {
      *
      * @throws CatalogUnavailable if the outcome is unknown; committing the same transaction again resolves it
      */
-    Outcome commit(Transaction transaction);
+    TransactionOutcome commit(Transaction transaction);
 
     /**
      * Commits what a rule makes of a fresh snapshot, at most once, and starts again after each conflict. The rule refuses
@@ -61,7 +61,7 @@ public interface Catalog {
     }
 
     /** Sends a transaction until its fate is known, for about half a minute, which covers a gateway's restart. */
-    private Outcome resolve(Transaction transaction) {
+    private TransactionOutcome resolve(Transaction transaction) {
         int sendsMax = 6;
         for (int sends = 1; ; sends++) {
             try {

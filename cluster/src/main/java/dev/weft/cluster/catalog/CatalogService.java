@@ -9,18 +9,18 @@ import java.util.Map;
 /** A gateway's side of {@link RemoteCatalog}. */
 public final class CatalogService {
     static final Endpoint<Delta.Since, Delta> READ = new Endpoint<>("catalog.read", Delta.Since.class, Delta.class);
-    static final Endpoint<Transaction, Outcome> COMMIT =
-            new Endpoint<>("catalog.commit", Transaction.class, Outcome.class);
+    static final Endpoint<Transaction, TransactionOutcome> COMMIT =
+            new Endpoint<>("catalog.commit", Transaction.class, TransactionOutcome.class);
 
     private static final int DIGESTS_MAX = 8;
 
     private final Catalog catalog;
 
     /** Workers follow the same prefixes, except while they start, so one digest serves them all. */
-    private final Map<List<String>, Digest> followed = CacheBuilder.newBuilder()
+    private final Map<List<String>, DeltaIndex> followed = CacheBuilder.newBuilder()
             .concurrencyLevel(1)
             .maximumSize(DIGESTS_MAX)
-            .<List<String>, Digest>build()
+            .<List<String>, DeltaIndex>build()
             .asMap();
 
     public CatalogService(Catalog catalog, Rpc rpc) {
@@ -31,9 +31,9 @@ public final class CatalogService {
 
     private Delta read(Delta.Since since) {
         Snapshot snapshot = catalog.snapshot();
-        Digest digest = followed.containsKey(since.prefixes())
+        DeltaIndex digest = followed.containsKey(since.prefixes())
                 ? digest(snapshot, since.prefixes())
-                : Digest.NONE.advance(snapshot, since.prefixes());
+                : DeltaIndex.NONE.advance(snapshot, since.prefixes());
         return digest.since(since.revision());
     }
 
@@ -43,8 +43,8 @@ public final class CatalogService {
     }
 
     /** Of this snapshot or a later one. */
-    private synchronized Digest digest(Snapshot snapshot, List<String> prefixes) {
-        Digest digest = followed.getOrDefault(prefixes, Digest.NONE);
+    private synchronized DeltaIndex digest(Snapshot snapshot, List<String> prefixes) {
+        DeltaIndex digest = followed.getOrDefault(prefixes, DeltaIndex.NONE);
         if (digest.revision() < snapshot.revision()) {
             digest = digest.advance(snapshot, prefixes);
             followed.put(prefixes, digest);

@@ -10,19 +10,19 @@ import java.util.SequencedMap;
 public final class CatalogState {
     static final int OUTCOMES_REMEMBERED = 50_000;
 
-    private final SequencedMap<String, Outcome> outcomes = new LinkedHashMap<>();
+    private final SequencedMap<String, TransactionOutcome> outcomes = new LinkedHashMap<>();
     private volatile Snapshot snapshot = Snapshot.EMPTY;
 
     /** All of the state, as it is saved. The outcomes are in the order of their revisions. */
-    public record Image(long revision, List<Entry> entries, Map<String, Outcome> outcomes) {}
+    public record Image(long revision, List<Entry> entries, Map<String, TransactionOutcome> outcomes) {}
 
     public Snapshot snapshot() {
         return snapshot;
     }
 
     /** Decides a transaction, or repeats the decision. Empty if it is so old that its decision may be forgotten. */
-    public Optional<Outcome> apply(Transaction transaction) {
-        Outcome earlier = outcomes.get(transaction.requestId());
+    public Optional<TransactionOutcome> apply(Transaction transaction) {
+        TransactionOutcome earlier = outcomes.get(transaction.requestId());
         if (earlier != null) {
             return Optional.of(earlier);
         }
@@ -30,7 +30,7 @@ public final class CatalogState {
         if (transaction.baseRevision() < snapshot.revision() - OUTCOMES_REMEMBERED) {
             return Optional.empty();
         }
-        Outcome outcome = decide(transaction);
+        TransactionOutcome outcome = decide(transaction);
         outcomes.put(transaction.requestId(), outcome);
         if (outcomes.size() > OUTCOMES_REMEMBERED) {
             outcomes.pollFirstEntry();
@@ -54,19 +54,19 @@ public final class CatalogState {
         return new CatalogUnavailable("The catalog has moved on too far to tell whether this change was made");
     }
 
-    private Outcome decide(Transaction transaction) {
+    private TransactionOutcome decide(Transaction transaction) {
         long revision = snapshot.revision() + 1;
         for (Condition condition : transaction.conditions()) {
             if (!condition.holdsIn(snapshot)) {
                 snapshot = snapshot.advance(revision, List.of(), List.of());
-                return new Outcome.Conflict(revision, condition);
+                return new TransactionOutcome.Conflict(revision, condition);
             }
         }
         List<Entry> written = transaction.puts().stream()
                 .map(put -> new Entry(put.key(), put.json(), revision, put.roots()))
                 .toList();
         snapshot = snapshot.advance(revision, written, transaction.deletes());
-        return new Outcome.Committed(revision);
+        return new TransactionOutcome.Committed(revision);
     }
 
     public Image image() {

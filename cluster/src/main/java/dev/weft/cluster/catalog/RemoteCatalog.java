@@ -23,7 +23,7 @@ public final class RemoteCatalog implements Catalog {
 
     private final Rpc rpc;
     private final Supplier<List<Address>> gateways;
-    private final Publisher publisher;
+    private final SnapshotPublisher publisher;
     /** Stays with a gateway while it answers. */
     private volatile int gatewayIndex;
 
@@ -34,7 +34,7 @@ public final class RemoteCatalog implements Catalog {
         this.rpc = rpc;
         this.gateways = gateways;
         this.gatewayIndex = spread;
-        this.publisher = new Publisher(Snapshot.empty(List.of()), listenerThread);
+        this.publisher = new SnapshotPublisher(Snapshot.empty(List.of()), listenerThread);
     }
 
     @Override
@@ -76,13 +76,13 @@ public final class RemoteCatalog implements Catalog {
     }
 
     @Override
-    public Outcome commit(Transaction transaction) {
+    public TransactionOutcome commit(Transaction transaction) {
         transaction.encode(); // Refuses one that is too large, which no resending would cure.
         return call(CatalogService.COMMIT, transaction);
     }
 
     private <Q, R> R call(Endpoint<Q, R> endpoint, Q request) {
-        return Attempts.repeat(deadline -> {
+        return CatalogRetries.repeat(deadline -> {
             List<Address> candidates = gateways.get();
             int index = gatewayIndex;
             Peer gateway = Peer.at(candidates.get(Math.floorMod(index, candidates.size())));

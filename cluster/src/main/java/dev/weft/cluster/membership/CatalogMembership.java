@@ -1,8 +1,8 @@
 package dev.weft.cluster.membership;
 
 import dev.weft.cluster.base.ClusterException;
-import dev.weft.cluster.base.Poll;
 import dev.weft.cluster.base.Registration;
+import dev.weft.cluster.base.ReplyPoll;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
@@ -26,11 +26,11 @@ public final class CatalogMembership implements Membership {
     private final Catalog catalog;
     private final Rpc rpc;
     private final Liveness liveness;
-    private final Reports reports;
+    private final LocalReports reports;
     private final Executor probeThreads;
 
     public CatalogMembership(
-            Member self, Catalog catalog, Rpc rpc, Liveness liveness, Reports reports, Executor probeThreads) {
+            Member self, Catalog catalog, Rpc rpc, Liveness liveness, LocalReports reports, Executor probeThreads) {
         this.asStarted = self;
         this.catalog = catalog;
         this.rpc = rpc;
@@ -61,7 +61,7 @@ public final class CatalogMembership implements Membership {
     }
 
     @Override
-    public Optional<Pulse> pulse(String id) {
+    public Optional<NodeReport> pulse(String id) {
         return liveness.pulse(id);
     }
 
@@ -88,7 +88,7 @@ public final class CatalogMembership implements Membership {
         List<Member> members = Member.allIn(snapshot);
         int majority = members.size() / 2 + 1;
         List<Member> answered =
-                Poll.gather(members, this::probe, sofar -> sofar.size() >= majority, PROBE_TIMEOUT, probeThreads);
+                ReplyPoll.gather(members, this::probe, sofar -> sofar.size() >= majority, PROBE_TIMEOUT, probeThreads);
         if (answered.size() < majority) {
             throw new NoMajority(answered.size(), members.size());
         }
@@ -101,7 +101,7 @@ public final class CatalogMembership implements Membership {
 
     @Override
     public void setState(String id, Member.State state) {
-        catalog.update(snapshot -> Roster.setState(snapshot, id, state));
+        catalog.update(snapshot -> MembershipRules.setState(snapshot, id, state));
     }
 
     @Override
@@ -114,7 +114,7 @@ public final class CatalogMembership implements Membership {
                 throw new ClusterException("Node " + id + " is a running gateway; stop it before removing it");
             }
             probeMajority(snapshot);
-            return Roster.remove(snapshot, id);
+            return MembershipRules.remove(snapshot, id);
         });
     }
 }

@@ -22,7 +22,7 @@ final class FailureDetector {
     private final Map<String, Health> members = new TreeMap<>();
     private Duration now = Duration.ZERO;
 
-    private record Health(boolean alive, Duration heardAt, Optional<Pulse> pulse) {}
+    private record Health(boolean alive, Duration heardAt, Optional<NodeReport> pulse) {}
 
     /** Follows the catalog's list. When a gateway starts, all count as just heard from; a newcomer gets longer. */
     List<Change> track(Set<String> ids) {
@@ -41,7 +41,7 @@ final class FailureDetector {
         return changes;
     }
 
-    List<Change> heard(Pulse pulse) {
+    List<Change> heard(NodeReport pulse) {
         String id = pulse.nodeId();
         Health before = members.replace(id, new Health(true, now, Optional.of(pulse)));
         if (before == null) {
@@ -73,7 +73,7 @@ final class FailureDetector {
         return List.of(new Change(id, false));
     }
 
-    Optional<Pulse> pulse(String id) {
+    Optional<NodeReport> pulse(String id) {
         return Optional.ofNullable(members.get(id)).flatMap(Health::pulse);
     }
 }

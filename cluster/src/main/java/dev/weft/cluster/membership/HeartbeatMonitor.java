@@ -2,10 +2,10 @@ package dev.weft.cluster.membership;
 
 import static java.util.stream.Collectors.toSet;
 
+import dev.weft.cluster.base.BackgroundLoop;
 import dev.weft.cluster.base.Clock;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Listeners;
-import dev.weft.cluster.base.Loop;
 import dev.weft.cluster.base.Registration;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.CatalogService;
@@ -38,7 +38,7 @@ public final class HeartbeatMonitor implements Liveness, AutoCloseable {
     private final Executor listenerThread;
     private final FailureDetector detector = new FailureDetector();
     private final Listeners<Change> listeners = new Listeners<>();
-    private final Loop loop;
+    private final BackgroundLoop loop;
     private volatile Set<String> down = Set.of();
     private long trackedRevision = -1;
     private long lastTickNanos;
@@ -65,12 +65,12 @@ public final class HeartbeatMonitor implements Liveness, AutoCloseable {
             return new Heartbeat.Reply(leader.get(), down, beat.following().map(service::news));
         });
         // Virtual, as the handlers are: whatever holds heartbeats up on this side also stops the clock that they race.
-        this.loop = Loop.start(Thread.ofVirtual().name("liveness"), () -> TICK, this::tick);
+        this.loop = BackgroundLoop.start(Thread.ofVirtual().name("liveness"), () -> TICK, this::tick);
     }
 
     /** A node's connections have closed. That is how a killed process looks, so check now rather than wait. */
     public void suspect(String id) {
-        Optional<Pulse> before = pulse(id);
+        Optional<NodeReport> before = pulse(id);
         try {
             Member.in(catalog.latest(), id)
                     .ifPresent(member -> rpc.call(member, CatalogMembership.PROBE, null, CHECK_TIMEOUT));
@@ -81,17 +81,17 @@ public final class HeartbeatMonitor implements Liveness, AutoCloseable {
         }
     }
 
-    private synchronized void goneUnlessHeardSince(String id, Optional<Pulse> before) {
+    private synchronized void goneUnlessHeardSince(String id, Optional<NodeReport> before) {
         if (detector.pulse(id).orElse(null) == before.orElse(null)) {
             announce(detector.gone(id));
         }
     }
 
-    private synchronized void heard(Pulse pulse) {
-        if (detector.pulse(pulse.nodeId()).isEmpty()) {
+    private synchronized void heard(NodeReport nodeReport) {
+        if (detector.pulse(nodeReport.nodeId()).isEmpty()) {
             trackMembers();
         }
-        announce(detector.heard(pulse));
+        announce(detector.heard(nodeReport));
     }
 
     private synchronized void tick() {
@@ -134,7 +134,7 @@ public final class HeartbeatMonitor implements Liveness, AutoCloseable {
     }
 
     @Override
-    public synchronized Optional<Pulse> pulse(String id) {
+    public synchronized Optional<NodeReport> pulse(String id) {
         return detector.pulse(id);
     }
 

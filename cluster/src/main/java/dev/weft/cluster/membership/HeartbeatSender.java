@@ -1,6 +1,6 @@
 package dev.weft.cluster.membership;
 
-import dev.weft.cluster.base.Loop;
+import dev.weft.cluster.base.BackgroundLoop;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.Delta;
 import dev.weft.cluster.rpc.Address;
@@ -24,23 +24,24 @@ public final class HeartbeatSender implements AutoCloseable {
     private static final long INTERVAL_MILLIS_PER_MEMBER = 10;
 
     private final String clusterId;
-    private final Reports reports;
+    private final LocalReports reports;
     private final Catalog catalog;
     private final Rpc rpc;
-    private final Optional<Hearsay> hearsay;
-    private final Map<Address, Loop> loops = new HashMap<>();
-    private final Loop supervisor;
+    private final Optional<WorkerLiveness> hearsay;
+    private final Map<Address, BackgroundLoop> loops = new HashMap<>();
+    private final BackgroundLoop supervisor;
     private volatile Duration interval = Duration.ofMillis(INTERVAL_MILLIS_MIN);
     private boolean closed;
 
     /** @param hearsay present on a worker */
-    public HeartbeatSender(String clusterId, Reports reports, Catalog catalog, Rpc rpc, Optional<Hearsay> hearsay) {
+    public HeartbeatSender(
+            String clusterId, LocalReports reports, Catalog catalog, Rpc rpc, Optional<WorkerLiveness> hearsay) {
         this.clusterId = clusterId;
         this.reports = reports;
         this.catalog = catalog;
         this.rpc = rpc;
         this.hearsay = hearsay;
-        this.supervisor = Loop.start("heartbeats", () -> interval, this::followGateways);
+        this.supervisor = BackgroundLoop.start("heartbeats", () -> interval, this::followGateways);
     }
 
     private synchronized void followGateways() {
@@ -57,7 +58,7 @@ public final class HeartbeatSender implements AutoCloseable {
         }
         for (Address gateway : gateways) {
             loops.computeIfAbsent(
-                    gateway, _ -> Loop.start("heartbeat-" + gateway, () -> interval, () -> beat(gateway)));
+                    gateway, _ -> BackgroundLoop.start("heartbeat-" + gateway, () -> interval, () -> beat(gateway)));
         }
     }
 
@@ -75,6 +76,6 @@ public final class HeartbeatSender implements AutoCloseable {
     public synchronized void close() {
         closed = true;
         supervisor.close();
-        loops.values().forEach(Loop::close);
+        loops.values().forEach(BackgroundLoop::close);
     }
 }

@@ -10,7 +10,7 @@ public interface Liveness {
     /** A member of which nothing is known yet is given the benefit of the doubt. */
     boolean isDown(String id);
 
-    Optional<Pulse> pulse(String id);
+    Optional<NodeReport> pulse(String id);
 
     Optional<Address> leader();
 

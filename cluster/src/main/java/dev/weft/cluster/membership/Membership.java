@@ -32,7 +32,7 @@ public interface Membership {
     }
 
     /** The last heartbeat of a live member. Only gateways have them. */
-    Optional<Pulse> pulse(String id);
+    Optional<NodeReport> pulse(String id);
 
     /** Adds a small record to this node's heartbeats. The supplier is asked about once a second and must not block. */
     void publish(String name, Supplier<?> report);

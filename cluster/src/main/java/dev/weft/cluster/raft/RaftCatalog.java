@@ -3,22 +3,22 @@ package dev.weft.cluster.raft;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.base.Json;
-import dev.weft.cluster.base.Poll;
 import dev.weft.cluster.base.Registration;
-import dev.weft.cluster.catalog.Attempts;
+import dev.weft.cluster.base.ReplyPoll;
 import dev.weft.cluster.catalog.Catalog;
+import dev.weft.cluster.catalog.CatalogRetries;
 import dev.weft.cluster.catalog.CatalogState;
-import dev.weft.cluster.catalog.Outcome;
-import dev.weft.cluster.catalog.Publisher;
 import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.catalog.SnapshotPublisher;
 import dev.weft.cluster.catalog.Transaction;
-import dev.weft.cluster.membership.Roster;
-import dev.weft.cluster.raft.Voice.Stamp;
+import dev.weft.cluster.catalog.TransactionOutcome;
+import dev.weft.cluster.membership.MembershipRules;
+import dev.weft.cluster.raft.QuorumCaller.Stamp;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Endpoint;
-import dev.weft.cluster.rpc.Parcel;
 import dev.weft.cluster.rpc.Peer;
 import dev.weft.cluster.rpc.Rpc;
+import dev.weft.cluster.rpc.RpcMessage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -47,7 +47,8 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     /** The operator's command to a waiting gateway. The answer says what it was waiting for, or is null. */
     public static final Endpoint<Void, String> FORCE = new Endpoint<>("raft.force", Void.class, String.class);
 
-    private static final Endpoint<Void, Outcome> SUBMIT = new Endpoint<>("raft.submit", Void.class, Outcome.class);
+    private static final Endpoint<Void, TransactionOutcome> SUBMIT =
+            new Endpoint<>("raft.submit", Void.class, TransactionOutcome.class);
     private static final Endpoint<Void, Long> READ_INDEX = new Endpoint<>("raft.read-index", Void.class, Long.class);
     private static final Endpoint<Address, Void> ADMIT = new Endpoint<>("raft.admit", Address.class, Void.class);
 
@@ -58,8 +59,8 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
 
     private final Address self;
     private final Rpc rpc;
-    private final Publisher publisher;
-    private final ReplicaKeeper keeper;
+    private final SnapshotPublisher publisher;
+    private final ReplicaSupervisor keeper;
     private final Map<Address, Semaphore> questionPermits = new ConcurrentHashMap<>();
     private final SharedBarrier barrier = new SharedBarrier();
     private final ExecutorService threads = Executors.newCachedThreadPool(
@@ -78,8 +79,8 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
             Executor listenerThread) {
         this.self = self;
         this.rpc = rpc;
-        this.publisher = new Publisher(Snapshot.EMPTY, listenerThread);
-        this.keeper = new ReplicaKeeper(directory, self, gateways, clusterId, rpc, threads, publisher::offer);
+        this.publisher = new SnapshotPublisher(Snapshot.EMPTY, listenerThread);
+        this.keeper = new ReplicaSupervisor(directory, self, gateways, clusterId, rpc, threads, publisher::offer);
         serve(
                 RatisTransport.VOTE,
                 (replica, in) ->
@@ -92,12 +93,12 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
                 RatisTransport.INSTALL,
                 (replica, in) -> replica.install(InstallSnapshotRequestProto.parseFrom(in))
                         .toByteArray());
-        serve(Standing.ASK, (replica, _) -> Json.toBytes(replica.standing(clusterId.get())));
+        serve(ReplicaStatus.ASK, (replica, _) -> Json.toBytes(replica.standing(clusterId.get())));
         rpc.handle(READ_INDEX, _ -> confirmedCommitIndex());
         rpc.handleParcels(
                 SUBMIT,
-                in -> Parcel.of(replica()
-                        .submit(in.data().array(), Deadline.after(Attempts.PATIENCE))
+                in -> RpcMessage.of(replica()
+                        .submit(in.data().array(), Deadline.after(CatalogRetries.PATIENCE))
                         .orElse(null)));
         rpc.handle(ADMIT, this::admit);
         rpc.handle(FORCE, _ -> force());
@@ -117,7 +118,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
 
     @Override
     public Snapshot snapshot(String... prefixes) {
-        return Attempts.repeat(deadline -> {
+        return CatalogRetries.repeat(deadline -> {
             barrier.pass(this::catchUpWithLeader, deadline);
             return publisher.latest();
         });
@@ -145,7 +146,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
         long index = replica.commitIndexAsLeaderOf(term)
                 .orElseThrow(() -> new ClusterException("This gateway does not lead"));
         Voters voters = replica.voters();
-        Predicate<List<Standing>> confirmed = answers -> {
+        Predicate<List<ReplicaStatus>> confirmed = answers -> {
             List<Address> loyal = new ArrayList<>(List.of(self));
             answers.stream()
                     .filter(one -> one.caughtUp() && one.term() <= term)
@@ -155,8 +156,8 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
         List<Address> others =
                 voters.all().stream().filter(voter -> !voter.equals(self)).toList();
         BooleanSupplier answersCount = replica.voice().watchAnswers();
-        List<Standing> answers =
-                Poll.gather(others, other -> askStanding(replica, other), confirmed, LEADER_TIMEOUT, threads);
+        List<ReplicaStatus> answers =
+                ReplyPoll.gather(others, other -> askStanding(replica, other), confirmed, LEADER_TIMEOUT, threads);
         if (!confirmed.test(answers) || !answersCount.getAsBoolean()) {
             throw new ClusterException("No majority confirms that this gateway leads");
         }
@@ -164,23 +165,23 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     }
 
     /** A frozen gateway would otherwise hold a thread and a connection for every read. */
-    private Standing askStanding(Replica asker, Address other) {
+    private ReplicaStatus askStanding(Replica asker, Address other) {
         Semaphore permits = questionPermits.computeIfAbsent(other, _ -> new Semaphore(16));
         if (!permits.tryAcquire()) {
             throw new ClusterException("The gateway at " + other + " is not answering");
         }
         try {
-            return Standing.ask(other, asker.voice(), LEADER_TIMEOUT);
+            return ReplicaStatus.ask(other, asker.voice(), LEADER_TIMEOUT);
         } finally {
             permits.release();
         }
     }
 
     @Override
-    public Outcome commit(Transaction transaction) {
+    public TransactionOutcome commit(Transaction transaction) {
         byte[] encoded = transaction.encode();
-        Optional<Outcome> decided = Attempts.repeat(deadline -> {
-            Optional<Outcome> outcome = submit(encoded, deadline);
+        Optional<TransactionOutcome> decided = CatalogRetries.repeat(deadline -> {
+            Optional<TransactionOutcome> outcome = submit(encoded, deadline);
             if (outcome.isPresent()) {
                 publisher.awaitRevision(outcome.get().revision(), deadline);
             }
@@ -189,12 +190,12 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
         return decided.orElseThrow(CatalogState::forgotten);
     }
 
-    private Optional<Outcome> submit(byte[] transaction, Deadline deadline) throws InterruptedException {
+    private Optional<TransactionOutcome> submit(byte[] transaction, Deadline deadline) throws InterruptedException {
         Address leader = requireLeader();
         if (leader.equals(self)) {
             return replica().submit(transaction, Deadline.after(deadline.remainingUpTo(LEADER_TIMEOUT)));
         }
-        Parcel<Void> request = new Parcel<>(null, ByteBuffer.wrap(transaction));
+        RpcMessage<Void> request = new RpcMessage<>(null, ByteBuffer.wrap(transaction));
         return Optional.ofNullable(
                 rpc.exchange(Peer.at(leader), SUBMIT, request, deadline.remainingUpTo(LEADER_TIMEOUT))
                         .value());
@@ -215,7 +216,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
 
     /** If the leader does not count this gateway as a voter, asks for the seat of one that has been removed. */
     public void claimSeat(List<Address> gateways) {
-        for (Standing other : Poll.gather(
+        for (ReplicaStatus other : ReplyPoll.gather(
                 gateways, gateway -> askStanding(replica(), gateway), _ -> false, LEADER_TIMEOUT, threads)) {
             if (other.leader() && !other.voters().contains(self)) {
                 rpc.call(Peer.at(other.address()), ADMIT, self, ADMIT_TIMEOUT);
@@ -227,7 +228,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
         Set<Address> voters = replica().voters().current();
         Set<Address> vacant = new HashSet<>(voters);
         Snapshot snapshot = snapshot();
-        vacant.removeIf(voter -> !Roster.wasRemoved(snapshot, voter));
+        vacant.removeIf(voter -> !MembershipRules.wasRemoved(snapshot, voter));
         Set<Address> next = new HashSet<>(voters);
         if (next.add(newcomer)) {
             next.remove(vacant.stream()

@@ -1,7 +1,7 @@
 package dev.weft.cluster.raft;
 
 import dev.weft.cluster.base.Deadline;
-import dev.weft.cluster.raft.Voice.Stamp;
+import dev.weft.cluster.raft.QuorumCaller.Stamp;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Endpoint;
 import dev.weft.cluster.rpc.RpcException;
@@ -44,9 +44,9 @@ import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 
 /** Sends Ratis's messages as calls of ours. {@link Replica} receives them. */
 final class RatisTransport implements ServerFactory, RaftServerRpc {
-    static final Endpoint<Stamp, Stamp> VOTE = Voice.endpoint("raft.vote");
-    static final Endpoint<Stamp, Stamp> APPEND = Voice.endpoint("raft.append");
-    static final Endpoint<Stamp, Stamp> INSTALL = Voice.endpoint("raft.install");
+    static final Endpoint<Stamp, Stamp> VOTE = QuorumCaller.endpoint("raft.vote");
+    static final Endpoint<Stamp, Stamp> APPEND = QuorumCaller.endpoint("raft.append");
+    static final Endpoint<Stamp, Stamp> INSTALL = QuorumCaller.endpoint("raft.install");
 
     /** A vote counts only if it arrives this soon after its election began. See {@link Rejoiner}. */
     static final Duration ELECTION_WINDOW = Duration.ofMillis(1500);
@@ -54,7 +54,7 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
     private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration INSTALL_TIMEOUT = Duration.ofSeconds(20);
 
-    private final Voice voice;
+    private final QuorumCaller quorumCaller;
     private final Address self;
     private final Predicate<RequestVoteRequestProto> mayStand;
     private final LongSupplier termFloor;
@@ -76,9 +76,13 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
         }
     }
 
-    RatisTransport(Voice voice, Address self, Predicate<RequestVoteRequestProto> mayStand, LongSupplier termFloor) {
+    RatisTransport(
+            QuorumCaller quorumCaller,
+            Address self,
+            Predicate<RequestVoteRequestProto> mayStand,
+            LongSupplier termFloor) {
         this.termFloor = termFloor;
-        this.voice = voice;
+        this.quorumCaller = quorumCaller;
         this.self = self;
         this.mayStand = mayStand;
     }
@@ -119,7 +123,7 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
 
     private synchronized Election electionOf(long term) throws IOException {
         if (election == null || term > election.term) {
-            election = new Election(term, Deadline.after(ELECTION_WINDOW), voice.watchAnswers());
+            election = new Election(term, Deadline.after(ELECTION_WINDOW), quorumCaller.watchAnswers());
         }
         if (term < election.term) {
             throw new IOException("The election is over");
@@ -185,7 +189,7 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
             throws IOException {
         Address peer = Voters.address(RaftPeerId.valueOf(header.getReplyId()));
         try {
-            return voice.call(peer, endpoint, message.toByteArray(), timeout);
+            return quorumCaller.call(peer, endpoint, message.toByteArray(), timeout);
         } catch (RpcException e) {
             throw Thread.currentThread().isInterrupted()
                     ? new InterruptedIOException()

@@ -33,20 +33,21 @@ final class RejoinRule {
      *
      * @param leaderless whether there may be no leader to catch up from, so that we must help to elect one
      */
-    record Bound(long term, Position last, boolean leaderless) implements Verdict {}
+    record Bound(long term, LogPosition last, boolean leaderless) implements Verdict {}
 
     record Wait(String reason) implements Verdict {}
 
     /** @param forced the operator accepts the loss of whatever only the absent gateways and lost disks held */
-    static Verdict decide(Standing self, List<Standing> answers, boolean forced) {
-        List<Standing> all = Stream.concat(Stream.of(self), answers.stream()).toList();
+    static Verdict decide(ReplicaStatus self, List<ReplicaStatus> answers, boolean forced) {
+        List<ReplicaStatus> all =
+                Stream.concat(Stream.of(self), answers.stream()).toList();
         if (all.stream()
-                        .map(Standing::clusterId)
+                        .map(ReplicaStatus::clusterId)
                         .filter(id -> !id.isEmpty())
                         .distinct()
                         .count()
                 > 1) {
-            List<Standing> ours = answers.stream()
+            List<ReplicaStatus> ours = answers.stream()
                     .filter(other -> other.clusterId().equals(self.clusterId()))
                     .toList();
             Verdict amongOurs = decide(self, ours, false);
@@ -54,14 +55,14 @@ final class RejoinRule {
                     ? amongOurs
                     : new Wait("the gateways' disks belong to different clusters");
         }
-        Standing newest = all.stream().max(comparing(Standing::last)).orElseThrow();
+        ReplicaStatus newest = all.stream().max(comparing(ReplicaStatus::last)).orElseThrow();
         Set<Address> voters = newest.voters();
-        List<Standing> heard =
+        List<ReplicaStatus> heard =
                 all.stream().filter(one -> voters.contains(one.address())).toList();
-        long term = all.stream().mapToLong(Standing::term).max().orElseThrow();
+        long term = all.stream().mapToLong(ReplicaStatus::term).max().orElseThrow();
         int majority = voters.size() / 2 + 1;
 
-        List<Standing> working =
+        List<ReplicaStatus> working =
                 heard.stream().filter(one -> one != self && one.caughtUp()).toList();
         if (working.size() >= majority && working.stream().anyMatch(one -> one.leader() && one.term() == term)) {
             return new Bound(term, newest.last(), false);
@@ -69,7 +70,7 @@ final class RejoinRule {
         if (forced && heard.size() >= majority) {
             return new Bound(term, newest.last(), true);
         }
-        if (newest.last().equals(Position.NONE)
+        if (newest.last().equals(LogPosition.NONE)
                 && all.stream().anyMatch(one -> !one.voters().equals(voters))) {
             return new Wait("the gateways were started with different lists of gateways");
         }
@@ -83,9 +84,9 @@ final class RejoinRule {
             return new Wait(
                     "no majority of the gateways is working, and there is no answer from " + String.join(", ", absent));
         }
-        boolean founded = !newest.last().equals(Position.NONE)
+        boolean founded = !newest.last().equals(LogPosition.NONE)
                 || all.stream().anyMatch(one -> !one.clusterId().isEmpty());
-        if (founded && heard.stream().filter(Standing::blank).count() >= majority) {
+        if (founded && heard.stream().filter(ReplicaStatus::blank).count() >= majority) {
             return new Wait("a majority of the gateways have lost their disks, so committed changes may be lost");
         }
         return new Bound(term, newest.last(), true);

@@ -1,8 +1,8 @@
 package dev.weft.cluster.raft;
 
 import dev.weft.cluster.base.Deadline;
-import dev.weft.cluster.base.Poll;
-import dev.weft.cluster.base.Reminder;
+import dev.weft.cluster.base.ReplyPoll;
+import dev.weft.cluster.base.WaitLogger;
 import dev.weft.cluster.raft.RejoinRule.Bound;
 import dev.weft.cluster.raft.RejoinRule.Verdict;
 import dev.weft.cluster.raft.RejoinRule.Wait;
@@ -22,7 +22,7 @@ final class Rejoiner {
     private final Replica replica;
     private final Executor threads;
     private final Set<Address> known;
-    private final Reminder reminder = new Reminder();
+    private final WaitLogger waitLogger = new WaitLogger();
 
     /**
      * A candidate may still be collecting votes to add to one from our earlier life. Among three gateways we hear from
@@ -49,14 +49,14 @@ final class Rejoiner {
     }
 
     void step(String clusterId) {
-        Standing self = replica.standing(clusterId);
+        ReplicaStatus self = replica.standing(clusterId);
         known.addAll(self.voters());
         known.remove(self.address());
         boolean patient = !earlierElectionsOver.passed();
         BooleanSupplier answersCount = replica.voice().watchAnswers();
-        List<Standing> answers = Poll.gather(
+        List<ReplicaStatus> answers = ReplyPoll.gather(
                 List.copyOf(known),
-                other -> Standing.ask(other, replica.voice(), TIMEOUT),
+                other -> ReplicaStatus.ask(other, replica.voice(), TIMEOUT),
                 sofar -> !patient && RejoinRule.decide(self, sofar, false) instanceof Bound,
                 TIMEOUT,
                 threads);
@@ -79,7 +79,7 @@ final class Rejoiner {
             case Bound _ -> {}
             case Wait(String why) -> {
                 reason = why;
-                reminder.waiting(
+                waitLogger.waiting(
                         "This gateway neither votes nor answers, because %s. If that cannot be mended, see 'weft recover'"
                                 .formatted(why));
             }

@@ -8,8 +8,8 @@ import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.base.DurableFiles;
 import dev.weft.cluster.base.Json;
-import dev.weft.cluster.catalog.Outcome;
 import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.catalog.TransactionOutcome;
 import dev.weft.cluster.rpc.Address;
 import io.airlift.log.Logger;
 import java.io.IOException;
@@ -58,7 +58,7 @@ final class Replica implements AutoCloseable {
     private static final Duration LOAD_TIMEOUT = Duration.ofSeconds(15);
 
     private final Address self;
-    private final Voice voice;
+    private final QuorumCaller quorumCaller;
     private final VoterGate gate = new VoterGate();
     private final StallDetector stalls = new StallDetector(Clock.SYSTEM);
     private final ClientId clientId = ClientId.randomId();
@@ -67,11 +67,16 @@ final class Replica implements AutoCloseable {
     private final RaftServer.Division division;
 
     /** @param founders the voters, unless the log says otherwise */
-    Replica(Path directory, Address self, Collection<Address> founders, Voice voice, Consumer<Snapshot> onSnapshot)
+    Replica(
+            Path directory,
+            Address self,
+            Collection<Address> founders,
+            QuorumCaller quorumCaller,
+            Consumer<Snapshot> onSnapshot)
             throws IOException {
         this.self = self;
-        this.voice = voice;
-        RatisTransport transport = new RatisTransport(voice, self, this::mayVote, gate::termFloor);
+        this.quorumCaller = quorumCaller;
+        RatisTransport transport = new RatisTransport(quorumCaller, self, this::mayVote, gate::termFloor);
         machine = new CatalogMachine(onSnapshot, index -> {
             stalls.progressed();
             transport.announceCommit(index);
@@ -108,13 +113,13 @@ final class Replica implements AutoCloseable {
         return gate;
     }
 
-    Voice voice() {
-        return voice;
+    QuorumCaller voice() {
+        return quorumCaller;
     }
 
     /** False once it has closed itself, as after a disk error, or has got stuck, or has been superseded. */
     boolean isWorking() {
-        return division.getInfo().isAlive() && !stalls.isStalled() && !voice.isSuperseded();
+        return division.getInfo().isAlive() && !stalls.isStalled() && !quorumCaller.isSuperseded();
     }
 
     /** Whether it leads, and has committed an entry of its own term. */
@@ -134,13 +139,13 @@ final class Replica implements AutoCloseable {
         return Voters.of(division.getRaftConf());
     }
 
-    Standing standing(String clusterId) {
+    ReplicaStatus standing(String clusterId) {
         // The term is read on both sides, so that leadership of one term is never claimed for another.
         long term = term();
         boolean leads = isLeader();
-        Position last = last();
+        LogPosition last = last();
         long termAfter = term();
-        return new Standing(
+        return new ReplicaStatus(
                 self, clusterId, voters().all(), termAfter, last, gate.caughtUp(last), leads && term == termAfter);
     }
 
@@ -164,7 +169,7 @@ final class Replica implements AutoCloseable {
     }
 
     /** On the leader, orders and applies a transaction. Empty if it is too old to judge. */
-    Optional<Outcome> submit(byte[] transaction, Deadline deadline) throws InterruptedException {
+    Optional<TransactionOutcome> submit(byte[] transaction, Deadline deadline) throws InterruptedException {
         RaftClientRequest request = RaftClientRequest.newBuilder()
                 .setClientId(clientId)
                 .setCallId(CallId.getAndIncrement())
@@ -174,7 +179,7 @@ final class Replica implements AutoCloseable {
                 .setMessage(CatalogMachine.entry(transaction))
                 .build();
         RaftClientReply reply = await(() -> server.submitClientRequestAsync(request), deadline);
-        return Optional.ofNullable(Json.read(reply.getMessage().getContent().toByteArray(), Outcome.class));
+        return Optional.ofNullable(Json.read(reply.getMessage().getContent().toByteArray(), TransactionOutcome.class));
     }
 
     /** On the leader, changes the voters by joint consensus. */
@@ -223,7 +228,7 @@ final class Replica implements AutoCloseable {
     private boolean mayVote(RequestVoteRequestProto request) {
         // A pre-vote promises nothing. Refusing it for its term would keep the candidate from ever raising that term.
         long term = request.getPreVote() ? Long.MAX_VALUE : request.getCandidateTerm();
-        return gate.mayVote(term, Position.of(TermIndex.valueOf(request.getCandidateLastEntry())), last());
+        return gate.mayVote(term, LogPosition.of(TermIndex.valueOf(request.getCandidateLastEntry())), last());
     }
 
     AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException {
@@ -268,10 +273,10 @@ final class Replica implements AutoCloseable {
         return leaderTerm < gate.termFloor();
     }
 
-    private Position last() {
-        Position inLog = Position.of(readLog(RaftLog::getLastEntryTermIndex));
+    private LogPosition last() {
+        LogPosition inLog = LogPosition.of(readLog(RaftLog::getLastEntryTermIndex));
         SnapshotInfo image = machine.getLatestSnapshot();
-        Position inImage = image == null ? Position.NONE : Position.of(image.getTermIndex());
+        LogPosition inImage = image == null ? LogPosition.NONE : LogPosition.of(image.getTermIndex());
         return inLog.reaches(inImage) ? inLog : inImage;
     }
 

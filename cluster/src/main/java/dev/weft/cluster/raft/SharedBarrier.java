@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Deadline;
-import dev.weft.cluster.catalog.Attempts.Attempt;
+import dev.weft.cluster.catalog.CatalogRetries.Attempt;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 

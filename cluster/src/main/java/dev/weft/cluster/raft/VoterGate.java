@@ -32,7 +32,7 @@ final class VoterGate {
     }
 
     /** Notes our log's progress, and tells whether it has ever reached the bound. */
-    synchronized boolean caughtUp(Position ourLast) {
+    synchronized boolean caughtUp(LogPosition ourLast) {
         caughtUp |= bound != null && ourLast.reaches(bound.last());
         return caughtUp;
     }
@@ -43,7 +43,7 @@ final class VoterGate {
     }
 
     /** Whether to let Raft consider a vote in this term, for a candidate that may be ourselves. */
-    synchronized boolean mayVote(long term, Position candidateLast, Position ourLast) {
+    synchronized boolean mayVote(long term, LogPosition candidateLast, LogPosition ourLast) {
         if (bound == null || term <= bound.term()) {
             return false;
         }

@@ -23,11 +23,11 @@ final class Acceptor implements AutoCloseable {
     private static final Logger log = Logger.get(Acceptor.class);
     private static final int CONNECTIONS_MAX = 20_000;
     /** Callers give up their idle connections first, so this only frees those whose caller has vanished. */
-    private static final Duration SILENCE_MAX = LinkPool.IDLE_MAX.multipliedBy(2);
+    private static final Duration SILENCE_MAX = ConnectionPool.IDLE_MAX.multipliedBy(2);
 
     private final ServerSocketChannel port;
     private final Handshake handshake;
-    private final UnaryOperator<Frame> answer;
+    private final UnaryOperator<RpcFrame> answer;
     private final Consumer<String> onLastDisconnect;
     private final Set<SocketChannel> open = ConcurrentHashMap.newKeySet();
     private final Multiset<String> callers = ConcurrentHashMultiset.create();
@@ -37,7 +37,7 @@ final class Acceptor implements AutoCloseable {
             InetSocketAddress address,
             Handshake handshake,
             ThreadFactory threads,
-            UnaryOperator<Frame> answer,
+            UnaryOperator<RpcFrame> answer,
             Consumer<String> onLastDisconnect) {
         this.port = bind(address);
         this.handshake = handshake;
@@ -56,7 +56,7 @@ final class Acceptor implements AutoCloseable {
             return channel.setOption(StandardSocketOptions.SO_REUSEADDR, true).bind(address, 4096);
         } catch (IOException e) {
             if (channel != null) {
-                Alarm.closeQuietly(channel);
+                ChannelDeadline.closeQuietly(channel);
             }
             throw new ClusterException("Cannot listen on port %d: %s".formatted(address.getPort(), e.getMessage()), e);
         }
@@ -85,17 +85,17 @@ final class Acceptor implements AutoCloseable {
         String caller = null;
         try (channel) {
             channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
-            Session session = handshake.accept(channel);
-            caller = session.peerId();
+            PeerConnection peerConnection = handshake.accept(channel);
+            caller = peerConnection.peerId();
             callers.add(caller);
             while (true) {
-                Frame request;
-                try (Alarm _ = Alarm.closing(channel, SILENCE_MAX)) {
-                    request = Frame.readFrom(session);
+                RpcFrame request;
+                try (ChannelDeadline _ = ChannelDeadline.closing(channel, SILENCE_MAX)) {
+                    request = RpcFrame.readFrom(peerConnection);
                 }
-                Frame response = answer.apply(request);
-                try (Alarm _ = Alarm.closing(channel, SILENCE_MAX)) {
-                    response.writeTo(session);
+                RpcFrame response = answer.apply(request);
+                try (ChannelDeadline _ = ChannelDeadline.closing(channel, SILENCE_MAX)) {
+                    response.writeTo(peerConnection);
                 }
             }
         } catch (IOException e) {
@@ -110,9 +110,9 @@ final class Acceptor implements AutoCloseable {
 
     @Override
     public void close() {
-        Alarm.closeQuietly(port);
+        ChannelDeadline.closeQuietly(port);
         // The port is free only once the thread blocked on it has let go.
         Uninterruptibles.joinUninterruptibly(accepting);
-        open.forEach(Alarm::closeQuietly);
+        open.forEach(ChannelDeadline::closeQuietly);
     }
 }

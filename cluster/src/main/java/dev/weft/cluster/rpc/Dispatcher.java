@@ -14,22 +14,22 @@ public final class Dispatcher {
     private static final String FAILED = "failed";
     private static final String UNSERVED = "unserved";
 
-    private final Map<String, Rpc.Handler<Frame, Frame>> handlers = new ConcurrentHashMap<>();
+    private final Map<String, Rpc.Handler<RpcFrame, RpcFrame>> handlers = new ConcurrentHashMap<>();
 
     private record Failure(List<String> types, String message) {}
 
-    public <Q, R> void register(Endpoint<Q, R> endpoint, Rpc.Handler<Parcel<Q>, Parcel<R>> handler) {
-        Rpc.Handler<Frame, Frame> framed =
+    public <Q, R> void register(Endpoint<Q, R> endpoint, Rpc.Handler<RpcMessage<Q>, RpcMessage<R>> handler) {
+        Rpc.Handler<RpcFrame, RpcFrame> framed =
                 request -> encode(SUCCEEDED, handler.handle(decode(request, endpoint.requestType())));
         if (handlers.putIfAbsent(endpoint.name(), framed) != null) {
             throw new IllegalStateException("The endpoint " + endpoint.name() + " already has a handler");
         }
     }
 
-    public Frame answer(Frame request) {
-        Rpc.Handler<Frame, Frame> handler = handlers.get(request.name());
+    public RpcFrame answer(RpcFrame request) {
+        Rpc.Handler<RpcFrame, RpcFrame> handler = handlers.get(request.name());
         if (handler == null) {
-            return encode(UNSERVED, Parcel.of(null));
+            return encode(UNSERVED, RpcMessage.of(null));
         }
         try {
             return handler.handle(request);
@@ -38,15 +38,15 @@ public final class Dispatcher {
                 log.error(e, "The handler of %s failed", request.name());
             }
             RemoteFailure failure = RemoteFailure.of(e);
-            return encode(FAILED, Parcel.of(new Failure(failure.types(), failure.getMessage())));
+            return encode(FAILED, RpcMessage.of(new Failure(failure.types(), failure.getMessage())));
         }
     }
 
-    public static <Q> Frame request(Endpoint<Q, ?> endpoint, Parcel<Q> parcel) {
+    public static <Q> RpcFrame request(Endpoint<Q, ?> endpoint, RpcMessage<Q> parcel) {
         return encode(endpoint.name(), parcel);
     }
 
-    public static <R> Parcel<R> result(Peer peer, Endpoint<?, R> endpoint, Frame response) {
+    public static <R> RpcMessage<R> result(Peer peer, Endpoint<?, R> endpoint, RpcFrame response) {
         return switch (response.name()) {
             case SUCCEEDED -> decode(response, endpoint.responseType());
             case FAILED -> {
@@ -57,12 +57,12 @@ public final class Dispatcher {
         };
     }
 
-    private static Frame encode(String name, Parcel<?> parcel) {
+    private static RpcFrame encode(String name, RpcMessage<?> parcel) {
         ByteBuffer data = parcel.data() == null ? ByteBuffer.allocate(0) : parcel.data();
-        return new Frame(name, Json.toBytes(parcel.value()), data);
+        return new RpcFrame(name, Json.toBytes(parcel.value()), data);
     }
 
-    private static <T> Parcel<T> decode(Frame frame, Class<T> type) {
-        return new Parcel<>(Json.read(frame.json(), type), frame.data());
+    private static <T> RpcMessage<T> decode(RpcFrame frame, Class<T> type) {
+        return new RpcMessage<>(Json.read(frame.json(), type), frame.data());
     }
 }

@@ -51,8 +51,8 @@ public final class Handshake {
     }
 
     /** The connecting side. Fails unless the other is the node {@code expectedId}, which may be Peer.ANYONE. */
-    public Session initiate(SocketChannel channel, String expectedId) throws IOException {
-        try (Alarm _ = Alarm.closing(channel, TIMEOUT)) {
+    public PeerConnection initiate(SocketChannel channel, String expectedId) throws IOException {
+        try (ChannelDeadline _ = ChannelDeadline.closing(channel, TIMEOUT)) {
             byte[] mine = hello();
             write(channel, mine);
             byte[] theirs = read(channel, HELLO_BYTES);
@@ -62,14 +62,14 @@ public final class Handshake {
             }
             write(channel, sign('C', mine, theirs));
             verify(read(channel, PROOF_BYTES), sign('S', mine, theirs));
-            return new Session(
-                    id, channel, encrypt ? new Sealer(sign('>', mine, theirs), sign('<', mine, theirs)) : null);
+            return new PeerConnection(
+                    id, channel, encrypt ? new RecordCipher(sign('>', mine, theirs), sign('<', mine, theirs)) : null);
         }
     }
 
     /** The accepting side. */
-    public Session accept(SocketChannel channel) throws IOException {
-        try (Alarm _ = Alarm.closing(channel, TIMEOUT)) {
+    public PeerConnection accept(SocketChannel channel) throws IOException {
+        try (ChannelDeadline _ = ChannelDeadline.closing(channel, TIMEOUT)) {
             byte[] mine = hello();
             write(channel, mine);
             byte[] theirs = read(channel, HELLO_BYTES);
@@ -79,8 +79,8 @@ public final class Handshake {
             // A stranger learns that it was refused, but gets no signature to guess the secret from.
             write(channel, MessageDigest.isEqual(offered, expected) ? sign('S', theirs, mine) : new byte[PROOF_BYTES]);
             verify(offered, expected);
-            return new Session(
-                    id, channel, encrypt ? new Sealer(sign('<', theirs, mine), sign('>', theirs, mine)) : null);
+            return new PeerConnection(
+                    id, channel, encrypt ? new RecordCipher(sign('<', theirs, mine), sign('>', theirs, mine)) : null);
         }
     }
 

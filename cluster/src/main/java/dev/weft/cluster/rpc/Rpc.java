@@ -13,7 +13,7 @@ public interface Rpc {
     }
 
     /** Serves an endpoint that takes or gives bytes. The request's buffer is on the heap, and the handler's to keep. */
-    <Q, R> void handleParcels(Endpoint<Q, R> endpoint, Handler<Parcel<Q>, Parcel<R>> handler);
+    <Q, R> void handleParcels(Endpoint<Q, R> endpoint, Handler<RpcMessage<Q>, RpcMessage<R>> handler);
 
     /**
      * Makes a call that takes or gives bytes. The request's buffer, heap or direct, keeps its position.
@@ -21,14 +21,14 @@ public interface Rpc {
      * @throws Unreachable if no answer came in time, so the handler may or may not have run
      * @throws RemoteFailure if the handler threw
      */
-    <Q, R> Parcel<R> exchange(Peer peer, Endpoint<Q, R> endpoint, Parcel<Q> request, Duration timeout);
+    <Q, R> RpcMessage<R> exchange(Peer peer, Endpoint<Q, R> endpoint, RpcMessage<Q> request, Duration timeout);
 
     default <Q, R> void handle(Endpoint<Q, R> endpoint, Handler<Q, R> handler) {
-        handleParcels(endpoint, request -> Parcel.of(handler.handle(request.value())));
+        handleParcels(endpoint, request -> RpcMessage.of(handler.handle(request.value())));
     }
 
     /** Makes a call without bytes; it fails as {@link #exchange} does. */
     default <Q, R> R call(Peer peer, Endpoint<Q, R> endpoint, Q request, Duration timeout) {
-        return exchange(peer, endpoint, Parcel.of(request), timeout).value();
+        return exchange(peer, endpoint, RpcMessage.of(request), timeout).value();
     }
 }

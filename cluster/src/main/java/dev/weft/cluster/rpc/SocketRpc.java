@@ -1,8 +1,8 @@
 package dev.weft.cluster.rpc;
 
+import dev.weft.cluster.base.BackgroundLoop;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.base.Listeners;
-import dev.weft.cluster.base.Loop;
 import dev.weft.cluster.base.Registration;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -24,9 +24,9 @@ public final class SocketRpc implements Rpc, AutoCloseable {
     private final Handshake handshake;
     private final ToIntFunction<Address> portOf;
     private final Dispatcher dispatcher = new Dispatcher();
-    private final LinkPool pool = new LinkPool();
+    private final ConnectionPool pool = new ConnectionPool();
     private final Listeners<String> disconnects = new Listeners<>();
-    private final Loop expiry;
+    private final BackgroundLoop expiry;
     private volatile Acceptor acceptor;
     private volatile boolean closed;
 
@@ -34,8 +34,8 @@ public final class SocketRpc implements Rpc, AutoCloseable {
     public SocketRpc(Handshake handshake, ToIntFunction<Address> portOf) {
         this.handshake = handshake;
         this.portOf = portOf;
-        this.expiry =
-                Loop.start(Thread.ofVirtual().name("rpc-expiry"), () -> Duration.ofSeconds(30), pool::closeExpired);
+        this.expiry = BackgroundLoop.start(
+                Thread.ofVirtual().name("rpc-expiry"), () -> Duration.ofSeconds(30), pool::closeExpired);
     }
 
     /** Starts to serve, with a thread from the factory for each connection. */
@@ -49,16 +49,16 @@ public final class SocketRpc implements Rpc, AutoCloseable {
     }
 
     @Override
-    public <Q, R> void handleParcels(Endpoint<Q, R> endpoint, Handler<Parcel<Q>, Parcel<R>> handler) {
+    public <Q, R> void handleParcels(Endpoint<Q, R> endpoint, Handler<RpcMessage<Q>, RpcMessage<R>> handler) {
         dispatcher.register(endpoint, handler);
     }
 
     @Override
-    public <Q, R> Parcel<R> exchange(Peer peer, Endpoint<Q, R> endpoint, Parcel<Q> request, Duration timeout) {
+    public <Q, R> RpcMessage<R> exchange(Peer peer, Endpoint<Q, R> endpoint, RpcMessage<Q> request, Duration timeout) {
         if (closed) {
             throw new Unreachable(peer, "this node is stopping", null);
         }
-        Frame frame = Dispatcher.request(endpoint, request);
+        RpcFrame frame = Dispatcher.request(endpoint, request);
         Deadline deadline = Deadline.after(timeout);
         try {
             return Dispatcher.result(peer, endpoint, roundTrip(peer, frame, timeout));
@@ -74,27 +74,27 @@ public final class SocketRpc implements Rpc, AutoCloseable {
         }
     }
 
-    private Frame roundTrip(Peer peer, Frame request, Duration timeout) throws IOException {
-        Optional<Session> pooled = pool.take(peer);
+    private RpcFrame roundTrip(Peer peer, RpcFrame request, Duration timeout) throws IOException {
+        Optional<PeerConnection> pooled = pool.take(peer);
         SocketChannel channel = pooled.isPresent() ? pooled.get().socket() : SocketChannel.open();
-        Session reusable = null;
-        Alarm alarm = Alarm.closing(channel, timeout);
+        PeerConnection reusable = null;
+        ChannelDeadline channelDeadline = ChannelDeadline.closing(channel, timeout);
         try {
-            Session session = pooled.isPresent() ? pooled.get() : connect(channel, peer);
-            request.writeTo(session);
-            Frame response = Frame.readFrom(session);
-            reusable = session;
+            PeerConnection peerConnection = pooled.isPresent() ? pooled.get() : connect(channel, peer);
+            request.writeTo(peerConnection);
+            RpcFrame response = RpcFrame.readFrom(peerConnection);
+            reusable = peerConnection;
             return response;
         } finally {
-            if (alarm.disarm() && reusable != null) {
+            if (channelDeadline.disarm() && reusable != null) {
                 pool.giveBack(peer, reusable);
             } else {
-                Alarm.closeQuietly(channel);
+                ChannelDeadline.closeQuietly(channel);
             }
         }
     }
 
-    private Session connect(SocketChannel channel, Peer peer) throws IOException {
+    private PeerConnection connect(SocketChannel channel, Peer peer) throws IOException {
         InetSocketAddress address = peer.address().socket(portOf.applyAsInt(peer.address()));
         if (address.isUnresolved()) {
             throw new UnknownHostException("its name is unknown");

@@ -13,9 +13,9 @@ final class CatalogStateTest {
     @Test
     void aFailedConditionWritesNothing() {
         apply(begin().put("a", 1));
-        Outcome outcome =
+        TransactionOutcome outcome =
                 apply(begin().requirePresent("a").requireAbsent("a").put("b", 2).delete("a"));
-        assertThat(outcome).isEqualTo(new Outcome.Conflict(2, new Condition.Absent("a")));
+        assertThat(outcome).isEqualTo(new TransactionOutcome.Conflict(2, new Condition.Absent("a")));
         assertThat(state.snapshot().scan("")).extracting(Entry::key).containsExactly("a");
     }
 
@@ -56,7 +56,7 @@ final class CatalogStateTest {
     @Test
     void aRefusalStandsEvenOnceItsConditionHoldsAndAcrossAnImage() {
         Transaction refused = begin().requirePresent("a").put("b", 1).build();
-        Outcome outcome = state.apply(refused).orElseThrow();
+        TransactionOutcome outcome = state.apply(refused).orElseThrow();
         apply(begin().put("a", 1, List.of("file")));
 
         CatalogState restored = new CatalogState();
@@ -72,7 +72,7 @@ final class CatalogStateTest {
         for (int later = 1; later < CatalogState.OUTCOMES_REMEMBERED; later++) {
             apply(begin().put("a", "later"));
         }
-        assertThat(state.apply(first)).contains(new Outcome.Committed(1));
+        assertThat(state.apply(first)).contains(new TransactionOutcome.Committed(1));
         apply(begin());
         assertThat(state.apply(first)).isEmpty();
         assertThat(state.snapshot().get("a", String.class)).contains("later");
@@ -88,7 +88,7 @@ final class CatalogStateTest {
         return Transaction.on(state.snapshot());
     }
 
-    private Outcome apply(Transaction.Builder builder) {
+    private TransactionOutcome apply(Transaction.Builder builder) {
         return state.apply(builder.build()).orElseThrow();
     }
 }

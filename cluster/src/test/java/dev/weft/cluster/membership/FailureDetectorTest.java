@@ -61,7 +61,7 @@ final class FailureDetectorTest {
                 .toList();
     }
 
-    private static Pulse pulse(String bootId) {
-        return new Pulse("a", bootId, Map.of());
+    private static NodeReport pulse(String bootId) {
+        return new NodeReport("a", bootId, Map.of());
     }
 }

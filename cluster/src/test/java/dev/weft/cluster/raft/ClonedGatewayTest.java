@@ -9,10 +9,10 @@ import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Dispatcher;
 import dev.weft.cluster.rpc.Endpoint;
-import dev.weft.cluster.rpc.Frame;
-import dev.weft.cluster.rpc.Parcel;
 import dev.weft.cluster.rpc.Peer;
 import dev.weft.cluster.rpc.Rpc;
+import dev.weft.cluster.rpc.RpcFrame;
+import dev.weft.cluster.rpc.RpcMessage;
 import dev.weft.cluster.rpc.Unreachable;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -104,19 +104,20 @@ final class ClonedGatewayTest {
         }
 
         @Override
-        public <Q, R> void handleParcels(Endpoint<Q, R> endpoint, Handler<Parcel<Q>, Parcel<R>> handler) {
+        public <Q, R> void handleParcels(Endpoint<Q, R> endpoint, Handler<RpcMessage<Q>, RpcMessage<R>> handler) {
             dispatcher.register(endpoint, handler);
         }
 
         @Override
-        public <Q, R> Parcel<R> exchange(Peer peer, Endpoint<Q, R> endpoint, Parcel<Q> request, Duration timeout) {
+        public <Q, R> RpcMessage<R> exchange(
+                Peer peer, Endpoint<Q, R> endpoint, RpcMessage<Q> request, Duration timeout) {
             Gateway callee = sides.stream()
                     .filter(side -> side.contains(this))
                     .flatMap(List::stream)
                     .filter(other -> other.address.equals(peer.address()))
                     .findAny()
                     .orElseThrow(() -> new Unreachable(peer, "the network is cut", null));
-            Frame response = callee.dispatcher.answer(Dispatcher.request(endpoint, request));
+            RpcFrame response = callee.dispatcher.answer(Dispatcher.request(endpoint, request));
             return Dispatcher.result(peer, endpoint, response);
         }
     }

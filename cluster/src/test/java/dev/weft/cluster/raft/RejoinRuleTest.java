@@ -15,9 +15,9 @@ final class RejoinRuleTest {
 
     @Test
     void aWorkingMajorityMustIncludeTheLeaderOfItsHighestTerm() {
-        Standing self = restarted(1, 2, 10);
+        ReplicaStatus self = restarted(1, 2, 10);
         assertThat(decide(self, follower(2, 3, 20), follower(3, 3, 20), leader(4, 3, 21)))
-                .isEqualTo(new Bound(3, new Position(3, 21), false));
+                .isEqualTo(new Bound(3, new LogPosition(3, 21), false));
         assertThat(decide(self, follower(2, 3, 20), follower(3, 3, 20), follower(4, 3, 20)))
                 .isInstanceOf(Wait.class);
         assertThat(decide(self, follower(2, 4, 20), follower(3, 3, 20), leader(4, 3, 21)))
@@ -33,37 +33,37 @@ final class RejoinRuleTest {
     @Test
     void everyoneTogetherKnowsEveryCommit() {
         assertThat(decide(wiped(1), wiped(2), restarted(3, 2, 30), restarted(4, 3, 21), restarted(5, 3, 20)))
-                .isEqualTo(new Bound(3, new Position(3, 21), true));
+                .isEqualTo(new Bound(3, new LogPosition(3, 21), true));
     }
 
     @Test
     void tooManyEmptyDisksNeedTheOperator() {
-        List<Standing> others = List.of(wiped(2), wiped(3), restarted(4, 3, 21), restarted(5, 3, 20));
+        List<ReplicaStatus> others = List.of(wiped(2), wiped(3), restarted(4, 3, 21), restarted(5, 3, 20));
         assertThat(RejoinRule.decide(wiped(1), others, false)).isInstanceOf(Wait.class);
-        assertThat(RejoinRule.decide(wiped(1), others, true)).isEqualTo(new Bound(3, new Position(3, 21), true));
+        assertThat(RejoinRule.decide(wiped(1), others, true)).isEqualTo(new Bound(3, new LogPosition(3, 21), true));
     }
 
     @Test
     void onlyDisksThatNeverBelongedToAClusterFoundOne() {
         assertThat(decide(wiped(1), wiped(2), wiped(3), wiped(4), wiped(5)))
-                .isEqualTo(new Bound(0, Position.NONE, true));
-        Standing lostItsLog = new Standing(gateway(5), "ours", FIVE, 0, Position.NONE, false, false);
+                .isEqualTo(new Bound(0, LogPosition.NONE, true));
+        ReplicaStatus lostItsLog = new ReplicaStatus(gateway(5), "ours", FIVE, 0, LogPosition.NONE, false, false);
         assertThat(decide(wiped(1), wiped(2), wiped(3), wiped(4), lostItsLog)).isInstanceOf(Wait.class);
     }
 
     @Test
     void aDiskOfAnotherClusterIsNotBelieved() {
-        Standing stranger = new Standing(gateway(5), "theirs", FIVE, 9, new Position(9, 99), false, false);
+        ReplicaStatus stranger = new ReplicaStatus(gateway(5), "theirs", FIVE, 9, new LogPosition(9, 99), false, false);
         assertThat(decide(restarted(1, 3, 20), follower(2, 3, 20), follower(3, 3, 20), leader(4, 3, 20), stranger))
-                .isEqualTo(new Bound(3, new Position(3, 20), false));
+                .isEqualTo(new Bound(3, new LogPosition(3, 20), false));
         assertThat(decide(stranger, follower(2, 3, 20), follower(3, 3, 20), leader(4, 3, 20)))
                 .isInstanceOf(Wait.class);
     }
 
     @Test
     void theGateVotesOnlyInNewTermsAndAsIfItsLogReachedTheBound() {
-        Position behind = new Position(2, 10);
-        Position bound = new Position(3, 21);
+        LogPosition behind = new LogPosition(2, 10);
+        LogPosition bound = new LogPosition(3, 21);
         VoterGate gate = new VoterGate();
         assertThat(gate.mayVote(9, bound, bound)).isFalse();
 
@@ -74,11 +74,11 @@ final class RejoinRuleTest {
 
         gate.learn(new Bound(4, bound, true));
         assertThat(gate.mayVote(3, bound, behind)).isFalse();
-        assertThat(gate.mayVote(4, new Position(3, 20), behind)).isFalse();
+        assertThat(gate.mayVote(4, new LogPosition(3, 20), behind)).isFalse();
         assertThat(gate.mayVote(4, bound, behind)).isTrue();
     }
 
-    private static Verdict decide(Standing self, Standing... others) {
+    private static Verdict decide(ReplicaStatus self, ReplicaStatus... others) {
         return RejoinRule.decide(self, List.of(others), false);
     }
 
@@ -86,19 +86,19 @@ final class RejoinRuleTest {
         return new Address("g" + number, 80);
     }
 
-    private static Standing wiped(int number) {
-        return new Standing(gateway(number), "", FIVE, 0, Position.NONE, false, false);
+    private static ReplicaStatus wiped(int number) {
+        return new ReplicaStatus(gateway(number), "", FIVE, 0, LogPosition.NONE, false, false);
     }
 
-    private static Standing restarted(int number, long term, long index) {
-        return new Standing(gateway(number), "ours", FIVE, term, new Position(term, index), false, false);
+    private static ReplicaStatus restarted(int number, long term, long index) {
+        return new ReplicaStatus(gateway(number), "ours", FIVE, term, new LogPosition(term, index), false, false);
     }
 
-    private static Standing follower(int number, long term, long index) {
-        return new Standing(gateway(number), "ours", FIVE, term, new Position(term, index), true, false);
+    private static ReplicaStatus follower(int number, long term, long index) {
+        return new ReplicaStatus(gateway(number), "ours", FIVE, term, new LogPosition(term, index), true, false);
     }
 
-    private static Standing leader(int number, long term, long index) {
-        return new Standing(gateway(number), "ours", FIVE, term, new Position(term, index), true, true);
+    private static ReplicaStatus leader(int number, long term, long index) {
+        return new ReplicaStatus(gateway(number), "ours", FIVE, term, new LogPosition(term, index), true, true);
     }
 }

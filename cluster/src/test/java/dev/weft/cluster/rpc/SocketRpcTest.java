@@ -51,8 +51,8 @@ final class SocketRpcTest {
         byte[] bytes = new byte[5_000_001];
         new Random(1).nextBytes(bytes);
         ByteBuffer data = ByteBuffer.allocateDirect(bytes.length).put(bytes).position(7);
-        assertThat(client.exchange(peer, ECHO, new Parcel<>("name", data), LONG))
-                .isEqualTo(new Parcel<>("name", data));
+        assertThat(client.exchange(peer, ECHO, new RpcMessage<>("name", data), LONG))
+                .isEqualTo(new RpcMessage<>("name", data));
         assertThat(data.position()).isEqualTo(7);
     }
 
@@ -99,8 +99,8 @@ final class SocketRpcTest {
             Handshake stranger = new Handshake(Secret.of("b".repeat(32)), "stranger");
             assertThatThrownBy(() -> stranger.initiate(channel, "server")).isInstanceOf(Handshake.Refused.class);
             assertThatThrownBy(() -> {
-                        Dispatcher.request(ECHO, Parcel.of("let me in")).writeTo(channel);
-                        Frame.readFrom(channel);
+                        Dispatcher.request(ECHO, RpcMessage.of("let me in")).writeTo(channel);
+                        RpcFrame.readFrom(channel);
                     })
                     .isInstanceOf(IOException.class);
         }
@@ -112,7 +112,7 @@ final class SocketRpcTest {
         Dispatcher dispatcher = new Dispatcher();
         dispatcher.register(ECHO, request -> request);
         ByteArrayOutputStream sound = new ByteArrayOutputStream();
-        Dispatcher.request(ECHO, new Parcel<>("some text", ByteBuffer.allocate(9)))
+        Dispatcher.request(ECHO, new RpcMessage<>("some text", ByteBuffer.allocate(9)))
                 .writeTo(Channels.newChannel(sound));
         Random random = new Random(1);
         int refused = 0;
@@ -120,7 +120,7 @@ final class SocketRpcTest {
             byte[] bytes = sound.toByteArray();
             bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
             try {
-                Frame request = Frame.readFrom(Channels.newChannel(new ByteArrayInputStream(bytes)));
+                RpcFrame request = RpcFrame.readFrom(Channels.newChannel(new ByteArrayInputStream(bytes)));
                 assertThat(dispatcher.answer(request).name()).isIn("ok", "failed", "unserved");
             } catch (IOException _) {
                 refused++;

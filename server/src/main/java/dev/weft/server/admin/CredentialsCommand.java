@@ -1,8 +1,8 @@
 package dev.weft.server.admin;
 
 import dev.weft.cluster.rpc.Secret;
-import dev.weft.sql.access.ClusterCertificate;
-import dev.weft.sql.access.Logins;
+import dev.weft.sql.tables.access.ClusterCertificate;
+import dev.weft.sql.tables.access.Logins;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;

@@ -1,6 +1,6 @@
 package dev.weft.server.admin;
 
-import dev.weft.cluster.Recovery;
+import dev.weft.cluster.CatalogRecovery;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Secret;
 import dev.weft.server.cli.Gateway;
@@ -36,7 +36,7 @@ public final class RecoverCommand implements Runnable {
         List<Address> addresses = gateways.stream()
                 .map(text -> Address.parse(text, Gateway.DEFAULT_PORT))
                 .toList();
-        Recovery.force(addresses, secretFile == null ? Secret.NONE : Secret.read(secretFile), encrypt)
+        CatalogRecovery.force(addresses, secretFile == null ? Secret.NONE : Secret.read(secretFile), encrypt)
                 .forEach(System.out::println);
     }
 }

@@ -1,8 +1,8 @@
 package dev.weft.server.admin;
 
+import dev.weft.server.cli.ByteSize;
 import dev.weft.server.cli.Gateway;
 import dev.weft.server.cli.GatewayOptions;
-import dev.weft.server.cli.Size;
 import dev.weft.server.shell.AlignedTable;
 import dev.weft.server.shell.TrainingWatch;
 import java.io.IOException;
@@ -77,12 +77,12 @@ public final class StatusCommand implements Callable<Integer> {
                 node.getBoolean("leader") ? "gateway, leader" : node.getBoolean("gateway") ? "gateway" : "worker",
                 node.getString("state").equals("active") ? state : state + ", " + node.getString("state"),
                 node.getLong("cores"),
-                new Size(node.getLong("memory_bytes")).toString(),
+                new ByteSize(node.getLong("memory_bytes")).toString(),
                 size(node, "stored_bytes"),
                 size(node, "free_bytes"));
     }
 
     private static String size(ResultSet node, String column) throws SQLException {
-        return node.getObject(column) == null ? "" : Size.readable(node.getLong(column));
+        return node.getObject(column) == null ? "" : ByteSize.readable(node.getLong(column));
     }
 }

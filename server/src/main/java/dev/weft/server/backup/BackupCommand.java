@@ -5,11 +5,11 @@ import com.google.common.hash.HashingOutputStream;
 import dev.weft.cluster.base.DurableFiles;
 import dev.weft.cluster.base.Json;
 import dev.weft.server.backup.BackupFolder.Index;
+import dev.weft.server.cli.ByteSize;
 import dev.weft.server.cli.CommandException;
 import dev.weft.server.cli.Gateway;
 import dev.weft.server.cli.GatewayOptions;
-import dev.weft.server.cli.Size;
-import dev.weft.sql.backup.Listing;
+import dev.weft.sql.io.backup.BackupListing;
 import dev.weft.store.FileRef;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -47,7 +47,7 @@ public final class BackupCommand implements Callable<Integer> {
     public Integer call() throws IOException, SQLException {
         Index index = server.inTurn(this::backUp);
         System.out.printf(
-                "Backed up to %s (%s; fetched: %s).%n", root, index.summary(), Size.readable(fetchedBytes.get()));
+                "Backed up to %s (%s; fetched: %s).%n", root, index.summary(), ByteSize.readable(fetchedBytes.get()));
         return 0;
     }
 
@@ -55,9 +55,9 @@ public final class BackupCommand implements Callable<Integer> {
         checksums.clear();
         var folder = new BackupFolder(root);
         try (var _ = folder.claim();
-                var transfer = new Transfer(gateway, "backups", "")) {
+                var transfer = new BackupTransfer(gateway, "backups", "")) {
             Optional<Index> earlier = folder.index();
-            Listing listing = Json.read(transfer.get("listing"), Listing.class);
+            BackupListing listing = Json.read(transfer.get("listing"), BackupListing.class);
             earlier.ifPresent(index -> checkMayReplace(index.listing(), listing));
             for (List<FileRef> level = listing.roots(); !level.isEmpty(); level = unseenChildren(folder, level)) {
                 transfer.forEach(
@@ -68,7 +68,7 @@ public final class BackupCommand implements Callable<Integer> {
     }
 
     /** After a disaster, the nightly backup may meet the new, empty cluster before anyone has restored. */
-    private void checkMayReplace(Listing earlier, Listing next) {
+    private void checkMayReplace(BackupListing earlier, BackupListing next) {
         if (!replace && !earlier.cluster().equals(next.cluster())) {
             throw new CommandException(
                     "%s holds a backup of another cluster (%s); choose a new folder, or add --replace"
@@ -89,7 +89,7 @@ public final class BackupCommand implements Callable<Integer> {
     }
 
     /** Files never change, so one that the earlier backup has intact is kept. Returns its checksum. */
-    private int obtain(FileRef file, Transfer transfer, BackupFolder folder, Optional<Index> earlier)
+    private int obtain(FileRef file, BackupTransfer transfer, BackupFolder folder, Optional<Index> earlier)
             throws IOException {
         if (earlier.isPresent() && folder.isIntact(file, earlier.get())) {
             return earlier.get().checksums().get(file.toString());
@@ -102,7 +102,7 @@ public final class BackupCommand implements Callable<Integer> {
         }
     }
 
-    private static void fetch(FileRef file, Transfer transfer, OutputStream out) throws IOException {
+    private static void fetch(FileRef file, BackupTransfer transfer, OutputStream out) throws IOException {
         if (file.manifest()) {
             out.write(transfer.get("manifest?ref=" + file));
             return;

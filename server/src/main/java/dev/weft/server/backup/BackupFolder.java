@@ -7,9 +7,9 @@ import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import dev.weft.cluster.base.DurableFiles;
 import dev.weft.cluster.base.Json;
+import dev.weft.server.cli.ByteSize;
 import dev.weft.server.cli.CommandException;
-import dev.weft.server.cli.Size;
-import dev.weft.sql.backup.Listing;
+import dev.weft.sql.io.backup.BackupListing;
 import dev.weft.store.FileRef;
 import dev.weft.store.Manifest;
 import java.io.ByteArrayOutputStream;
@@ -40,7 +40,7 @@ record BackupFolder(Path root) {
     private static final String LOCK = "backup.lock";
 
     /** @param checksums a CRC32C for each file, by its reference */
-    record Index(int format, Listing listing, Map<String, Integer> checksums) {
+    record Index(int format, BackupListing listing, Map<String, Integer> checksums) {
         List<FileRef> files() {
             return checksums.keySet().stream().map(FileRef::parse).toList();
         }
@@ -50,7 +50,7 @@ record BackupFolder(Path root) {
                     .formatted(
                             listing.summary(),
                             checksums.size(),
-                            Size.readable(
+                            ByteSize.readable(
                                     files().stream().mapToLong(FileRef::size).sum()));
         }
     }
@@ -114,7 +114,7 @@ record BackupFolder(Path root) {
     }
 
     /** Makes these files, which are synced, the backup, and deletes all others. */
-    Index commit(Listing listing, Map<String, Integer> checksums) throws IOException {
+    Index commit(BackupListing listing, Map<String, Integer> checksums) throws IOException {
         var index = new Index(FORMAT, listing, checksums);
         var bytes = new ByteArrayOutputStream();
         try (OutputStream out = new GZIPOutputStream(bytes)) {

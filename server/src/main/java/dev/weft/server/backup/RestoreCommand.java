@@ -5,10 +5,10 @@ import dev.weft.server.backup.BackupFolder.Index;
 import dev.weft.server.cli.CommandException;
 import dev.weft.server.cli.Gateway;
 import dev.weft.server.cli.GatewayOptions;
-import dev.weft.sql.backup.Renaming;
+import dev.weft.sql.io.backup.FileRefRewriter;
+import dev.weft.store.CopyPlacement;
 import dev.weft.store.FileRef;
 import dev.weft.store.Manifest;
-import dev.weft.store.Placement;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -43,15 +43,15 @@ public final class RestoreCommand implements Callable<Integer> {
 
     private static Void restore(Gateway gateway, BackupFolder folder, Index index)
             throws IOException, InterruptedException {
-        try (var transfer =
-                new Transfer(gateway, "restores", "?origin=" + index.listing().origin())) {
-            new Restoration(folder, index, transfer, new Renaming()).run();
+        try (var transfer = new BackupTransfer(
+                gateway, "restores", "?origin=" + index.listing().origin())) {
+            new Restoration(folder, index, transfer, new FileRefRewriter()).run();
             return null;
         }
     }
 
     /** A manifest is sent after its children, whose new references it must hold. */
-    private record Restoration(BackupFolder folder, Index index, Transfer transfer, Renaming renaming) {
+    private record Restoration(BackupFolder folder, Index index, BackupTransfer transfer, FileRefRewriter renaming) {
         void run() throws IOException, InterruptedException {
             transfer.forEach(
                     index.files().stream().filter(file -> !file.manifest()).toList(), this::sendFile);
@@ -80,7 +80,7 @@ public final class RestoreCommand implements Callable<Integer> {
         private void send(String step, FileRef file, BodyPublisher body) {
             int copies = index.listing()
                     .copies()
-                    .getOrDefault(file.group(), Placement.table().copies());
+                    .getOrDefault(file.group(), CopyPlacement.table().copies());
             renaming.add(file, transfer.put(step + "?copies=" + copies, body, FileRef.class));
         }
 

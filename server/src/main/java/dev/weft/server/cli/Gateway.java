@@ -29,7 +29,7 @@ import javax.net.ssl.TrustManagerFactory;
  * A gateway, and who talks to it.
  *
  * @param certificate the one to trust, in place of this machine's usual authorities
- * @param patienceSeconds for how long it may give no sign of life: see {@link Lookout}
+ * @param patienceSeconds for how long it may give no sign of life: see {@link GatewayWatchdog}
  */
 public record Gateway(
         URI uri,
@@ -130,7 +130,7 @@ public record Gateway(
 
     public Connection connect() throws SQLException {
         // The driver would retry a closed port or a failed handshake for minutes, so knock first.
-        new Lookout(this).close();
+        new GatewayWatchdog(this).close();
         var properties = new Properties();
         properties.setProperty("user", user);
         properties.setProperty("source", "weft");

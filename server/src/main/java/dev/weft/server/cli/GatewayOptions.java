@@ -49,7 +49,7 @@ public final class GatewayOptions {
     }
 
     /** For work that is safe to repeat: if a gateway is lost, it starts again with the next. */
-    public <T> T inTurn(Lookout.Work<T> work) throws IOException, SQLException {
+    public <T> T inTurn(GatewayWatchdog.Work<T> work) throws IOException, SQLException {
         if (patienceSeconds < 1) {
             throw new CommandException("--patience must be at least 1");
         }
@@ -57,8 +57,8 @@ public final class GatewayOptions {
                 .map(server -> parse(server.strip()))
                 .toList();
         for (int index = 0; ; index++) {
-            try (var lookout = new Lookout(gateways.get(index))) {
-                return lookout.guard(work);
+            try (var gatewayWatchdog = new GatewayWatchdog(gateways.get(index))) {
+                return gatewayWatchdog.guard(work);
             } catch (GatewayLost e) {
                 if (index + 1 == gateways.size()) {
                     throw e;
@@ -70,10 +70,10 @@ public final class GatewayOptions {
     }
 
     /** For work that is not. If the gateway is lost, the user gets the advice. */
-    public <T> T once(Lookout.Work<T> work, Supplier<String> advice) throws IOException, SQLException {
-        var lookout = new Lookout(gateway());
-        try (lookout) {
-            return lookout.guard(work);
+    public <T> T once(GatewayWatchdog.Work<T> work, Supplier<String> advice) throws IOException, SQLException {
+        var gatewayWatchdog = new GatewayWatchdog(gateway());
+        try (gatewayWatchdog) {
+            return gatewayWatchdog.guard(work);
         } catch (GatewayLost e) {
             throw e.advising(advice.get());
         }

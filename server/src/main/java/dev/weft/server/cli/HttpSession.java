@@ -3,7 +3,7 @@ package dev.weft.server.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.weft.cluster.base.Loop;
+import dev.weft.cluster.base.BackgroundLoop;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest.BodyPublisher;
@@ -16,7 +16,7 @@ import java.util.function.Function;
 
 /**
  * Something that a gateway holds open for this command: an upload, a backup or a restore. A POST begins it and returns
- * its id; under that id, a GET keeps it from expiring and a DELETE ends it. No request has a time limit: that is for a {@link Lookout}.
+ * its id; under that id, a GET keeps it from expiring and a DELETE ends it. No request has a time limit: that is for a {@link GatewayWatchdog}.
  */
 public final class HttpSession implements AutoCloseable {
     private static final int GOODBYE_SECONDS = 5;
@@ -25,7 +25,7 @@ public final class HttpSession implements AutoCloseable {
     private final HttpClient http;
     private final String root;
     private final String id;
-    private final Loop keepAlive;
+    private final BackgroundLoop keepAlive;
 
     /**
      * @param query of the first request, with its question mark, or empty
@@ -37,7 +37,7 @@ public final class HttpSession implements AutoCloseable {
         this.http = gateway.httpClient();
         this.root = root;
         this.id = idIn.apply(await(request("POST", root + query, BodyPublishers.noBody())));
-        this.keepAlive = Loop.start("keep-alive", () -> idleMax.dividedBy(6), () -> get(""));
+        this.keepAlive = BackgroundLoop.start("keep-alive", () -> idleMax.dividedBy(6), () -> get(""));
     }
 
     public String id() {

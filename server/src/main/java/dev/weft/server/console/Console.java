@@ -1,8 +1,8 @@
 package dev.weft.server.console;
 
 import com.google.common.io.Resources;
-import dev.weft.sql.extension.Extension;
-import dev.weft.sql.extension.web.WebService.Response;
+import dev.weft.sql.spi.Extension;
+import dev.weft.sql.spi.web.WebService.Response;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URL;

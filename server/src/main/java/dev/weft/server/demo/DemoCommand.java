@@ -10,9 +10,9 @@ import dev.weft.server.cli.Gateway;
 import dev.weft.server.cli.ProgressBar;
 import dev.weft.server.local.LocalNodes;
 import dev.weft.server.local.LocalSettings;
-import dev.weft.server.shell.Format;
-import dev.weft.server.shell.Session;
+import dev.weft.server.shell.OutputFormat;
 import dev.weft.server.shell.Shell;
+import dev.weft.server.shell.ShellSession;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,22 +47,22 @@ public final class DemoCommand implements Callable<Integer> {
 
         System.out.printf("The console is at %s%n%n", cluster.gateway(0).uri());
 
-        try (var session = new Session(cluster.gateway(0), Format.ALIGNED)) {
+        try (var session = new ShellSession(cluster.gateway(0), OutputFormat.ALIGNED)) {
             if (!tour(session)) {
                 throw new CommandException("the demo failed");
             }
-            var mischief = new Mischief(cluster, session);
+            var demoFaults = new DemoFaults(cluster, session);
             if (drill) {
-                mischief.drill();
+                demoFaults.drill();
             }
             if (!exit) {
-                stayOpen(cluster.gateway(0), session, mischief);
+                stayOpen(cluster.gateway(0), session, demoFaults);
             }
         }
         return 0;
     }
 
-    private static void stayOpen(Gateway gateway, Session session, Mischief mischief)
+    private static void stayOpen(Gateway gateway, ShellSession session, DemoFaults demoFaults)
             throws IOException, InterruptedException, SQLException {
         if (!ProgressBar.isTerminal()) {
             System.out.printf(
@@ -71,12 +71,12 @@ public final class DemoCommand implements Callable<Integer> {
             Thread.currentThread().join();
         }
         System.out.printf("Your turn. Open the console at %s, and try any SQL, or:%n", gateway.uri());
-        mischief.commands().forEach(System.out::println);
+        demoFaults.commands().forEach(System.out::println);
         System.out.printf("Leaving the shell ends the cluster.%n%n");
-        Shell.run(session, mischief.commands());
+        Shell.run(session, demoFaults.commands());
     }
 
-    private static boolean tour(Session session) throws IOException {
+    private static boolean tour(ShellSession session) throws IOException {
         String script = Resources.toString(Resources.getResource(DemoCommand.class, "tour.sql"), UTF_8);
         for (String step : script.split("(?<=;)\n+")) {
             System.out.println(step);

@@ -1,11 +1,11 @@
 package dev.weft.server.load;
 
+import dev.weft.server.cli.ByteSize;
 import dev.weft.server.cli.CommandException;
 import dev.weft.server.cli.Gateway;
 import dev.weft.server.cli.GatewayOptions;
 import dev.weft.server.cli.ProgressBar;
-import dev.weft.server.cli.Size;
-import dev.weft.sql.load.csv.CsvDialect;
+import dev.weft.sql.io.load.csv.CsvDialect;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -51,7 +51,7 @@ public final class LoadCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, SQLException {
         long totalBytes = totalBytes();
-        Source source = source();
+        InputFiles source = source();
         String outcome = server.once(
                 gateway -> load(gateway, source, totalBytes),
                 () -> committing
@@ -61,25 +61,26 @@ public final class LoadCommand implements Callable<Integer> {
                 Locale.ROOT,
                 "%s (%s in %.1f s, %s/s).%n",
                 outcome,
-                Size.readable(bytesRead),
+                ByteSize.readable(bytesRead),
                 seconds(),
-                Size.readable(bytesRead / seconds()));
+                ByteSize.readable(bytesRead / seconds()));
         return 0;
     }
 
-    private String load(Gateway gateway, Source source, long totalBytes) throws IOException, SQLException {
+    private String load(Gateway gateway, InputFiles source, long totalBytes) throws IOException, SQLException {
         try (Connection connection = gateway.connect();
                 var bar = new ProgressBar();
-                var upload = new Upload(gateway)) {
+                var uploadClient = new UploadClient(gateway)) {
             var statements = new StatementRunner(connection, bar);
-            Target target = Target.find(table, gateway.schema(), statements);
+            TargetTable target = TargetTable.find(table, gateway.schema(), statements);
             target.checkHas(source.columns());
-            source.send(upload, bytes -> {
+            source.send(uploadClient, bytes -> {
                 bytesRead += bytes;
-                bar.show((double) bytesRead / totalBytes, "sending, " + Size.readable(bytesRead / seconds()) + "/s");
+                bar.show(
+                        (double) bytesRead / totalBytes, "sending, " + ByteSize.readable(bytesRead / seconds()) + "/s");
             });
-            upload.finish();
-            String statement = target.statement(source, upload, statements);
+            uploadClient.finish();
+            String statement = target.statement(source, uploadClient, statements);
             committing = true;
             long rows = statements.update("writing the table", statement);
             return String.format(
@@ -95,17 +96,17 @@ public final class LoadCommand implements Callable<Integer> {
         return bytes;
     }
 
-    private Source source() throws IOException {
-        boolean parquet = ParquetSource.isParquet(files.getFirst());
+    private InputFiles source() throws IOException {
+        boolean parquet = ParquetFiles.isParquet(files.getFirst());
         for (Path file : files) {
-            if (ParquetSource.isParquet(file) != parquet) {
+            if (ParquetFiles.isParquet(file) != parquet) {
                 throw new CommandException("one load cannot mix CSV and Parquet: " + files.getFirst() + ", " + file);
             }
         }
         char usual = files.getFirst().toString().matches(".*\\.tsv(\\.gz)?") ? '\t' : ',';
         return parquet
-                ? new ParquetSource(files)
-                : new CsvSource(files, new CsvDialect(delimiter != null ? delimiter : usual, nullText));
+                ? new ParquetFiles(files)
+                : new CsvFiles(files, new CsvDialect(delimiter != null ? delimiter : usual, nullText));
     }
 
     private double seconds() {

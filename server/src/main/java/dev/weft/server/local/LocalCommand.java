@@ -3,9 +3,9 @@ package dev.weft.server.local;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
+import dev.weft.server.cli.ByteSize;
 import dev.weft.server.cli.CommandException;
 import dev.weft.server.cli.Gateway;
-import dev.weft.server.cli.Size;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -57,7 +57,7 @@ public final class LocalCommand {
         private boolean dedicated;
 
         @Option(names = "--memory", paramLabel = "SIZE", description = "For each node. Default: a share.")
-        private Size memory;
+        private ByteSize memory;
 
         @Option(names = "--cores-per-node", paramLabel = "C", description = "Pins each node to its own C cores.")
         private Integer coresPerNode;

@@ -6,9 +6,9 @@ import static java.util.function.Predicate.not;
 import static java.util.stream.Collectors.joining;
 
 import dev.weft.cluster.rpc.Secret;
+import dev.weft.server.cli.ByteSize;
 import dev.weft.server.cli.CommandException;
 import dev.weft.server.cli.Gateway;
-import dev.weft.server.cli.Size;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -47,7 +47,7 @@ public final class LocalNodes {
     public static int freePort(int from, int nodes) {
         return IntStream.range(from, from + 1000)
                 .filter(first -> IntStream.range(first, first + nodes)
-                        .allMatch(port -> Host.takenPort(port).isEmpty()))
+                        .allMatch(port -> HostResources.takenPort(port).isEmpty()))
                 .findFirst()
                 .orElseThrow(() -> new CommandException("no free ports found; choose some with --port"));
     }
@@ -71,7 +71,7 @@ public final class LocalNodes {
                 Secret.create(secretFile());
             }
             if (settings.coresPerNode() > 0) {
-                Host.checkCanPin(settings.nodes(), settings.coresPerNode());
+                HostResources.checkCanPin(settings.nodes(), settings.coresPerNode());
             }
             awaitFreePorts(down);
             settings.write(dir);
@@ -149,7 +149,7 @@ public final class LocalNodes {
     private void awaitFreePorts(List<Integer> nodes) throws InterruptedException {
         Instant deadline = Instant.now().plus(PORT_LIMIT);
         for (int index : nodes) {
-            for (OptionalInt taken; (taken = Host.takenPort(settings.port() + index)).isPresent(); ) {
+            for (OptionalInt taken; (taken = HostResources.takenPort(settings.port() + index)).isPresent(); ) {
                 if (Instant.now().isAfter(deadline)) {
                     throw new CommandException(
                             process(index).name() + " did not start: port " + taken.getAsInt() + " is in use");
@@ -207,13 +207,13 @@ public final class LocalNodes {
     }
 
     private List<String> command(int index) throws IOException {
-        List<String> command = new ArrayList<>(Host.detach());
-        int threads = Host.coreShare(settings.nodes());
+        List<String> command = new ArrayList<>(HostResources.detach());
+        int threads = HostResources.coreShare(settings.nodes());
         if (settings.coresPerNode() > 0) {
-            command.addAll(Host.pin(index, settings.coresPerNode()));
+            command.addAll(HostResources.pin(index, settings.coresPerNode()));
             threads = settings.coresPerNode();
         }
-        long memory = settings.memoryBytes() > 0 ? settings.memoryBytes() : Host.memoryShare(settings.nodes());
+        long memory = settings.memoryBytes() > 0 ? settings.memoryBytes() : HostResources.memoryShare(settings.nodes());
         String gateways = IntStream.range(0, settings.gateways())
                 .mapToObj(gateway -> gateway(gateway).uri().getAuthority())
                 .collect(joining(","));
@@ -226,7 +226,7 @@ public final class LocalNodes {
                 "--gateways=" + gateways,
                 "--machine=" + process(index).name(),
                 "--secret-file=" + secretFile(),
-                "--memory=" + new Size(memory),
+                "--memory=" + new ByteSize(memory),
                 "--threads=" + (settings.threads() > 0 ? settings.threads() : threads)));
         if (settings.dedicated() && index < settings.gateways()) {
             command.add("--dedicated");

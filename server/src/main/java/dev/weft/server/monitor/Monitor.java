@@ -6,8 +6,8 @@ import com.google.common.base.Suppliers;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.membership.Member;
-import dev.weft.sql.extension.Extension;
-import dev.weft.sql.extension.web.Probe;
+import dev.weft.sql.spi.Extension;
+import dev.weft.sql.spi.web.Probe;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -32,8 +32,8 @@ public final class Monitor implements Extension {
         JvmMetrics.builder().register(registry);
     }
 
-    public void serving(Readings readings) {
-        registry.register(readings);
+    public void serving(NodeMetrics nodeMetrics) {
+        registry.register(nodeMetrics);
         notServing = Optional.empty();
     }
 

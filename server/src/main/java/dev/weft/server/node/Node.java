@@ -1,33 +1,33 @@
 package dev.weft.server.node;
 
 import dev.weft.cluster.ClusterNode;
-import dev.weft.cluster.Settings;
+import dev.weft.cluster.NodeSettings;
 import dev.weft.cluster.rpc.Address;
-import dev.weft.server.cli.Size;
+import dev.weft.server.cli.ByteSize;
 import dev.weft.server.console.Console;
 import dev.weft.server.monitor.Monitor;
-import dev.weft.server.monitor.Readings;
-import dev.weft.sql.access.Access;
-import dev.weft.sql.access.AccessExtension;
-import dev.weft.sql.backup.BackupExtension;
-import dev.weft.sql.engine.Engine;
-import dev.weft.sql.engine.EngineSettings;
-import dev.weft.sql.engine.guard.Exposure;
-import dev.weft.sql.exchange.ModelFiles;
-import dev.weft.sql.extension.Extension;
-import dev.weft.sql.feed.FeedExtension;
-import dev.weft.sql.generate.Generators;
-import dev.weft.sql.load.Loading;
-import dev.weft.sql.matrix.MatrixExtension;
-import dev.weft.sql.model.ModelExtension;
-import dev.weft.sql.operate.Operations;
-import dev.weft.sql.score.ScoreExtension;
+import dev.weft.server.monitor.NodeMetrics;
+import dev.weft.sql.io.backup.BackupExtension;
+import dev.weft.sql.io.generate.Generators;
+import dev.weft.sql.io.load.LoadExtension;
+import dev.weft.sql.models.files.ModelFiles;
+import dev.weft.sql.models.input.FeedExtension;
+import dev.weft.sql.models.matrix.MatrixExtension;
+import dev.weft.sql.models.scoring.ScoreExtension;
+import dev.weft.sql.models.statement.ModelExtension;
+import dev.weft.sql.spi.Extension;
+import dev.weft.sql.tables.access.Access;
+import dev.weft.sql.tables.access.AccessExtension;
+import dev.weft.sql.tables.nodes.NodesExtension;
+import dev.weft.sql.trino.EngineSettings;
+import dev.weft.sql.trino.SqlEngine;
+import dev.weft.sql.trino.guard.ListenerSettings;
 import dev.weft.store.Store;
 import dev.weft.store.node.StoreNode;
-import dev.weft.trainer.job.Safekeeper;
-import dev.weft.trainer.job.Scheduler;
-import dev.weft.trainer.job.Training;
-import dev.weft.trainer.score.Scorers;
+import dev.weft.training.job.CronRunner;
+import dev.weft.training.job.ThirdCopyService;
+import dev.weft.training.job.TrainingService;
+import dev.weft.training.scoring.Scorers;
 import io.airlift.log.Logger;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
@@ -42,22 +42,23 @@ final class Node implements AutoCloseable {
     private final Deque<AutoCloseable> services = new ArrayDeque<>();
     private final ClusterNode cluster;
 
-    private Node(Settings settings, Resources resources, Protection protection) {
+    private Node(NodeSettings settings, NodeResources resources, SecurityOptions securityOptions) {
         cluster = own(ClusterNode.start(settings));
         Store store = own(StoreNode.start(cluster, settings.directory()));
 
-        Exposure exposure = protection.at(cluster.bindAddress());
-        var access = new Access(cluster.catalog(), exposure.passwords());
+        ListenerSettings listenerSettings = securityOptions.at(cluster.bindAddress());
+        var access = new Access(cluster.catalog(), listenerSettings.passwords());
         List<Extension> extensions = new ArrayList<>();
         extensions.add(new AccessExtension(cluster.catalog(), access));
-        extensions.add(new Operations(cluster.membership(), store, access));
+        extensions.add(new NodesExtension(
+                cluster.membership(), store, access, id -> SqlEngine.isServing(cluster.membership(), id)));
         extensions.add(new Generators());
-        extensions.add(own(new Loading(store, access)));
+        extensions.add(own(new LoadExtension(store, access)));
         var scorers = own(new Scorers(cluster, store, resources.threads(), resources.scoringBytes()));
         var feed = new FeedExtension(cluster, store, scorers, settings.directory());
         extensions.add(feed);
         extensions.add(new ScoreExtension(scorers));
-        var training = own(new Training(
+        var training = own(new TrainingService(
                 cluster,
                 store,
                 feed.feeds(),
@@ -72,28 +73,28 @@ final class Node implements AutoCloseable {
         extensions.add(own(new BackupExtension(cluster, store, access)));
         var monitor = new Monitor(cluster);
         extensions.add(monitor);
-        Engine engine = own(Engine.start(
+        SqlEngine engine = own(SqlEngine.start(
                 cluster,
                 store,
                 access,
-                EngineSettings.of(settings.directory(), exposure, training::isComputing),
+                EngineSettings.of(settings.directory(), listenerSettings, training::isComputing),
                 extensions));
-        own(new Safekeeper(cluster, store));
+        own(new ThirdCopyService(cluster, store));
         scorers.rationBy(engine.ration());
         if (cluster.self().gateway()) {
-            own(new Scheduler(cluster.catalog(), training));
+            own(new CronRunner(cluster.catalog(), training));
         }
         monitor.serving(
-                new Readings(cluster, settings.directory(), resources.trainingBytes(), store, training, engine));
+                new NodeMetrics(cluster, settings.directory(), resources.trainingBytes(), store, training, engine));
         services.push(monitor::stopping);
     }
 
     /** Returns when the node serves. If it cannot, the process is expected to end. */
-    static Node start(Settings settings, Resources resources, Protection protection) {
+    static Node start(NodeSettings settings, NodeResources resources, SecurityOptions securityOptions) {
         LOG.info(
                 "Starting with %d threads, %s of heap and %s for training",
-                resources.threads(), new Size(resources.heapBytes()), new Size(resources.trainingBytes()));
-        var node = new Node(settings, resources, protection);
+                resources.threads(), new ByteSize(resources.heapBytes()), new ByteSize(resources.trainingBytes()));
+        var node = new Node(settings, resources, securityOptions);
         LOG.info(
                 "Serving at %s after %d ms",
                 node.address(), ManagementFactory.getRuntimeMXBean().getUptime());

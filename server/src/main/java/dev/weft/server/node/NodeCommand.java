@@ -2,11 +2,11 @@ package dev.weft.server.node;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.weft.cluster.Settings;
+import dev.weft.cluster.NodeSettings;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Secret;
+import dev.weft.server.cli.ByteSize;
 import dev.weft.server.cli.Gateway;
-import dev.weft.server.cli.Size;
 import io.airlift.log.Level;
 import io.airlift.log.Logger;
 import java.io.IOException;
@@ -64,7 +64,7 @@ public final class NodeCommand implements Callable<Integer> {
     private Path secretFile;
 
     @Mixin
-    private Protection protection;
+    private SecurityOptions securityOptions;
 
     @Option(names = "--dedicated", description = "For a gateway: store and compute nothing.")
     private boolean dedicated;
@@ -74,7 +74,7 @@ public final class NodeCommand implements Callable<Integer> {
             paramLabel = "SIZE",
             defaultValue = "${sys:weft.memory}",
             description = "For the whole process, such as 12G. Default: three quarters of the machine's.")
-    private Size memory;
+    private ByteSize memory;
 
     @Option(names = "--threads", paramLabel = "T", description = "How many cores to keep busy. Default: all.")
     private int threads = Runtime.getRuntime().availableProcessors();
@@ -89,18 +89,18 @@ public final class NodeCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         var resources =
-                new Resources(threads, memory.bytes(), Runtime.getRuntime().maxMemory());
-        Settings settings = settings(resources);
+                new NodeResources(threads, memory.bytes(), Runtime.getRuntime().maxMemory());
+        NodeSettings settings = settings(resources);
         PrintStream terminal = System.err;
         Path log = NodeLog.start(settings.directory(), logLevels);
-        FullHeap.endsTheProcess();
+        FullHeapExit.endsTheProcess();
 
         var hint = CompletableFuture.runAsync(
                 () -> terminal.println("weft: not serving yet; are the gateways " + settings.gateways()
                         + " up and reachable? Still trying, see " + log),
                 CompletableFuture.delayedExecutor(PATIENCE_SECONDS, SECONDS));
         try {
-            Node node = Node.start(settings, resources, protection);
+            Node node = Node.start(settings, resources, securityOptions);
             Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
             terminal.println(SERVING + node.address() + "; the log is " + log);
         } catch (RuntimeException e) {
@@ -113,11 +113,11 @@ public final class NodeCommand implements Callable<Integer> {
         return 0;
     }
 
-    private Settings settings(Resources resources) {
+    private NodeSettings settings(NodeResources resources) {
         int usualPort = port != null ? port : Gateway.DEFAULT_PORT;
         List<Address> addresses =
                 gateways.stream().map(text -> Address.parse(text, usualPort)).toList();
-        return Settings.builder(
+        return NodeSettings.builder(
                         dir.toAbsolutePath(),
                         addresses,
                         port != null ? port : addresses.getFirst().port())
@@ -125,7 +125,7 @@ public final class NodeCommand implements Callable<Integer> {
                 .machine(machine)
                 .rack(rack)
                 .computes(!dedicated)
-                .encrypt(protection.encrypt())
+                .encrypt(securityOptions.encrypt())
                 .cores(resources.threads())
                 .memoryBytes(resources.memoryBytes())
                 .secret(secretFile == null ? Secret.NONE : Secret.read(secretFile))

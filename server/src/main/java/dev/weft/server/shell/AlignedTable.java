@@ -22,7 +22,7 @@ public final class AlignedTable {
         numeric = new boolean[names.size()];
         for (List<Object> row : rows) {
             for (int column = 0; column < widths.length; column++) {
-                widths[column] = Math.max(widths[column], width(Values.text(row.get(column))));
+                widths[column] = Math.max(widths[column], width(ClientValues.text(row.get(column))));
                 numeric[column] |= row.get(column) instanceof Number;
             }
         }
@@ -36,8 +36,9 @@ public final class AlignedTable {
     }
 
     private void print(List<?> row, PrintWriter out) {
-        List<List<String>> cells =
-                row.stream().map(value -> Values.text(value).lines().toList()).toList();
+        List<List<String>> cells = row.stream()
+                .map(value -> ClientValues.text(value).lines().toList())
+                .toList();
         int height = Math.max(1, cells.stream().mapToInt(List::size).max().orElse(0));
         for (int line = 0; line < height; line++) {
             var joined = new StringJoiner(" | ", " ", "");

@@ -2,7 +2,7 @@ package dev.weft.server.shell;
 
 import dev.weft.server.cli.CommandException;
 import dev.weft.server.cli.Gateway;
-import dev.weft.server.cli.Lookout;
+import dev.weft.server.cli.GatewayWatchdog;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -48,8 +48,8 @@ final class Completions implements Completer {
     }
 
     private Set<String> fetchNames() {
-        try (var lookout = new Lookout(gateway.withPatience(TIMEOUT_SECONDS))) {
-            return lookout.guard(Completions::namesAt);
+        try (var gatewayWatchdog = new GatewayWatchdog(gateway.withPatience(TIMEOUT_SECONDS))) {
+            return gatewayWatchdog.guard(Completions::namesAt);
         } catch (IOException | SQLException | CommandException _) {
             // Keywords still complete, and the next statement will say what is wrong.
             return Set.of();

@@ -1,6 +1,6 @@
 package dev.weft.server.shell;
 
-import dev.weft.server.shell.Statements.Piece;
+import dev.weft.server.shell.StatementSplitter.Piece;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

@@ -69,11 +69,11 @@ public final class Shell {
 
     private Shell() {}
 
-    public static void run(Session session) throws IOException, SQLException {
+    public static void run(ShellSession session) throws IOException, SQLException {
         run(session, List.of());
     }
 
-    public static void run(Session session, List<Extra> extras) throws IOException, SQLException {
+    public static void run(ShellSession session, List<Extra> extras) throws IOException, SQLException {
         try (Terminal terminal = TerminalBuilder.builder().system(true).build()) {
             if (terminal.getSize().getColumns() == 0) {
                 terminal.setSize(USUAL_SIZE);
@@ -95,7 +95,7 @@ public final class Shell {
     }
 
     /** Says whether to go on. */
-    private static boolean act(String input, Session session, List<Extra> extras) throws IOException {
+    private static boolean act(String input, ShellSession session, List<Extra> extras) throws IOException {
         if (extras.stream().anyMatch(extra -> extra.act(input))) {
             return true;
         }
@@ -103,7 +103,7 @@ public final class Shell {
         if (!command.matches()) {
             session.run(input, "");
         } else if (command.group(2) != null) {
-            session.format(Format.valueOf(command.group(2).toUpperCase(Locale.ROOT)));
+            session.format(OutputFormat.valueOf(command.group(2).toUpperCase(Locale.ROOT)));
         } else if (command.group(1).equalsIgnoreCase("help")) {
             System.err.println(HELP);
             extras.forEach(System.err::println);
@@ -148,7 +148,7 @@ public final class Shell {
             if (context == ParseContext.ACCEPT_LINE
                     && !OWN_COMMAND.matcher(line).matches()
                     && extras.stream().noneMatch(extra -> extra.matcher(line).matches())
-                    && !Statements.split(line).unfinished().isEmpty()) {
+                    && !StatementSplitter.split(line).unfinished().isEmpty()) {
                 throw new EOFError(-1, -1, "unfinished statement");
             }
             return super.parse(line, cursor, context);

@@ -44,14 +44,14 @@ public final class SqlCommand implements Callable<Integer> {
     private Script script = new Script();
 
     @Option(names = "--format", defaultValue = "aligned", description = "aligned (default), csv or json.")
-    private Format format;
+    private OutputFormat format;
 
     @Override
     public Integer call() throws IOException, SQLException {
         if (script.text != null && script.text.contains(UNDECODED)) {
             throw new CommandException("some of the statement could not be read as text; put it in a file, as UTF-8");
         }
-        try (var session = new Session(server.gateway(), format)) {
+        try (var session = new ShellSession(server.gateway(), format)) {
             if (script.text != null) {
                 return session.run(script.text, "") ? 0 : 1;
             }
@@ -66,7 +66,7 @@ public final class SqlCommand implements Callable<Integer> {
         }
     }
 
-    private static int run(Session session, byte[] script, String source) throws IOException {
+    private static int run(ShellSession session, byte[] script, String source) throws IOException {
         if (!Utf8.isWellFormed(script)) {
             throw new CommandException(source + " is not UTF-8");
         }

@@ -52,10 +52,10 @@ public final class LocalCopies {
         }
     }
 
-    public Draft draft(FileId id) {
+    public DraftCopy draft(FileId id) {
         String name = DRAFT_PREFIX + drafts.incrementAndGet();
         try {
-            return new Draft(this, id, name, disk.create(name));
+            return new DraftCopy(this, id, name, disk.create(name));
         } catch (IOException e) {
             throw explain(e);
         }

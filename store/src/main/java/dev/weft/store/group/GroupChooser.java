@@ -7,7 +7,7 @@ import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.membership.Member;
-import dev.weft.store.Placement;
+import dev.weft.store.CopyPlacement;
 import dev.weft.store.StoreException;
 import dev.weft.store.StoreException.Reason;
 import dev.weft.store.group.CopyGroup.Holder;
@@ -43,7 +43,7 @@ public final class GroupChooser {
      * @return nothing if too few machines are usable just now
      * @throws StoreException if the cluster is too small even with all its nodes up
      */
-    public Optional<Choice> choose(Placement placement, long salt, Set<String> avoided) {
+    public Optional<Choice> choose(CopyPlacement placement, long salt, Set<String> avoided) {
         Snapshot snapshot = view.atLeast(0);
         if (machines(storing(snapshot)) < placement.copies()) {
             // Settle for fewer copies only on the word of a majority.
@@ -71,7 +71,7 @@ public final class GroupChooser {
         return Optional.empty();
     }
 
-    private static long copiesNeeded(Placement placement, long machines) {
+    private static long copiesNeeded(CopyPlacement placement, long machines) {
         if (machines < placement.minCopies()) {
             throw new StoreException(
                     Reason.TOO_FEW_MACHINES,

@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.membership.Member;
+import dev.weft.store.CopyPlacement;
 import dev.weft.store.FileId;
 import dev.weft.store.FileRef;
 import dev.weft.store.FileWriter;
@@ -11,7 +12,6 @@ import dev.weft.store.Lease;
 import dev.weft.store.Manifest;
 import dev.weft.store.OpenLease;
 import dev.weft.store.PinnedSnapshot;
-import dev.weft.store.Placement;
 import dev.weft.store.Store;
 import dev.weft.store.StoreStatus;
 import dev.weft.store.StoredFile;
@@ -19,19 +19,19 @@ import dev.weft.store.disk.DirectoryDisk;
 import dev.weft.store.disk.Disk;
 import dev.weft.store.disk.LocalCopies;
 import dev.weft.store.group.GroupView;
-import dev.weft.store.lease.Leases;
-import dev.weft.store.lease.Pins;
-import dev.weft.store.transfer.Fanout;
+import dev.weft.store.lease.OpenLeases;
+import dev.weft.store.lease.SnapshotPins;
+import dev.weft.store.maintenance.MaintenanceLeadership;
+import dev.weft.store.maintenance.Repairer;
+import dev.weft.store.maintenance.Scrubber;
+import dev.weft.store.maintenance.StoreMaintenance;
+import dev.weft.store.maintenance.Sweeper;
+import dev.weft.store.transfer.CopyLocator;
+import dev.weft.store.transfer.CopyReceiver;
 import dev.weft.store.transfer.FileReader;
-import dev.weft.store.transfer.Inbox;
-import dev.weft.store.transfer.Locator;
+import dev.weft.store.transfer.ParallelCalls;
 import dev.weft.store.transfer.ReplicatingWriter;
 import dev.weft.store.transfer.Replicator;
-import dev.weft.store.upkeep.Repairer;
-import dev.weft.store.upkeep.Scrubber;
-import dev.weft.store.upkeep.Steward;
-import dev.weft.store.upkeep.Stewardship;
-import dev.weft.store.upkeep.Sweeper;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -51,39 +51,40 @@ public final class StoreNode implements Store {
 
     private final RandomGenerator random;
     private final LocalCopies copies;
-    private final Leases leases;
-    private final Pins pins;
-    private final Inbox inbox;
+    private final OpenLeases leases;
+    private final SnapshotPins pins;
+    private final CopyReceiver copyReceiver;
     private final Replicator replicator;
     private final FileReader reader;
-    private final Locator locator;
-    private final Manifests manifests;
-    private final Stewardship stewardship;
-    private final List<Chore> chores;
+    private final CopyLocator locator;
+    private final ManifestCache manifestCache;
+    private final MaintenanceLeadership maintenanceLeadership;
+    private final List<PeriodicTask> chores;
     private final List<Thread> threads = new ArrayList<>();
 
     /** Starts no thread of its own, so that a simulation can run the {@link #chores}. */
     public StoreNode(ClusterNode cluster, Disk disk, Executor executor, RandomGenerator random) {
         this.random = random;
         var view = new GroupView(cluster.catalog());
-        var fanout = new Fanout(executor);
+        var parallelCalls = new ParallelCalls(executor);
         copies = new LocalCopies(disk, cluster.self().machine());
-        leases = new Leases(cluster);
-        pins = new Pins(cluster, leases);
-        inbox = new Inbox(cluster, copies, view);
-        replicator = new Replicator(cluster, executor, view, inbox);
+        leases = new OpenLeases(cluster);
+        pins = new SnapshotPins(cluster, leases);
+        copyReceiver = new CopyReceiver(cluster, copies, view);
+        replicator = new Replicator(cluster, executor, view, copyReceiver);
         reader = new FileReader(cluster, copies, view);
-        locator = new Locator(cluster, fanout, copies, view);
-        manifests = new Manifests(this::readAll);
-        stewardship = new Stewardship(cluster, () -> new Steward(cluster, fanout, manifests::read, GRACE, random));
+        locator = new CopyLocator(cluster, parallelCalls, copies, view);
+        manifestCache = new ManifestCache(this::readAll);
+        maintenanceLeadership = new MaintenanceLeadership(
+                cluster, () -> new StoreMaintenance(cluster, parallelCalls, manifestCache::read, GRACE, random));
         var repairer = new Repairer(copies, reader, random);
         var scrubber = new Scrubber(copies, cluster.clock(), random);
-        new Sweeper(copies, view, inbox, repairer, scrubber).serve(cluster.rpc());
+        new Sweeper(copies, view, copyReceiver, repairer, scrubber).serve(cluster.rpc());
         chores = List.of(
-                new Chore("steward", ROUND_PAUSE, stewardship::step),
-                new Chore("repairer", Duration.ofMillis(250), repairer::work),
-                new Chore("scrubber", Scrubber.PAUSE, () -> {
-                    inbox.dropAbandoned();
+                new PeriodicTask("steward", ROUND_PAUSE, maintenanceLeadership::step),
+                new PeriodicTask("repairer", Duration.ofMillis(250), repairer::work),
+                new PeriodicTask("scrubber", Scrubber.PAUSE, () -> {
+                    copyReceiver.dropAbandoned();
                     scrubber.step();
                 }));
     }
@@ -112,14 +113,14 @@ public final class StoreNode implements Store {
     }
 
     @Override
-    public FileWriter create(Lease lease, Placement placement) {
+    public FileWriter create(Lease lease, CopyPlacement placement) {
         return create(lease, placement, false);
     }
 
     @Override
-    public StoredFile writeManifest(Lease lease, Placement placement, Manifest manifest) {
+    public StoredFile writeManifest(Lease lease, CopyPlacement placement, Manifest manifest) {
         try (FileWriter writer = create(lease, placement, true)) {
-            writer.write(Manifests.encode(manifest));
+            writer.write(ManifestCache.encode(manifest));
             return writer.finish();
         }
     }
@@ -131,7 +132,7 @@ public final class StoreNode implements Store {
 
     @Override
     public Manifest readManifest(FileRef file) {
-        return manifests.read(file);
+        return manifestCache.read(file);
     }
 
     @Override
@@ -152,7 +153,7 @@ public final class StoreNode implements Store {
     @Override
     public StoreStatus status() {
         try {
-            return stewardship.status();
+            return maintenanceLeadership.status();
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new ClusterException("Interrupted while asking for the state of the files", e);
@@ -163,14 +164,14 @@ public final class StoreNode implements Store {
     public void close() {
         threads.forEach(Thread::interrupt);
         threads.forEach(thread -> Uninterruptibles.joinUninterruptibly(thread, Duration.ofSeconds(1)));
-        inbox.close();
+        copyReceiver.close();
     }
 
-    public List<Chore> chores() {
+    public List<PeriodicTask> chores() {
         return chores;
     }
 
-    private FileWriter create(Lease lease, Placement placement, boolean manifest) {
+    private FileWriter create(Lease lease, CopyPlacement placement, boolean manifest) {
         var id = new FileId(lease.number(), random.nextLong());
         return new ReplicatingWriter(replicator, copies.draft(id), id, placement, manifest);
     }

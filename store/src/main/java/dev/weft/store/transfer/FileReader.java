@@ -1,6 +1,6 @@
 package dev.weft.store.transfer;
 
-import static dev.weft.store.transfer.Wire.PIECE_BYTES;
+import static dev.weft.store.transfer.FileCalls.PIECE_BYTES;
 import static java.util.Comparator.comparing;
 import static java.util.stream.Collectors.joining;
 
@@ -8,18 +8,18 @@ import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.membership.Member;
-import dev.weft.cluster.rpc.Parcel;
 import dev.weft.cluster.rpc.RpcException;
+import dev.weft.cluster.rpc.RpcMessage;
 import dev.weft.store.FileRef;
 import dev.weft.store.StoreException;
 import dev.weft.store.UnreadableFileException;
-import dev.weft.store.disk.Draft;
+import dev.weft.store.disk.DraftCopy;
 import dev.weft.store.disk.LocalCopies;
 import dev.weft.store.group.CopyGroup;
 import dev.weft.store.group.CopyGroup.Holder;
 import dev.weft.store.group.GroupView;
-import dev.weft.store.transfer.Wire.Bytes;
-import dev.weft.store.transfer.Wire.Range;
+import dev.weft.store.transfer.FileCalls.Bytes;
+import dev.weft.store.transfer.FileCalls.Range;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -54,14 +54,14 @@ public final class FileReader {
     private final ClusterNode cluster;
     private final LocalCopies copies;
     private final GroupView view;
-    private final Suspects suspects;
+    private final SuspectHolders suspectHolders;
 
     public FileReader(ClusterNode cluster, LocalCopies copies, GroupView view) {
         this.cluster = cluster;
         this.copies = copies;
         this.view = view;
-        this.suspects = new Suspects(cluster.clock());
-        cluster.rpc().handleParcels(Wire.READ, request -> serve(request.value()));
+        this.suspectHolders = new SuspectHolders(cluster.clock());
+        cluster.rpc().handleParcels(FileCalls.READ, request -> serve(request.value()));
     }
 
     public void read(FileRef file, long position, ByteBuffer into) {
@@ -76,17 +76,18 @@ public final class FileReader {
 
     /** Makes this node a new copy, from whatever good pieces the holders have between them. */
     public void restore(FileRef file) {
-        try (Draft draft = copies.draft(file.id())) {
+        try (DraftCopy draftCopy = copies.draft(file.id())) {
             var piece = ByteBuffer.allocate((int) Math.min(PIECE_BYTES, file.size()));
-            while (draft.size() < file.size()) {
-                read(file, draft.size(), piece.clear().limit((int) Math.min(PIECE_BYTES, file.size() - draft.size())));
-                draft.write(piece.flip());
+            while (draftCopy.size() < file.size()) {
+                read(file, draftCopy.size(), piece.clear().limit((int)
+                        Math.min(PIECE_BYTES, file.size() - draftCopy.size())));
+                draftCopy.write(piece.flip());
             }
-            if (draft.seal() != file.checksum()) {
+            if (draftCopy.seal() != file.checksum()) {
                 throw new StoreException(StoreException.Reason.LOST, "File " + file + " fails its checksum");
             }
-            draft.sync();
-            draft.install(file);
+            draftCopy.sync();
+            draftCopy.install(file);
         }
     }
 
@@ -136,7 +137,7 @@ public final class FileReader {
     private List<Holder> likeliestFirst(Snapshot snapshot, FileRef file) {
         List<Holder> holders = new ArrayList<>(
                 CopyGroup.in(snapshot, file.group()).map(CopyGroup::holders).orElse(List.of()));
-        Set<String> suspected = suspects.current();
+        Set<String> suspected = suspectHolders.current();
         // Readers of one popular file spread over its holders.
         Collections.rotate(
                 holders, Objects.hash(file.id().serial(), cluster.self().id()));
@@ -151,12 +152,12 @@ public final class FileReader {
             return copies.read(range.file(), range.position(), into) ? Optional.empty() : Optional.of(Miss.NO_COPY);
         }
         try {
-            Parcel<Bytes> answer = cluster.rpc().exchange(holder, Wire.READ, Parcel.of(range), timeout);
+            RpcMessage<Bytes> answer = cluster.rpc().exchange(holder, FileCalls.READ, RpcMessage.of(range), timeout);
             if (!answer.value().found()) {
                 return Optional.of(Miss.NO_COPY);
             }
             if (answer.data().remaining() == range.length()
-                    && Wire.checksum(answer.data()) == answer.value().checksum()) {
+                    && FileCalls.checksum(answer.data()) == answer.value().checksum()) {
                 into.put(answer.data());
                 return Optional.empty();
             }
@@ -165,7 +166,7 @@ public final class FileReader {
                 throw new StoreException(StoreException.Reason.UNREACHABLE, "Interrupted while reading a file", e);
             }
         }
-        suspects.add(holder.id());
+        suspectHolders.add(holder.id());
         return Optional.of(Miss.SILENT);
     }
 
@@ -193,14 +194,14 @@ public final class FileReader {
                 misses.isEmpty() ? "no machine is known to hold it" : details);
     }
 
-    private Parcel<Bytes> serve(Range range) {
+    private RpcMessage<Bytes> serve(Range range) {
         Objects.checkIndex(range.length(), PIECE_BYTES + 1);
         Objects.checkFromIndexSize(
                 range.position(), range.length(), range.file().size());
         var bytes = ByteBuffer.allocate(range.length());
         if (!copies.read(range.file(), range.position(), bytes)) {
-            return Parcel.of(new Bytes(false, 0));
+            return RpcMessage.of(new Bytes(false, 0));
         }
-        return new Parcel<>(new Bytes(true, Wire.checksum(bytes.flip())), bytes);
+        return new RpcMessage<>(new Bytes(true, FileCalls.checksum(bytes.flip())), bytes);
     }
 }

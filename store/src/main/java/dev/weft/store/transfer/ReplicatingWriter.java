@@ -1,11 +1,11 @@
 package dev.weft.store.transfer;
 
+import dev.weft.store.CopyPlacement;
 import dev.weft.store.FileId;
 import dev.weft.store.FileRef;
 import dev.weft.store.FileWriter;
-import dev.weft.store.Placement;
 import dev.weft.store.StoredFile;
-import dev.weft.store.disk.Draft;
+import dev.weft.store.disk.DraftCopy;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 
@@ -14,14 +14,15 @@ public final class ReplicatingWriter extends FileWriter {
     private static final int NO_GROUP_YET = -1;
 
     private final Replicator replicator;
-    private final Draft draft;
+    private final DraftCopy draftCopy;
     private final FileId id;
-    private final Placement placement;
+    private final CopyPlacement placement;
     private final boolean manifest;
 
-    public ReplicatingWriter(Replicator replicator, Draft draft, FileId id, Placement placement, boolean manifest) {
+    public ReplicatingWriter(
+            Replicator replicator, DraftCopy draftCopy, FileId id, CopyPlacement placement, boolean manifest) {
         this.replicator = replicator;
-        this.draft = draft;
+        this.draftCopy = draftCopy;
         this.id = id;
         this.placement = placement;
         this.manifest = manifest;
@@ -29,30 +30,30 @@ public final class ReplicatingWriter extends FileWriter {
 
     @Override
     public void write(ByteBuffer bytes) {
-        draft.write(bytes);
+        draftCopy.write(bytes);
     }
 
     @Override
     public void write(MemorySegment bytes) {
-        draft.write(bytes);
+        draftCopy.write(bytes);
     }
 
     @Override
     public long position() {
-        return draft.size();
+        return draftCopy.size();
     }
 
     @Override
     public StoredFile finish() {
-        try (draft) {
-            int checksum = draft.seal();
+        try (draftCopy) {
+            int checksum = draftCopy.seal();
             return replicator.replicate(
-                    draft, new FileRef(id, NO_GROUP_YET, draft.size(), checksum, manifest), placement);
+                    draftCopy, new FileRef(id, NO_GROUP_YET, draftCopy.size(), checksum, manifest), placement);
         }
     }
 
     @Override
     public void close() {
-        draft.close();
+        draftCopy.close();
     }
 }

@@ -3,18 +3,18 @@ package dev.weft.store.transfer;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.membership.Member;
+import dev.weft.store.CopyPlacement;
 import dev.weft.store.FileRef;
-import dev.weft.store.Placement;
 import dev.weft.store.StoreException;
 import dev.weft.store.StoreException.Reason;
 import dev.weft.store.StoredFile;
-import dev.weft.store.disk.Draft;
+import dev.weft.store.disk.DraftCopy;
 import dev.weft.store.group.GroupChooser;
 import dev.weft.store.group.GroupChooser.Choice;
 import dev.weft.store.group.GroupView;
-import dev.weft.store.transfer.Wire.Piece;
-import dev.weft.store.transfer.Wire.Receipt;
-import dev.weft.store.transfer.Wire.Verdict;
+import dev.weft.store.transfer.FileCalls.Piece;
+import dev.weft.store.transfer.FileCalls.Receipt;
+import dev.weft.store.transfer.FileCalls.Verdict;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -37,22 +37,22 @@ public final class Replicator {
     private final Executor executor;
     private final GroupView view;
     private final GroupChooser chooser;
-    private final Inbox inbox;
-    private final Suspects suspects;
+    private final CopyReceiver copyReceiver;
+    private final SuspectHolders suspectHolders;
 
-    public Replicator(ClusterNode cluster, Executor executor, GroupView view, Inbox inbox) {
+    public Replicator(ClusterNode cluster, Executor executor, GroupView view, CopyReceiver copyReceiver) {
         this.cluster = cluster;
         this.executor = executor;
         this.view = view;
         this.chooser = new GroupChooser(cluster, view);
-        this.inbox = inbox;
-        this.suspects = new Suspects(cluster.clock());
+        this.copyReceiver = copyReceiver;
+        this.suspectHolders = new SuspectHolders(cluster.clock());
     }
 
     /** @param file describes the sealed draft, in any group */
-    StoredFile replicate(Draft draft, FileRef file, Placement placement) {
+    StoredFile replicate(DraftCopy draftCopy, FileRef file, CopyPlacement placement) {
         try {
-            return new Replication(draft, file, placement).run();
+            return new Replication(draftCopy, file, placement).run();
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new StoreException(Reason.UNREACHABLE, "Interrupted while copying a file", e);
@@ -60,16 +60,16 @@ public final class Replicator {
     }
 
     private final class Replication {
-        private final Draft draft;
+        private final DraftCopy draftCopy;
         private final FileRef sealed;
-        private final Placement placement;
-        private final Set<String> avoided = suspects.current();
+        private final CopyPlacement placement;
+        private final Set<String> avoided = suspectHolders.current();
         private final Set<String> full = new HashSet<>();
         private Receipt setback = new Receipt(Verdict.FAILED, "the others are down");
         private boolean synced;
 
-        Replication(Draft draft, FileRef sealed, Placement placement) {
-            this.draft = draft;
+        Replication(DraftCopy draftCopy, FileRef sealed, CopyPlacement placement) {
+            this.draftCopy = draftCopy;
             this.sealed = sealed;
             this.placement = placement;
         }
@@ -102,27 +102,27 @@ public final class Replicator {
         private boolean copyTo(Choice choice, int attempt) throws InterruptedException {
             FileRef file = sealed.inGroup(choice.group());
             var first = new Piece(file, attempt, choice.revision(), 0);
-            List<Upload> uploads = choice.members().stream()
+            List<CopyUpload> uploads = choice.members().stream()
                     .filter(member -> !member.id().equals(cluster.self().id()))
-                    .map(peer -> new Upload(cluster, executor, peer, draft, first))
+                    .map(peer -> new CopyUpload(cluster, executor, peer, draftCopy, first))
                     .toList();
             boolean keepsCopy = uploads.size() < choice.members().size();
             try {
                 if (keepsCopy && !synced) {
-                    draft.sync();
+                    draftCopy.sync();
                     synced = true;
                 }
-                for (Upload upload : uploads) {
+                for (CopyUpload upload : uploads) {
                     Receipt receipt = upload.await();
                     if (receipt.verdict() != Verdict.TAKEN) {
                         return learnFrom(receipt, upload.peer());
                     }
                 }
             } finally {
-                uploads.forEach(Upload::cancel);
+                uploads.forEach(CopyUpload::cancel);
             }
             return !keepsCopy
-                    || inbox.admit(draft, file, choice.revision())
+                    || copyReceiver.admit(draftCopy, file, choice.revision())
                     || learnFrom(Receipt.GROUP_CHANGED, cluster.self());
         }
 
@@ -134,7 +134,7 @@ public final class Replicator {
                 return false;
             }
             avoided.add(node.id());
-            suspects.add(node.id());
+            suspectHolders.add(node.id());
             if (receipt.verdict() == Verdict.DISK_FULL) {
                 full.add(node.id());
             }

@@ -41,10 +41,10 @@ final class LocalCopiesTest {
     void writesHeapSegmentsOfFloats() {
         float[] floats = new float[40_000];
         Arrays.fill(floats, 0.25f);
-        try (Draft draft = copies.draft(new FileId(1, 1))) {
-            draft.write(MemorySegment.ofArray(floats));
+        try (DraftCopy draftCopy = copies.draft(new FileId(1, 1))) {
+            draftCopy.write(MemorySegment.ofArray(floats));
             var into = ByteBuffer.allocateDirect(4 * floats.length);
-            copies.read(finish(draft, new FileId(1, 1)), 0, into);
+            copies.read(finish(draftCopy, new FileId(1, 1)), 0, into);
             assertThat(MemorySegment.ofBuffer(into.flip()).toArray(ValueLayout.JAVA_FLOAT_UNALIGNED))
                     .isEqualTo(floats);
         }
@@ -89,11 +89,11 @@ final class LocalCopiesTest {
 
     @Test
     void neverSyncsTwice() {
-        Draft draft = copies.draft(new FileId(1, 1));
-        draft.seal();
+        DraftCopy draftCopy = copies.draft(new FileId(1, 1));
+        draftCopy.seal();
         disk.failNextSync = true;
-        assertThatThrownBy(draft::sync).hasMessage("The disk of machine alpha failed: Input/output error");
-        assertThatThrownBy(draft::sync).isInstanceOf(IllegalStateException.class);
+        assertThatThrownBy(draftCopy::sync).hasMessage("The disk of machine alpha failed: Input/output error");
+        assertThatThrownBy(draftCopy::sync).isInstanceOf(IllegalStateException.class);
         assertThat(disk.names()).isEmpty();
     }
 
@@ -121,26 +121,26 @@ final class LocalCopiesTest {
 
     private FileRef write(long serial, byte[] bytes) {
         var id = new FileId(1, serial);
-        try (Draft draft = copies.draft(id);
+        try (DraftCopy draftCopy = copies.draft(id);
                 Arena arena = Arena.ofConfined()) {
             MemorySegment offHeap = arena.allocateFrom(ValueLayout.JAVA_BYTE, bytes);
             for (int offset = 0; offset < bytes.length; ) {
                 int length = Math.min(bytes.length - offset, 1 + random.nextInt(1 << random.nextInt(19)));
                 switch (random.nextInt(3)) {
-                    case 0 -> draft.write(ByteBuffer.wrap(bytes, offset, length));
-                    case 1 -> draft.write(MemorySegment.ofArray(bytes).asSlice(offset, length));
-                    default -> draft.write(offHeap.asSlice(offset, length));
+                    case 0 -> draftCopy.write(ByteBuffer.wrap(bytes, offset, length));
+                    case 1 -> draftCopy.write(MemorySegment.ofArray(bytes).asSlice(offset, length));
+                    default -> draftCopy.write(offHeap.asSlice(offset, length));
                 }
                 offset += length;
             }
-            return finish(draft, id);
+            return finish(draftCopy, id);
         }
     }
 
-    private static FileRef finish(Draft draft, FileId id) {
-        var file = new FileRef(id, 7, draft.size(), draft.seal(), false);
-        draft.sync();
-        draft.install(file);
+    private static FileRef finish(DraftCopy draftCopy, FileId id) {
+        var file = new FileRef(id, 7, draftCopy.size(), draftCopy.seal(), false);
+        draftCopy.sync();
+        draftCopy.install(file);
         return file;
     }
 

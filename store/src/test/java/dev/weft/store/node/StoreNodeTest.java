@@ -7,13 +7,13 @@ import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.membership.Member;
+import dev.weft.store.CopyPlacement;
 import dev.weft.store.FileId;
 import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
 import dev.weft.store.Manifest;
 import dev.weft.store.OpenLease;
 import dev.weft.store.PinnedSnapshot;
-import dev.weft.store.Placement;
 import dev.weft.store.StoreException;
 import dev.weft.store.StoreException.Reason;
 import dev.weft.store.StoredFile;
@@ -54,7 +54,7 @@ final class StoreNodeTest {
     @Test
     void everyNodeReadsAnyRangeAndNothingBeyondTheEnd() throws IOException {
         start(4);
-        FileRef file = commit("t", Placement.modelVersion());
+        FileRef file = commit("t", CopyPlacement.modelVersion());
         assertThat(Json.read(Json.write(file), FileRef.class)).isEqualTo(file);
         assertThat(copiesOf(file)).containsExactly(0, 1);
         for (Node node : nodes) {
@@ -73,7 +73,7 @@ final class StoreNodeTest {
         Lease lease = store(0).openLease("test").lease();
         assertThat(nodes.stream()
                         .map(node -> node.store()
-                                .write(lease, Placement.table().byKey(5), ByteBuffer.allocate(0))
+                                .write(lease, CopyPlacement.table().byKey(5), ByteBuffer.allocate(0))
                                 .machines())
                         .distinct())
                 .hasSize(1);
@@ -82,8 +82,8 @@ final class StoreNodeTest {
     @Test
     void oneMachineTakesTablesButNoModelAndCatchesUpWhenOthersJoin() throws IOException {
         start(1);
-        FileRef file = commit("t", Placement.table());
-        assertThatThrownBy(() -> commit("m", Placement.modelVersion()))
+        FileRef file = commit("t", CopyPlacement.table());
+        assertThatThrownBy(() -> commit("m", CopyPlacement.modelVersion()))
                 .hasMessage("This needs 2 copies on as many machines, but the cluster has only 1 that can store files");
         start(3);
         upkeep();
@@ -95,8 +95,8 @@ final class StoreNodeTest {
         start(4);
         var messages = new AtomicInteger();
         cluster.network().deliverIf((_, to) -> !to.equals(id(1)) || messages.incrementAndGet() <= 2);
-        StoredFile stored =
-                store(0).write(store(0).openLease("test").lease(), Placement.modelVersion(), ByteBuffer.wrap(bytes));
+        StoredFile stored = store(0).write(
+                        store(0).openLease("test").lease(), CopyPlacement.modelVersion(), ByteBuffer.wrap(bytes));
         assertThat(messages).hasValueGreaterThan(2);
         assertThat(stored.machines()).hasSize(2).doesNotContain("machine-1");
         assertThat(store(3).readAll(stored.ref())).isEqualTo(bytes);
@@ -115,14 +115,14 @@ final class StoreNodeTest {
             }
             return true;
         });
-        StoredFile stored = store(2).write(lease, Placement.modelVersion(), ByteBuffer.wrap(bytes));
+        StoredFile stored = store(2).write(lease, CopyPlacement.modelVersion(), ByteBuffer.wrap(bytes));
         assertThat(stored.machines()).containsExactly("machine-0", "machine-1");
     }
 
     @Test
     void piecesOfTwoDamagedCopiesMakeTwoGoodOnes() throws IOException {
         start(2);
-        FileRef file = commit("t", Placement.modelVersion());
+        FileRef file = commit("t", CopyPlacement.modelVersion());
         byte[] sound = Files.readAllBytes(copy(0, file));
         flipBit(0, file, 10);
         flipBit(1, file, 3_000_000);
@@ -136,7 +136,7 @@ final class StoreNodeTest {
     @Test
     void tellsUnreachableFromLost() throws IOException {
         start(4);
-        FileRef file = commit("t", Placement.modelVersion());
+        FileRef file = commit("t", CopyPlacement.modelVersion());
         Files.delete(copy(0, file));
         nodes.get(1).cluster().close();
         assertThatThrownBy(() -> store(2).readAll(file))
@@ -155,7 +155,7 @@ final class StoreNodeTest {
     @Test
     void collectsADroppedFileOnlyAfterItsLastReader() throws IOException {
         start(3);
-        FileRef file = commit("t", Placement.table());
+        FileRef file = commit("t", CopyPlacement.table());
         try (PinnedSnapshot _ = store(2).pin()) {
             drop("t");
             upkeep();
@@ -169,8 +169,8 @@ final class StoreNodeTest {
     void theLeaseOfARestartedNodeEndsAndCannotCommit() throws IOException {
         start(3);
         Lease lease = store(1).openLease("test").lease();
-        FileRef file =
-                store(2).write(lease, Placement.table(), ByteBuffer.wrap(bytes)).ref();
+        FileRef file = store(2).write(lease, CopyPlacement.table(), ByteBuffer.wrap(bytes))
+                .ref();
         Transaction late = lease.guard(Transaction.on(cluster.catalog().snapshot()))
                 .put("t", "", List.of(file.toString()))
                 .build();
@@ -190,7 +190,7 @@ final class StoreNodeTest {
     void aDrainTakesAlongFilesThatAreNotCommittedYet() throws IOException {
         start(4);
         FileRef scratch = store(2).write(
-                        store(0).openLease("test").lease(), Placement.scratch(), ByteBuffer.wrap(bytes))
+                        store(0).openLease("test").lease(), CopyPlacement.scratch(), ByteBuffer.wrap(bytes))
                 .ref();
         assertThat(copiesOf(scratch)).containsExactly(2);
 
@@ -206,7 +206,7 @@ final class StoreNodeTest {
     @Test
     void aDrainWaitsWhileAFileOfTheNodeIsLost() throws IOException {
         start(4);
-        FileRef file = commit("t", Placement.modelVersion());
+        FileRef file = commit("t", CopyPlacement.modelVersion());
         Files.delete(copy(0, file));
         Files.delete(copy(1, file));
 
@@ -222,8 +222,8 @@ final class StoreNodeTest {
     void oneBadCopyHasTheWholeDiskReadAtOnce() throws IOException {
         start(2);
         upkeep(); // The scrubbers' first pass finds nothing, and the next is far off.
-        FileRef read = commit("read", Placement.modelVersion());
-        FileRef unread = commit("unread", Placement.modelVersion());
+        FileRef read = commit("read", CopyPlacement.modelVersion());
+        FileRef unread = commit("unread", CopyPlacement.modelVersion());
         flipBit(0, read, 10);
         flipBit(0, unread, 3_000_000);
 
@@ -238,7 +238,7 @@ final class StoreNodeTest {
     void aDrainKeepsTheOnlyCopyThatHasNotRottedUnnoticed() throws IOException {
         start(3);
         upkeep(); // The scrubbers' first pass finds nothing, and the next is far off.
-        FileRef file = commit("t", Placement.table());
+        FileRef file = commit("t", CopyPlacement.table());
         byte[] sound = Files.readAllBytes(copy(0, file));
         flipBit(0, file, 3_000_000);
         flipBit(1, file, 3_000_000);
@@ -255,7 +255,7 @@ final class StoreNodeTest {
     void aCopyThatARecoveryHasLostTrackOfMendsThoseThatHaveRottedUnnoticed() throws IOException {
         start(3);
         upkeep();
-        FileRef file = commit("t", Placement.modelVersion());
+        FileRef file = commit("t", CopyPlacement.modelVersion());
         int outsider = 3 - copiesOf(file).getFirst() - copiesOf(file).getLast();
         for (int holder : copiesOf(file)) {
             if (Files.notExists(copy(outsider, file))) {
@@ -278,7 +278,7 @@ final class StoreNodeTest {
         start(2);
         FileRef child;
         try (OpenLease open = store(0).openLease("test")) {
-            child = store(0).write(open.lease(), Placement.table(), ByteBuffer.wrap(bytes))
+            child = store(0).write(open.lease(), CopyPlacement.table(), ByteBuffer.wrap(bytes))
                     .ref();
             FileRef root = manifest(open.lease(), List.of(child));
             publish(open.lease(), "t", root);
@@ -286,7 +286,7 @@ final class StoreNodeTest {
             Files.delete(copy(1, root));
         }
         upkeep();
-        FileRef later = commit("u", Placement.table());
+        FileRef later = commit("u", CopyPlacement.table());
         drop("u");
         upkeep();
         assertThat(copiesOf(child)).hasSize(2);
@@ -300,13 +300,13 @@ final class StoreNodeTest {
         start(6);
         FileRef child;
         try (OpenLease open = store(0).openLease("test")) {
-            child = store(2).write(open.lease(), Placement.modelVersion(), ByteBuffer.wrap(bytes))
+            child = store(2).write(open.lease(), CopyPlacement.modelVersion(), ByteBuffer.wrap(bytes))
                     .ref();
             var manifest = new Manifest(List.of(child), new byte[0]);
             publish(
                     open.lease(),
                     "t",
-                    store(4).writeManifest(open.lease(), Placement.modelVersion(), manifest)
+                    store(4).writeManifest(open.lease(), CopyPlacement.modelVersion(), manifest)
                             .ref());
         }
         List<Member> withDisks =
@@ -328,7 +328,7 @@ final class StoreNodeTest {
     @Test
     void aDiskThatComesBackAfterItsGroupHasMovedOnMendsWhatTheGroupHasLostSince() throws IOException {
         start(3);
-        FileRef file = commit("t", Placement.modelVersion());
+        FileRef file = commit("t", CopyPlacement.modelVersion());
         int away = copiesOf(file).getLast();
         Member withDisk = nodes.get(away).cluster().self();
         nodes.set(away, open(cluster.start(withEmptyDisk(withDisk))));
@@ -361,7 +361,7 @@ final class StoreNodeTest {
     @Test
     void oneRootKeepsAMillionFilesAlive() throws IOException {
         start(1);
-        FileRef real = commit("t", Placement.table());
+        FileRef real = commit("t", CopyPlacement.table());
         try (OpenLease open = store(0).openLease("test")) {
             List<FileRef> leaves = new ArrayList<>(List.of(real));
             for (long leaf = 0; leaf < 100; leaf++) {
@@ -386,7 +386,7 @@ final class StoreNodeTest {
     @Test
     void copiesWhoseMoveARecoveryHasLostAreFoundAgain() throws IOException {
         start(4);
-        FileRef file = commit("t", Placement.modelVersion());
+        FileRef file = commit("t", CopyPlacement.modelVersion());
         loseAMoveOf(file);
 
         upkeep();
@@ -398,7 +398,7 @@ final class StoreNodeTest {
     @Test
     void copiesWhoseMoveARecoveryHasLostAreKeptWhileTheirFormerHoldersAreDown() throws IOException {
         start(4);
-        FileRef file = commit("t", Placement.modelVersion());
+        FileRef file = commit("t", CopyPlacement.modelVersion());
         loseAMoveOf(file);
         nodes.get(1).cluster().close();
         nodes.remove(1);
@@ -418,13 +418,13 @@ final class StoreNodeTest {
         start(4);
         FileRef file;
         try (OpenLease open = store(0).openLease("test")) {
-            file = store(0).write(open.lease(), Placement.modelVersion(), ByteBuffer.wrap(bytes))
+            file = store(0).write(open.lease(), CopyPlacement.modelVersion(), ByteBuffer.wrap(bytes))
                     .ref();
             var manifest = new Manifest(List.of(file), new byte[0]);
             publish(
                     open.lease(),
                     "t",
-                    store(0).writeManifest(open.lease(), Placement.modelVersion(), manifest)
+                    store(0).writeManifest(open.lease(), CopyPlacement.modelVersion(), manifest)
                             .ref());
         }
         loseAMoveOf(file);
@@ -494,7 +494,7 @@ final class StoreNodeTest {
         }
     }
 
-    private FileRef commit(String key, Placement placement) {
+    private FileRef commit(String key, CopyPlacement placement) {
         try (OpenLease open = store(0).openLease("test")) {
             FileRef file = store(0).write(open.lease(), placement, ByteBuffer.wrap(bytes))
                     .ref();
@@ -504,7 +504,7 @@ final class StoreNodeTest {
     }
 
     private FileRef manifest(Lease lease, List<FileRef> children) {
-        return store(0).writeManifest(lease, Placement.table(), new Manifest(children, new byte[0]))
+        return store(0).writeManifest(lease, CopyPlacement.table(), new Manifest(children, new byte[0]))
                 .ref();
     }
 

@@ -7,20 +7,20 @@ import dev.weft.cluster.base.Json;
 import dev.weft.cluster.base.Registration;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.CatalogUnavailable;
-import dev.weft.cluster.catalog.Outcome;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
+import dev.weft.cluster.catalog.TransactionOutcome;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.Membership;
-import dev.weft.cluster.membership.Pulse;
+import dev.weft.cluster.membership.NodeReport;
 import dev.weft.cluster.rpc.Endpoint;
-import dev.weft.cluster.rpc.Parcel;
 import dev.weft.cluster.rpc.Peer;
 import dev.weft.cluster.rpc.RemoteFailure;
 import dev.weft.cluster.rpc.Rpc;
+import dev.weft.cluster.rpc.RpcMessage;
 import dev.weft.cluster.rpc.Secret;
 import dev.weft.cluster.rpc.Unreachable;
-import dev.weft.store.node.Chore;
+import dev.weft.store.node.PeriodicTask;
 import dev.weft.store.node.StoreNode;
 import dev.weft.store.simulation.World.Node;
 import java.net.InetAddress;
@@ -45,7 +45,7 @@ final class Boot implements ClusterNode {
     private final World world;
     private final Scheduler scheduler;
     private final String bootId;
-    private final Map<String, Rpc.Handler<Parcel<String>, Parcel<String>>> handlers = new HashMap<>();
+    private final Map<String, Rpc.Handler<RpcMessage<String>, RpcMessage<String>>> handlers = new HashMap<>();
     private Snapshot followed;
     private List<String> seenAlive;
 
@@ -60,10 +60,10 @@ final class Boot implements ClusterNode {
     StoreNode startStore() {
         var store =
                 new StoreNode(this, node.disk.mount(scheduler::checkAlive, world::travel), Runnable::run, world.random);
-        for (Chore chore : store.chores()) {
+        for (PeriodicTask periodicTask : store.chores()) {
             repeat(() -> {
-                scheduler.sleep(chore.pause());
-                chore.step().run();
+                scheduler.sleep(periodicTask.pause());
+                periodicTask.step().run();
             });
         }
         repeat(() -> {
@@ -181,18 +181,19 @@ final class Boot implements ClusterNode {
 
     private final class FakeRpc implements Rpc {
         @Override
-        public <Q, R> void handleParcels(Endpoint<Q, R> endpoint, Handler<Parcel<Q>, Parcel<R>> handler) {
+        public <Q, R> void handleParcels(Endpoint<Q, R> endpoint, Handler<RpcMessage<Q>, RpcMessage<R>> handler) {
             handlers.put(endpoint.name(), request -> encode(handler.handle(decode(request, endpoint.requestType()))));
         }
 
         @Override
-        public <Q, R> Parcel<R> exchange(Peer peer, Endpoint<Q, R> endpoint, Parcel<Q> request, Duration timeout) {
+        public <Q, R> RpcMessage<R> exchange(
+                Peer peer, Endpoint<Q, R> endpoint, RpcMessage<Q> request, Duration timeout) {
             Node target = world.find(peer.id())
                     .filter(found -> found.running() && found.boot.handlers.containsKey(endpoint.name()))
                     .orElseThrow(() -> new Unreachable(peer, "refused", null));
-            Parcel<String> sent = encode(request);
+            RpcMessage<String> sent = encode(request);
             var handler = target.boot.handlers.get(endpoint.name());
-            Supplier<Optional<Supplier<Parcel<String>>>> delivery = () -> Optional.of(sent)
+            Supplier<Optional<Supplier<RpcMessage<String>>>> delivery = () -> Optional.of(sent)
                     .filter(_ -> world.delivers(node, target))
                     .map(received -> answer(handler, received))
                     .filter(_ -> world.delivers(target, node));
@@ -201,10 +202,10 @@ final class Boot implements ClusterNode {
             return decode(answer.get(), endpoint.responseType());
         }
 
-        private static Supplier<Parcel<String>> answer(
-                Handler<Parcel<String>, Parcel<String>> handler, Parcel<String> request) {
+        private static Supplier<RpcMessage<String>> answer(
+                Handler<RpcMessage<String>, RpcMessage<String>> handler, RpcMessage<String> request) {
             try {
-                Parcel<String> response = handler.handle(request);
+                RpcMessage<String> response = handler.handle(request);
                 return () -> response;
             } catch (ClusterException e) {
                 return () -> {
@@ -215,14 +216,14 @@ final class Boot implements ClusterNode {
             }
         }
 
-        private static Parcel<String> encode(Parcel<?> parcel) {
+        private static RpcMessage<String> encode(RpcMessage<?> parcel) {
             ByteBuffer copy = ByteBuffer.allocate(parcel.data().remaining())
                     .put(parcel.data().slice());
-            return new Parcel<>(Json.write(parcel.value()), copy.flip());
+            return new RpcMessage<>(Json.write(parcel.value()), copy.flip());
         }
 
-        private static <T> Parcel<T> decode(Parcel<String> parcel, Class<T> type) {
-            return new Parcel<>(Json.read(parcel.value(), type), parcel.data());
+        private static <T> RpcMessage<T> decode(RpcMessage<String> parcel, Class<T> type) {
+            return new RpcMessage<>(Json.read(parcel.value(), type), parcel.data());
         }
     }
 
@@ -241,7 +242,7 @@ final class Boot implements ClusterNode {
         public void follow(String prefix) {}
 
         @Override
-        public Outcome commit(Transaction transaction) {
+        public TransactionOutcome commit(Transaction transaction) {
             return askGateways(() -> world.apply(transaction));
         }
 
@@ -293,7 +294,7 @@ final class Boot implements ClusterNode {
         }
 
         @Override
-        public Optional<Pulse> pulse(String id) {
+        public Optional<NodeReport> pulse(String id) {
             throw new UnsupportedOperationException();
         }
 

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
+import dev.weft.store.CopyPlacement;
 import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
 import dev.weft.store.Manifest;
 import dev.weft.store.OpenLease;
 import dev.weft.store.PinnedSnapshot;
-import dev.weft.store.Placement;
 import dev.weft.store.Store;
 import dev.weft.store.StoredFile;
 import dev.weft.store.UnreadableFileException;
@@ -129,8 +129,8 @@ record Client(World world, Ledger ledger, Boot boot, Store store) {
         world.sleepUpTo(world.any(List.of(1, 1, 10, 10, 40, 120)));
     }
 
-    private Placement anyPlacement() {
-        Placement placement = world.random.nextBoolean() ? Placement.table() : Placement.modelVersion();
+    private CopyPlacement anyPlacement() {
+        CopyPlacement placement = world.random.nextBoolean() ? CopyPlacement.table() : CopyPlacement.modelVersion();
         return world.random.nextInt(4) == 0 ? placement.byKey(world.random.nextInt(3)) : placement;
     }
 

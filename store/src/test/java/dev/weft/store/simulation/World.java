@@ -1,9 +1,9 @@
 package dev.weft.store.simulation;
 
 import dev.weft.cluster.catalog.CatalogState;
-import dev.weft.cluster.catalog.Outcome;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
+import dev.weft.cluster.catalog.TransactionOutcome;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.rpc.Address;
 import java.time.Duration;
@@ -58,7 +58,7 @@ final class World {
         return catalog.snapshot();
     }
 
-    Outcome apply(Transaction transaction) {
+    TransactionOutcome apply(Transaction transaction) {
         return catalog.apply(transaction).orElseThrow();
     }
 

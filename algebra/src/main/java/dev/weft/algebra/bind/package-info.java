@@ -1,2 +1,0 @@
-/** Turns each definition into a template, once, by reading which block indices its query joins and groups. */
-package dev.weft.algebra.bind;

@@ -1,2 +1,0 @@
-/** The recursive language: syntax, binding, operators, the standard network. */
-package dev.weft.algebra;

@@ -1,2 +1,0 @@
-/** Splits a program into definitions. Trino's parser reads the queries and the index expressions. */
-package dev.weft.algebra.syntax;

@@ -1,0 +1,51 @@
+package dev.weft.cluster.base;
+
+import io.airlift.log.Logger;
+import java.time.Duration;
+import java.util.function.Supplier;
+
+/** A thread that repeats a step, with a pause after each, until it is closed. A step that fails is logged. */
+public final class BackgroundLoop implements Registration {
+    private static final Logger log = Logger.get(BackgroundLoop.class);
+
+    private final Thread thread;
+    private volatile boolean closed;
+
+    private BackgroundLoop(Thread.Builder builder, Supplier<Duration> pause, Runnable step) {
+        thread = builder.unstarted(() -> run(pause, step));
+    }
+
+    /** On a thread of the operating system, which gets its turn however busy the virtual threads are. */
+    public static BackgroundLoop start(String name, Supplier<Duration> pause, Runnable step) {
+        return start(Thread.ofPlatform().daemon().name(name), pause, step);
+    }
+
+    public static BackgroundLoop start(Thread.Builder builder, Supplier<Duration> pause, Runnable step) {
+        BackgroundLoop loop = new BackgroundLoop(builder, pause, step);
+        loop.thread.start();
+        return loop;
+    }
+
+    private void run(Supplier<Duration> pause, Runnable step) {
+        while (!closed) {
+            try {
+                step.run();
+            } catch (RuntimeException | OutOfMemoryError e) {
+                if (!closed) {
+                    log.error(e, "A step of %s failed", thread.getName());
+                }
+            }
+            try {
+                Thread.sleep(pause.get());
+            } catch (InterruptedException _) {
+                return;
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        thread.interrupt();
+    }
+}

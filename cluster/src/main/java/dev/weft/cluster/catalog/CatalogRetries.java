@@ -1,0 +1,39 @@
+package dev.weft.cluster.catalog;
+
+import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.base.Deadline;
+import java.time.Duration;
+
+/** Repeats a harmless-to-repeat call to the catalog for long enough to outlast an election, and no longer. */
+public final class CatalogRetries {
+    public static final Duration PATIENCE = Duration.ofSeconds(5);
+    private static final Duration PAUSE = Duration.ofMillis(40);
+
+    private CatalogRetries() {}
+
+    public interface Attempt<T> {
+        /** @throws ClusterException to be tried again */
+        T run(Deadline deadline) throws InterruptedException;
+    }
+
+    public static <T> T repeat(Attempt<T> attempt) {
+        Deadline deadline = Deadline.after(PATIENCE);
+        try {
+            while (true) {
+                try {
+                    return attempt.run(deadline);
+                } catch (ClusterException e) {
+                    Thread.sleep(PAUSE);
+                    if (deadline.passed()) {
+                        throw new CatalogUnavailable(
+                                "The catalog is unavailable, because no majority of the gateways answers; try again",
+                                e);
+                    }
+                }
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new CatalogUnavailable("Interrupted while waiting for the catalog", e);
+        }
+    }
+}

@@ -1,0 +1,39 @@
+package dev.weft.cluster.membership;
+
+import dev.weft.cluster.base.Json;
+import io.airlift.log.Logger;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+
+/** What this node says of itself in its heartbeats. */
+public final class LocalReports {
+    private static final Logger log = Logger.get(LocalReports.class);
+
+    private final String nodeId;
+    private final String bootId;
+    private final Map<String, Supplier<?>> suppliers = new ConcurrentHashMap<>();
+
+    public LocalReports(String nodeId, String bootId) {
+        this.nodeId = nodeId;
+        this.bootId = bootId;
+    }
+
+    void publish(String name, Supplier<?> report) {
+        suppliers.put(name, report);
+    }
+
+    /** One gateway's heartbeat at a time, so that suppliers need not be thread-safe. */
+    public synchronized NodeReport pulse() {
+        Map<String, String> reports = new HashMap<>();
+        suppliers.forEach((name, supplier) -> {
+            try {
+                reports.put(name, Json.write(supplier.get()));
+            } catch (RuntimeException e) {
+                log.debug(e, "The heartbeat goes without its %s report", name);
+            }
+        });
+        return new NodeReport(nodeId, bootId, reports);
+    }
+}

@@ -1,0 +1,17 @@
+package dev.weft.cluster.membership;
+
+import dev.weft.cluster.base.Json;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * What a node last said of itself.
+ *
+ * @param bootId differs for each start of the process, so a change means that all in its memory is gone
+ * @param reports JSON by name, as given to {@link Membership#publish}
+ */
+public record NodeReport(String nodeId, String bootId, Map<String, String> reports) {
+    public <T> Optional<T> report(String name, Class<T> type) {
+        return Optional.ofNullable(reports.get(name)).map(json -> Json.read(json, type));
+    }
+}

@@ -1,0 +1,34 @@
+package dev.weft.cluster.raft;
+
+import dev.weft.cluster.base.Json;
+import dev.weft.cluster.raft.QuorumCaller.Stamp;
+import dev.weft.cluster.rpc.Address;
+import dev.weft.cluster.rpc.Endpoint;
+import java.time.Duration;
+import java.util.Set;
+
+/**
+ * What a gateway says of itself to another.
+ *
+ * @param clusterId empty until its disk has belonged to a cluster
+ * @param voters the gateways according to its log; while one is being replaced, the old and the new together
+ * @param caughtUp whether it is known to remember everything that it has ever promised
+ */
+record ReplicaStatus(
+        Address address,
+        String clusterId,
+        Set<Address> voters,
+        long term,
+        LogPosition last,
+        boolean caughtUp,
+        boolean leader) {
+    static final Endpoint<Stamp, Stamp> ASK = QuorumCaller.endpoint("raft.standing");
+
+    static ReplicaStatus ask(Address other, QuorumCaller quorumCaller, Duration timeout) {
+        return Json.read(quorumCaller.call(other, ASK, new byte[0], timeout).array(), ReplicaStatus.class);
+    }
+
+    boolean blank() {
+        return term == 0 && last.equals(LogPosition.NONE);
+    }
+}

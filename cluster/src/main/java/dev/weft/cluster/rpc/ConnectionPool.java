@@ -1,0 +1,85 @@
+package dev.weft.cluster.rpc;
+
+import dev.weft.cluster.base.Deadline;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/** Authenticated connections between calls. The last one returned is the first one taken, so spare ones expire. */
+final class ConnectionPool implements AutoCloseable {
+    static final Duration IDLE_MAX = Duration.ofMinutes(2);
+    private static final int IDLE_PER_PEER_MAX = 16;
+
+    private final Map<Peer, Deque<Idle>> idle = new HashMap<>();
+    private boolean closed;
+
+    private record Idle(PeerConnection session, Deadline expiry) {}
+
+    /** A connection that the peer has not closed, as it has all of them if it restarted. */
+    Optional<PeerConnection> take(Peer peer) {
+        for (Idle link = pop(peer); link != null; link = pop(peer)) {
+            if (!link.expiry().passed() && isQuiet(link.session().socket())) {
+                return Optional.of(link.session());
+            }
+            ChannelDeadline.closeQuietly(link.session());
+        }
+        return Optional.empty();
+    }
+
+    synchronized void giveBack(Peer peer, PeerConnection session) {
+        Deque<Idle> links = idle.computeIfAbsent(key(peer), _ -> new ArrayDeque<>());
+        if (closed || links.size() == IDLE_PER_PEER_MAX) {
+            ChannelDeadline.closeQuietly(session);
+        } else {
+            links.push(new Idle(session, Deadline.after(IDLE_MAX)));
+        }
+    }
+
+    /** After a power loss a peer's connections all look sound, and each would cost a call to find out. */
+    void discard(Peer peer) {
+        for (Idle link = pop(peer); link != null; link = pop(peer)) {
+            ChannelDeadline.closeQuietly(link.session());
+        }
+    }
+
+    synchronized void closeExpired() {
+        for (Deque<Idle> links : idle.values()) {
+            while (!links.isEmpty() && (closed || links.getLast().expiry().passed())) {
+                ChannelDeadline.closeQuietly(links.removeLast().session());
+            }
+        }
+        idle.values().removeIf(Deque::isEmpty);
+    }
+
+    @Override
+    public synchronized void close() {
+        closed = true;
+        closeExpired();
+    }
+
+    private synchronized Idle pop(Peer peer) {
+        Deque<Idle> links = idle.get(key(peer));
+        return links == null ? null : links.poll();
+    }
+
+    private static Peer key(Peer peer) {
+        return Peer.of(peer.id(), peer.address());
+    }
+
+    private static boolean isQuiet(SocketChannel channel) {
+        try {
+            channel.configureBlocking(false);
+            boolean quiet = channel.read(ByteBuffer.allocate(1)) == 0;
+            channel.configureBlocking(true);
+            return quiet;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+}

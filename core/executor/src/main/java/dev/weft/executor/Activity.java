@@ -1,0 +1,33 @@
+package dev.weft.executor;
+
+import dev.weft.planner.task.Work;
+
+/** Where a node's time goes. */
+public enum Activity {
+    PRODUCTS,
+    ELEMENTWISE,
+    PACKING,
+    /** Encoding, and writing to sockets. */
+    SENDING,
+    RECEIVING,
+    FEED,
+    /** From the moment a version is frozen until it is saved. Training goes on meanwhile. */
+    COMMIT,
+    /** A compute thread had nothing to do. */
+    WAITING,
+    /** A compute thread had work but no processor: links, commits, queries, the collector or the kernel had it. */
+    DISPLACED,
+    GARBAGE_COLLECTION;
+
+    public static Activity of(Work work) {
+        return switch (work) {
+            case Work.Multiply _, Work.MultiplyUnpacked _ -> PRODUCTS;
+            case Work.Pack _ -> PACKING;
+            case Work.Send _ -> SENDING;
+            case Work.Receive _ -> RECEIVING;
+            case Work.Fetch _ -> FEED;
+            case Work.Compute _, Work.Aggregate _, Work.Transpose _, Work.Copy _ -> ELEMENTWISE;
+            case Work.Import _, Work.Export _, Work.Keep _, Work.ReportLoss _, Work.Await _ -> ELEMENTWISE;
+        };
+    }
+}

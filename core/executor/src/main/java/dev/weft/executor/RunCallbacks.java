@@ -1,0 +1,37 @@
+package dev.weft.executor;
+
+import dev.weft.language.Operator;
+import dev.weft.language.Slot;
+import dev.weft.tensor.Matrix;
+import dev.weft.tensor.Rect;
+import java.util.OptionalDouble;
+import java.util.function.Supplier;
+
+/** What a run needs from the world. Reads may block, and are interrupted when the run is closed. */
+public interface RunCallbacks {
+    /** Runs one step of the run's own planning. The caller may watch the step, and stop it by throwing. */
+    default <T> T plan(Supplier<T> step) {
+        return step.get();
+    }
+
+    /** Reads a part of the version that the run starts from. */
+    void readState(Slot slot, Rect rect, Matrix into);
+
+    void readBatch(long iteration, Operator.BatchPart part, Rect rect, Matrix into);
+
+    /**
+     * Hands over this node's tiles, perhaps none, of a version that was asked for. It must return at once, and close
+     * the version when it has been written. It is called just before {@link #finished} for the same iteration.
+     */
+    void keep(FrozenVersion version);
+
+    /** This node has done its part of an iteration. Calls come in order, from one thread. One node has the loss. */
+    void finished(long iteration, OptionalDouble loss);
+
+    /**
+     * The run has stopped, for the first and only time.
+     *
+     * @param peer the node whose link broke or fell silent, or -1 if the cause lies here
+     */
+    void failed(int peer, Throwable cause);
+}

@@ -1,0 +1,35 @@
+package dev.weft.executor;
+
+import dev.weft.language.Program;
+import dev.weft.planner.layout.Layout;
+import java.util.List;
+
+/**
+ * One node's part in one attempt of a job.
+ *
+ * @param id the same on all nodes, and never used again: nodes of different runs do not hear each other
+ * @param peers in the order of {@link Layout#machines}, this node included
+ * @param fromVersion the committed version to continue, or -1 to make version 0 first
+ */
+public record RunSpec(
+        String id,
+        Program program,
+        Layout layout,
+        int self,
+        List<Peer> peers,
+        long fromVersion,
+        int threads,
+        long memoryBytes) {
+
+    /** The run's first shares hold at least this far, so that a node can plan while it waits for its first batch. */
+    public static long lastFixedIteration(long fromVersion) {
+        return Math.max(1, fromVersion + 1);
+    }
+
+    public long lastFixedIteration() {
+        return lastFixedIteration(fromVersion);
+    }
+
+    /** Where a node's executor listens. */
+    public record Peer(String nodeId, String host, int port) {}
+}

@@ -1,0 +1,236 @@
+package dev.weft.executor.flow;
+
+import com.google.common.base.Suppliers;
+import dev.weft.language.Cancellation;
+import dev.weft.planner.frame.Frame;
+import dev.weft.planner.layout.Layout;
+import dev.weft.planner.schedule.Schedule;
+import dev.weft.planner.task.Granularity;
+import dev.weft.planner.task.Task;
+import dev.weft.planner.task.View;
+import dev.weft.planner.task.ViewBuffers;
+import dev.weft.planner.task.Work;
+import dev.weft.tensor.Rect;
+import dev.weft.tensor.Span;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/**
+ * One node's schedule for a frame, expanded to an operation for each slice of each task, with what each must wait for.
+ * It is built once for all frames of its shape.
+ *
+ * <p>An operation follows every earlier one that touches the same elements, unless both only read. So the results are
+ * those of running the schedule in order, whatever the threads and the network do.
+ */
+public final class Dataflow {
+    private static final double SHARE_IN_FLIGHT = 0.5;
+
+    /** @param rect in the value's coordinates */
+    public record Access(int chunk, Rect rect) {}
+
+    /**
+     * @param entersBatch whether it is a first product, of the batch itself
+     * @param accesses the reads, and then the write if there is one
+     * @param rank among the operations of an iteration that are ready, the lowest runs first
+     */
+    public record Operation(
+            int index,
+            Task task,
+            Span rows,
+            boolean firstSlice,
+            boolean entersBatch,
+            List<Access> accesses,
+            long rank,
+            List<Operation> followers) {
+        @Override
+        public String toString() {
+            return task + " rows " + rows;
+        }
+    }
+
+    private record ChunkKey(ViewBuffers.Buffer buffer, int number) {}
+
+    private record Touch(Operation operation, Rect rect) {}
+
+    private record MessageKey(int transfer, int row) {}
+
+    private static final class Chunk {
+        final Rect rect;
+        final List<Touch> reads = new ArrayList<>();
+        final List<Touch> writes = new ArrayList<>();
+
+        Chunk(Rect rect) {
+            this.rect = rect;
+        }
+    }
+
+    private final Schedule schedule;
+    private final Layout layout;
+    private final int depth;
+    private final ViewBuffers buffers;
+    private final List<Operation> operations = new ArrayList<>();
+    private final List<Chunk> chunks = new ArrayList<>();
+    private final Map<ChunkKey, Integer> chunkIds = new HashMap<>();
+    private final Map<MessageKey, Operation> receivers = new HashMap<>();
+    private final Set<Integer> batchValues = new HashSet<>();
+    private final Supplier<NextUses> nextUses = Suppliers.memoize(() -> new NextUses(operations, uses()));
+    private final int[] waits;
+    private final int[] uses;
+
+    public Dataflow(Schedule schedule, Layout layout) {
+        this.schedule = schedule;
+        this.layout = layout;
+        this.depth = Math.max(1, schedule.depth());
+        this.buffers = new ViewBuffers(schedule.tasks());
+        for (Task task : schedule.tasks()) {
+            if (task.work() instanceof Work.Fetch
+                    || (task.work() instanceof Work.Pack || task.work() instanceof Work.Compute)
+                            && readsOnlyBatch(task)) {
+                batchValues.add(task.write().orElseThrow().value());
+            }
+            List<Span> slices = task.slices(layout);
+            slices.forEach(rows -> add(task, rows, rows == slices.getFirst()));
+        }
+        waits = new int[operations.size()];
+        operations.forEach(operation -> operation.followers().forEach(follower -> waits[follower.index()]++));
+        receivers.values().forEach(receiver -> waits[receiver.index()]++);
+        uses = chunks.stream()
+                .mapToInt(chunk -> chunk.reads.size() + chunk.writes.size())
+                .toArray();
+    }
+
+    public Schedule schedule() {
+        return schedule;
+    }
+
+    Frame frame() {
+        return schedule.frame();
+    }
+
+    List<Operation> operations() {
+        return operations;
+    }
+
+    /** For each operation, how many operations and messages it waits for. */
+    int[] waits() {
+        return waits.clone();
+    }
+
+    /** For each chunk of memory, how many times it is touched. */
+    int[] uses() {
+        return uses.clone();
+    }
+
+    RowWindow window() {
+        return new RowWindow(layout, operations);
+    }
+
+    /** Most runs never ask. */
+    NextUses nextUses() {
+        return nextUses.get();
+    }
+
+    Rect chunkRect(int chunk) {
+        return chunks.get(chunk).rect;
+    }
+
+    Operation receiver(int transfer, int row) {
+        Operation receiver = receivers.get(new MessageKey(transfer, row));
+        if (receiver == null) {
+            throw new IllegalStateException("A message that no task expects: transfer " + transfer + ", row " + row);
+        }
+        return receiver;
+    }
+
+    private void add(Task task, Span rows, boolean firstSlice) {
+        Cancellation.pass();
+        List<Access> accesses = new ArrayList<>();
+        for (View view : task.views()) {
+            Rect rect = view.sliced() ? new Rect(rows, view.rect().cols()) : view.rect();
+            accesses.add(new Access(chunkOf(buffers.of(view), rect), rect));
+        }
+        Operation operation = new Operation(
+                operations.size(),
+                task,
+                rows,
+                firstSlice,
+                entersBatch(task),
+                accesses,
+                rank(task, rows, operations.size()),
+                new ArrayList<>());
+        operations.add(operation);
+        for (int index = 0; index < accesses.size(); index++) {
+            Chunk chunk = chunks.get(accesses.get(index).chunk());
+            Touch touch = new Touch(operation, accesses.get(index).rect());
+            follow(chunk.writes, touch);
+            if (index < task.reads().size()) {
+                chunk.reads.add(touch);
+            } else {
+                follow(chunk.reads, touch);
+                chunk.writes.add(touch);
+            }
+        }
+        if (task.work() instanceof Work.Receive receive) {
+            receivers.put(new MessageKey(receive.transfer(), rows.from()), operation);
+        }
+    }
+
+    private boolean readsOnlyBatch(Task task) {
+        return !task.reads().isEmpty() && task.reads().stream().allMatch(view -> batchValues.contains(view.value()));
+    }
+
+    private boolean entersBatch(Task task) {
+        return task.pace() == Granularity.MICRO_BATCH
+                && !task.origin().repeated()
+                && (task.work() instanceof Work.Multiply || task.work() instanceof Work.MultiplyUnpacked)
+                && batchValues.contains(task.reads().getFirst().value());
+    }
+
+    private static void follow(List<Touch> earlier, Touch later) {
+        for (Touch touch : earlier) {
+            List<Operation> followers = touch.operation().followers();
+            if (touch.operation() != later.operation()
+                    && touch.rect().overlaps(later.rect())
+                    && (followers.isEmpty() || followers.getLast() != later.operation())) {
+                followers.add(later.operation());
+            }
+        }
+    }
+
+    private int chunkOf(ViewBuffers.Buffer buffer, Rect rect) {
+        long size = buffer.pace().rows(layout);
+        int number = (int) (rect.rows().from() / size);
+        return chunkIds.computeIfAbsent(new ChunkKey(buffer, number), _ -> {
+            Span rows = new Span((int) (number * size), (int) Math.min(Integer.MAX_VALUE, (number + 1) * size));
+            chunks.add(new Chunk(
+                    new Rect(buffer.rect().rows().intersect(rows), buffer.rect().cols())));
+            return chunks.size() - 1;
+        });
+    }
+
+    /**
+     * Messages go first, as they are short and another node may be idle. Then come the micro-batches, each step when it
+     * would be due in a pipeline that holds half of the batch. Putting the oldest first would keep the later nodes short
+     * of work, and every hesitation of one node would then stop the rest. Sums over the batch take what time is left,
+     * oldest rows first to free their memory; between replicas, first piece first, so that the next replica can start.
+     */
+    private long rank(Task task, Span rows, int index) {
+        long urgency = switch (task.work()) {
+            case Work.Send _, Work.Receive _, Work.Import _, Work.Export _, Work.Keep _, Work.ReportLoss _ -> 0;
+            default -> task.pace() == Granularity.GROUP ? 2 : 1;
+        };
+        long row = urgency == 2 && layout.replicas() > 1 ? 0 : rows.from();
+        if (urgency == 1
+                && task.pace() == Granularity.MICRO_BATCH
+                && layout.thrift().window() == 0) {
+            row += (long)
+                    (SHARE_IN_FLIGHT * task.rows().length() * task.origin().depth() / depth);
+        }
+        return urgency << 61 | row << 29 | index;
+    }
+}

@@ -1,0 +1,106 @@
+package dev.weft.executor.flow;
+
+import dev.weft.executor.flow.Dataflow.Access;
+import dev.weft.executor.flow.Dataflow.Operation;
+import dev.weft.executor.memory.MemoryPool;
+import dev.weft.executor.memory.PinnedBlocks;
+import dev.weft.executor.memory.PooledMatrix;
+import dev.weft.tensor.Rect;
+import dev.weft.tensor.product.Packed;
+
+/** One execution of a dataflow: its counters, and the memory that is live. */
+public final class FrameExecution {
+    final long number;
+    final long firstIteration;
+    final Dataflow flow;
+    /** Guarded by the agenda. */
+    final int[] waits;
+    /** Guarded by the agenda. */
+    final RowWindow window;
+
+    final BlockMessage[] messages;
+    final SlotTiles.Cell[] cells;
+
+    private final MemoryPool pool;
+    private final int[] uses;
+    private final MemoryPool.Block[] blocks;
+    private final PooledMatrix[] matrices;
+    private final Packed[] packings;
+
+    public FrameExecution(long number, long firstIteration, Dataflow flow, MemoryPool pool) {
+        this.number = number;
+        this.firstIteration = firstIteration;
+        this.flow = flow;
+        this.pool = pool;
+        this.waits = flow.waits();
+        this.window = flow.window();
+        this.messages = new BlockMessage[waits.length];
+        this.cells = new SlotTiles.Cell[waits.length];
+        this.uses = flow.uses();
+        this.blocks = new MemoryPool.Block[uses.length];
+        this.matrices = new PooledMatrix[uses.length];
+        this.packings = new Packed[uses.length];
+    }
+
+    /** A chunk gets its memory when it is first touched. */
+    public synchronized PooledMatrix held(Access access) {
+        Rect whole = flow.chunkRect(access.chunk());
+        if (blocks[access.chunk()] == null) {
+            hold(access, PooledMatrix.allocate(pool, whole));
+        }
+        return matrices[access.chunk()].part(access.rect().within(whole));
+    }
+
+    /** Uses a matrix made by an earlier pass as it is, if it is all that the chunk is to contain. */
+    public void adopt(Access access, PooledMatrix earlier, PinnedBlocks pinnedBlocks) {
+        if (flow.chunkRect(access.chunk()).equals(access.rect())) {
+            hold(access, earlier.share());
+        } else {
+            pinnedBlocks.read(earlier).copyTo(pinnedBlocks.write(held(access)));
+        }
+    }
+
+    public Packed packed(Access access, PinnedBlocks pinnedBlocks) {
+        MemoryPool.Block block;
+        Packed packed;
+        synchronized (this) {
+            block = blocks[access.chunk()];
+            packed = packings[access.chunk()];
+        }
+        pinnedBlocks.add(block, false);
+        // It may have been to disk, and come back to another place.
+        return new Packed(block.memory(), packed.outer(), packed.inner(), packed.side());
+    }
+
+    public synchronized void setPacked(Access access, MemoryPool.Block block, Packed packed) {
+        keep(access.chunk(), block);
+        packings[access.chunk()] = packed;
+    }
+
+    /** Frees each chunk after its last use. */
+    synchronized void release(Operation operation) {
+        for (Access access : operation.accesses()) {
+            if (--uses[access.chunk()] == 0 && blocks[access.chunk()] != null) {
+                blocks[access.chunk()].release();
+            }
+        }
+    }
+
+    private synchronized void hold(Access access, PooledMatrix pooledMatrix) {
+        keep(access.chunk(), pooledMatrix.block());
+        matrices[access.chunk()] = pooledMatrix;
+    }
+
+    private void keep(int chunk, MemoryPool.Block block) {
+        blocks[chunk] = block;
+        block.maySpill(() -> nextUse(chunk));
+    }
+
+    /** Only a hint, so it takes no lock. A block that this pass is done with is held for a later one, or for a save. */
+    private long nextUse(int chunk) {
+        int left = uses[chunk];
+        return left == 0
+                ? Long.MAX_VALUE
+                : number << Integer.SIZE | flow.nextUses().nextUse(chunk, left);
+    }
+}

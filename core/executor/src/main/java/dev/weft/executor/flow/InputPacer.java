@@ -1,0 +1,66 @@
+package dev.weft.executor.flow;
+
+import dev.weft.tensor.Span;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.function.Consumer;
+
+/**
+ * Lets micro-batches into the pipeline no faster than it can use them. A thin first layer would otherwise send its whole
+ * batch at once, and carrying all those bytes would keep the next nodes from the first micro-batch, which the whole
+ * cluster is waiting for. Guarded by the agenda.
+ */
+final class InputPacer {
+    /** The forward pass is about a third of an iteration, so spreading it over less than that never holds it up. */
+    private static final double SHARE_OF_AN_ITERATION = 0.25;
+
+    /** Short iterations are not worth a timer. */
+    private static final long SPREAD_NANOS_MIN = 100_000_000;
+
+    private final PriorityQueue<ReadyOperation> held = new PriorityQueue<>();
+    private final Map<Long, Long> startedAt = new HashMap<>();
+    private long finishedAt = System.nanoTime();
+    private long lastIterationNanos;
+    private long spreadNanos;
+
+    /** Returns whether the firing has been kept back, to come out of {@link #release}. */
+    boolean holds(ReadyOperation readyOperation) {
+        return readyOperation.operation().entersBatch()
+                && !readyOperation.operation().firstSlice()
+                && spreadNanos >= SPREAD_NANOS_MIN
+                && held.add(readyOperation);
+    }
+
+    void started(ReadyOperation readyOperation, long now) {
+        if (readyOperation.operation().entersBatch()) {
+            startedAt.putIfAbsent(readyOperation.iteration(), now);
+        }
+    }
+
+    /** Hands over the firings that are due, and says how long it is until the next. */
+    long release(long now, Consumer<ReadyOperation> ready) {
+        while (!held.isEmpty()) {
+            Long start = startedAt.get(held.peek().iteration());
+            if (start == null) {
+                break;
+            }
+            Span all = held.peek().operation().task().rows();
+            double part = (double) (held.peek().operation().rows().from() - all.from()) / all.length();
+            long wait = start + (long) (part * spreadNanos) - now;
+            if (wait > 0) {
+                return wait;
+            }
+            ready.accept(held.remove());
+        }
+        return Long.MAX_VALUE;
+    }
+
+    /** One long iteration may have been a stall, so the shorter of two sets the pace. */
+    void finished(long iteration, long now) {
+        startedAt.remove(iteration);
+        spreadNanos = (long) (SHARE_OF_AN_ITERATION * Math.min(now - finishedAt, lastIterationNanos));
+        lastIterationNanos = now - finishedAt;
+        finishedAt = now;
+    }
+}

@@ -1,0 +1,39 @@
+package dev.weft.executor.flow;
+
+import dev.weft.executor.flow.Dataflow.Operation;
+import dev.weft.planner.task.Work;
+
+/** An operation of one pass. The lesser firing is the more urgent. */
+public record ReadyOperation(FrameExecution pass, Operation operation) implements Comparable<ReadyOperation> {
+    public long iteration() {
+        return pass.firstIteration + operation.task().iteration();
+    }
+
+    public Work work() {
+        return operation.task().work();
+    }
+
+    /** Counts the run's frames from 0. */
+    public long frame() {
+        return pass.number;
+    }
+
+    /** What a receive has been waiting for. */
+    public BlockMessage message() {
+        return pass.messages[operation.index()];
+    }
+
+    /** The tile that an import takes, or an export fills. */
+    public SlotTiles.Cell cell() {
+        return pass.cells[operation.index()];
+    }
+
+    @Override
+    public int compareTo(ReadyOperation other) {
+        int order = Long.compare(iteration(), other.iteration());
+        if (order == 0) {
+            order = Long.compare(pass.number, other.pass.number);
+        }
+        return order != 0 ? order : Long.compare(operation.rank(), other.operation.rank());
+    }
+}

@@ -1,0 +1,291 @@
+package dev.weft.executor.flow;
+
+import dev.weft.executor.flow.Dataflow.Operation;
+import dev.weft.executor.memory.PooledMatrix;
+import dev.weft.language.Slot;
+import dev.weft.planner.task.Work;
+import dev.weft.tensor.Rect;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalDouble;
+import java.util.PriorityQueue;
+import java.util.TreeSet;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+
+/**
+ * Decides what a node does next. There is no barrier between iterations or frames: a firing runs as soon as its inputs
+ * are there, so early layers start the next iteration while late ones finish this one.
+ */
+public final class ReadyQueue {
+    /** How far a node may run ahead of its own oldest unfinished iteration, which bounds its memory. */
+    private static final int ITERATIONS_AHEAD = 1;
+
+    public record Kept(Slot slot, Rect rect, PooledMatrix held) {}
+
+    /** @param tiles null unless the version was asked for */
+    public record Finished(long iteration, OptionalDouble loss, List<Kept> tiles) {}
+
+    /** Reading the batch can block, so it has a lane and a thread of its own. */
+    public enum Lane {
+        COMPUTE,
+        FEED
+    }
+
+    private static final class Iteration {
+        final List<Kept> tiles = new ArrayList<>();
+        OptionalDouble loss = OptionalDouble.empty();
+        int firings;
+    }
+
+    private record Queue(PriorityQueue<ReadyOperation> firings, Condition changed) {}
+
+    private final ReentrantLock lock = new ReentrantLock();
+    private final Queue computing = new Queue(new PriorityQueue<>(), lock.newCondition());
+    private final Queue feeding = new Queue(new PriorityQueue<>(), lock.newCondition());
+    private final Condition progressed = lock.newCondition();
+    private final SlotTiles slotTiles = new SlotTiles();
+    private final InputPacer inputPacer = new InputPacer();
+    private final Map<Long, FrameExecution> passes = new HashMap<>();
+    private final Map<Long, List<BlockMessage>> earlyMessages = new HashMap<>();
+    private final Map<Long, Iteration> iterations = new HashMap<>();
+    private final TreeSet<Long> wanted = new TreeSet<>();
+    private final TreeSet<Long> beingSaved = new TreeSet<>();
+    private final int spareVersions;
+    private final Consumer<Finished> listener;
+    private long oldest;
+    private long plannedBefore;
+    private long allowed = -1;
+
+    /**
+     * @param spareVersions how many versions that training has left behind may still be held for saving
+     * @param listener is called with the lock held
+     */
+    public ReadyQueue(long firstIteration, int spareVersions, Consumer<Finished> listener) {
+        this.oldest = firstIteration;
+        this.plannedBefore = firstIteration;
+        this.spareVersions = spareVersions;
+        this.listener = listener;
+    }
+
+    public void allow(long upTo, Collection<Long> versionsToKeep) {
+        locked(() -> {
+            versionsToKeep.stream().filter(version -> version >= oldest).forEach(wanted::add);
+            allowed = Math.max(allowed, upTo);
+            advance();
+        });
+    }
+
+    /** Blocks until a frame that begins with this iteration is needed soon and, if asked, also allowed. */
+    public void awaitNeed(long iteration, boolean onceAllowed) throws InterruptedException {
+        lock.lock();
+        try {
+            while (iteration > oldest + ITERATIONS_AHEAD + 1 || (onceAllowed && iteration > allowed)) {
+                progressed.await();
+            }
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    public SlotTiles.Cell promise(Slot slot, Rect rect) {
+        lock.lock();
+        try {
+            return slotTiles.promise(slot, rect);
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    public void fill(SlotTiles.Cell cell, PooledMatrix tile) {
+        locked(() -> cell.fill(tile).forEach(this::satisfy));
+    }
+
+    public void begin(FrameExecution frameExecution) {
+        locked(() -> {
+            List<ReadyOperation> firings = frameExecution.flow.operations().stream()
+                    .map(operation -> new ReadyOperation(frameExecution, operation))
+                    .toList();
+            connectSlots(frameExecution, firings);
+            for (ReadyOperation readyOperation : firings) {
+                iteration(readyOperation.iteration()).firings++;
+                if (frameExecution.waits[readyOperation.operation().index()] == 0) {
+                    offer(readyOperation);
+                }
+            }
+            passes.put(frameExecution.number, frameExecution);
+            earlyMessages
+                    .getOrDefault(frameExecution.number, List.of())
+                    .forEach(message -> deliver(frameExecution, message));
+            earlyMessages.remove(frameExecution.number);
+            plannedBefore =
+                    frameExecution.firstIteration + frameExecution.flow.frame().completes();
+            advance();
+        });
+    }
+
+    public void deliver(BlockMessage message) {
+        locked(() -> {
+            FrameExecution frameExecution = passes.get(message.frame());
+            if (frameExecution == null) {
+                earlyMessages
+                        .computeIfAbsent(message.frame(), _ -> new ArrayList<>())
+                        .add(message);
+            } else {
+                deliver(frameExecution, message);
+            }
+        });
+    }
+
+    public ReadyOperation take(Lane lane) throws InterruptedException {
+        Queue queue = lane == Lane.FEED ? feeding : computing;
+        lock.lockInterruptibly();
+        try {
+            while (true) {
+                long now = System.nanoTime();
+                long untilDue = lane == Lane.FEED ? Long.MAX_VALUE : inputPacer.release(now, this::enqueue);
+                if (!queue.firings().isEmpty() && mayRun(queue.firings().peek().iteration())) {
+                    inputPacer.started(queue.firings().peek(), now);
+                    return queue.firings().remove();
+                }
+                queue.changed().awaitNanos(untilDue);
+            }
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    public void done(ReadyOperation readyOperation) {
+        readyOperation.pass().release(readyOperation.operation());
+        locked(() -> {
+            if (readyOperation.work() instanceof Work.Import) {
+                readyOperation.cell().unclaim();
+            }
+            for (Operation follower : readyOperation.operation().followers()) {
+                satisfy(new ReadyOperation(readyOperation.pass(), follower));
+            }
+            for (Operation admitted : readyOperation.pass().window.finish(readyOperation.operation())) {
+                offer(new ReadyOperation(readyOperation.pass(), admitted));
+            }
+            if (--iteration(readyOperation.iteration()).firings == 0) {
+                advance();
+            }
+        });
+    }
+
+    /** Holds on to a tile if its version was asked for. */
+    public void offerTile(long version, Kept tile) {
+        locked(() -> {
+            if (wanted.contains(version)) {
+                iteration(version).tiles.add(tile);
+            } else {
+                tile.held().release();
+            }
+        });
+    }
+
+    public void setLoss(long iteration, double loss) {
+        locked(() -> iteration(iteration).loss = OptionalDouble.of(loss));
+    }
+
+    public void saved(long version) {
+        locked(() -> {
+            beingSaved.remove(version);
+            advance();
+        });
+    }
+
+    /** Imports see the slots as the earlier frames leave them, so they are connected before this frame's exports. */
+    private void connectSlots(FrameExecution frameExecution, List<ReadyOperation> firings) {
+        for (ReadyOperation readyOperation : firings) {
+            if (readyOperation.work() instanceof Work.Import(Slot slot)) {
+                int index = readyOperation.operation().index();
+                frameExecution.cells[index] = slotTiles.get(
+                        slot, readyOperation.operation().accesses().getFirst().rect());
+                frameExecution.waits[index] += frameExecution.cells[index].claim(readyOperation) ? 1 : 0;
+            }
+        }
+        frameExecution.flow.frame().drops().forEach(slotTiles::drop);
+        frameExecution.flow.frame().exports().keySet().forEach(slotTiles::drop);
+        for (ReadyOperation readyOperation : firings) {
+            if (readyOperation.work() instanceof Work.Export(Slot slot)) {
+                frameExecution.cells[readyOperation.operation().index()] = slotTiles.promise(
+                        slot, readyOperation.operation().accesses().getFirst().rect());
+            }
+        }
+    }
+
+    private void deliver(FrameExecution frameExecution, BlockMessage message) {
+        Operation receiver = frameExecution.flow.receiver(message.transfer(), message.row());
+        if (frameExecution.messages[receiver.index()] != null) {
+            throw new IllegalStateException("A second message for " + receiver);
+        }
+        frameExecution.messages[receiver.index()] = message;
+        satisfy(new ReadyOperation(frameExecution, receiver));
+    }
+
+    private void satisfy(ReadyOperation readyOperation) {
+        if (--readyOperation.pass().waits[readyOperation.operation().index()] == 0) {
+            offer(readyOperation);
+        }
+    }
+
+    private void offer(ReadyOperation readyOperation) {
+        if (readyOperation.pass().window.holds(readyOperation.operation())) {
+            return;
+        }
+        if (inputPacer.holds(readyOperation)) {
+            computing.changed().signal();
+        } else {
+            enqueue(readyOperation);
+        }
+    }
+
+    private void enqueue(ReadyOperation readyOperation) {
+        Queue queue = readyOperation.work() instanceof Work.Fetch ? feeding : computing;
+        queue.firings().add(readyOperation);
+        queue.changed().signal();
+    }
+
+    private boolean mayRun(long iteration) {
+        return iteration <= allowed
+                && iteration <= oldest + ITERATIONS_AHEAD
+                && (beingSaved.isEmpty() || beingSaved.headSet(iteration - 1).size() <= spareVersions);
+    }
+
+    private void advance() {
+        while (oldest < plannedBefore && oldest <= allowed && iteration(oldest).firings == 0) {
+            Iteration finished = iterations.remove(oldest);
+            boolean kept = wanted.remove(oldest);
+            if (kept) {
+                beingSaved.add(oldest);
+            }
+            listener.accept(new Finished(oldest, finished.loss, kept ? finished.tiles : null));
+            inputPacer.finished(oldest++, System.nanoTime());
+        }
+        passes.values()
+                .removeIf(frameExecution -> frameExecution.firstIteration
+                                + frameExecution.flow.frame().completes()
+                        < oldest);
+        computing.changed().signalAll();
+        feeding.changed().signalAll();
+        progressed.signalAll();
+    }
+
+    private Iteration iteration(long number) {
+        return iterations.computeIfAbsent(number, _ -> new Iteration());
+    }
+
+    private void locked(Runnable action) {
+        lock.lock();
+        try {
+            action.run();
+        } finally {
+            lock.unlock();
+        }
+    }
+}

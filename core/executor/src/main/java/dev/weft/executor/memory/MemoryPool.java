@@ -1,0 +1,330 @@
+package dev.weft.executor.memory;
+
+import dev.weft.executor.RunProfile;
+import dev.weft.executor.ScratchException;
+import dev.weft.tensor.Matrix;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/**
+ * All the memory of a run: one mapping of its budget, of which only the pages that are touched become real. The lowest
+ * free range is taken first, which keeps those few and hands back memory that is still in the cache.
+ *
+ * <p>Only when there is no room does anything go to disk: the blocks that will be needed last. So a run stays within its
+ * budget in whatever order its operations come, and however wrong the planner's estimate was.
+ */
+public final class MemoryPool {
+    private static final int LARGE_SHARE = 16;
+    /** Less than a link may be silent, since its reader may be the one who waits. */
+    private static final long PATIENCE_NANOS = 5_000_000_000L;
+
+    private static final long PAUSE_NANOS_MAX = 4_000_000;
+    private static final int ATTEMPTS_BEFORE_CLEARING = 4;
+    private static final long ON_DISK = -1;
+    private static final LongSupplier NEVER = () -> Long.MAX_VALUE;
+
+    private final MemorySegment memory;
+    private final FreeRanges free = new FreeRanges();
+    private final Set<Block> spillable = new HashSet<>();
+    private final AtomicInteger users = new AtomicInteger(1);
+    private final ScratchFile scratch;
+    /** Held while a block goes to disk or comes back, and taken before a block's lock or the pool's. */
+    private final Object disk = new Object();
+
+    private final AtomicLong bytesSpilled = new AtomicLong();
+    private final AtomicLong bytesRestored = new AtomicLong();
+    private final AtomicLong diskNanos = new AtomicLong();
+    private long highWater;
+    private long largeWater;
+
+    /** Memory with a count of its holders. It starts with one. */
+    public final class Block {
+        private final AtomicInteger holders = new AtomicInteger(1);
+        private volatile long offset;
+        private long length;
+        private volatile LongSupplier nextUse;
+        private int pins;
+        /** Null unless the disk has the present contents. */
+        private ScratchFile.Copy copy;
+
+        private Block(long offset, long length) {
+            this.offset = offset;
+            this.length = length;
+        }
+
+        /** Of a block that may be spilled, valid only while it is pinned. */
+        public MemorySegment memory() {
+            return memory.asSlice(offset, length);
+        }
+
+        /** Gives back all but the first bytes. */
+        public void trim(long bytes) {
+            long kept = aligned(bytes);
+            if (kept < length) {
+                free(this, offset + kept, length - kept);
+                length = kept;
+            }
+        }
+
+        /** @param when it will next be needed, on any scale that all blocks share */
+        public void maySpill(LongSupplier when) {
+            boolean first = nextUse == null;
+            nextUse = when;
+            if (first) {
+                enrol(this);
+            }
+        }
+
+        /** Brings it back if it was spilled, and keeps it in place. Must be undone even if it throws. */
+        void pin(boolean toWrite) {
+            synchronized (this) {
+                pins++;
+                if (offset != ON_DISK && (copy == null || !toWrite)) {
+                    return;
+                }
+            }
+            synchronized (disk) {
+                if (offset == ON_DISK) {
+                    restore(this);
+                }
+                if (toWrite) {
+                    discardCopy();
+                }
+            }
+        }
+
+        synchronized void unpin() {
+            pins--;
+        }
+
+        public Block retain() {
+            holders.incrementAndGet();
+            return this;
+        }
+
+        public void release() {
+            if (holders.decrementAndGet() == 0) {
+                // Or each pass would be kept from the collector by the next.
+                nextUse = NEVER;
+                discardCopy();
+                if (offset != ON_DISK) {
+                    free(this, offset, length);
+                }
+            }
+        }
+
+        private synchronized void discardCopy() {
+            if (copy != null) {
+                scratch.discard(copy);
+                copy = null;
+            }
+        }
+
+        private synchronized boolean isIdle() {
+            return pins == 0;
+        }
+
+        /** Takes a hold, and returns the memory to be written, unless it has been pinned or freed meanwhile. */
+        private synchronized long leaveMemory() {
+            if (pins > 0 || holders.getAndUpdate(count -> count == 0 ? 0 : count + 1) == 0) {
+                return ON_DISK;
+            }
+            long former = offset;
+            offset = ON_DISK;
+            return former;
+        }
+    }
+
+    private record Victim(Block block, long nextUse) {}
+
+    /** @param scratchDirectory is not touched unless something must be spilled */
+    public MemoryPool(long bytes, Path scratchDirectory) {
+        memory = MemoryMapping.map(bytes);
+        scratch = new ScratchFile(scratchDirectory);
+        free.add(0, bytes / Matrix.ALIGNMENT * Matrix.ALIGNMENT);
+    }
+
+    /** @throws OutOfBudgetException if spilling all that is not pinned would not make room just now */
+    public Block allocate(long bytes) {
+        long length = aligned(bytes);
+        return new Block(makeRoom(length), length);
+    }
+
+    /**
+     * Tries again while other threads' pins may be what is in the way. An attempt that fails must leave nothing pinned,
+     * so that no two threads wait for each other.
+     */
+    public <T> T patiently(Supplier<T> attempt) {
+        long firstFailure = 0;
+        for (int attempts = 1; ; attempts++) {
+            try {
+                return attempt.get();
+            } catch (OutOfBudgetException e) {
+                firstFailure = attempts == 1 ? System.nanoTime() : firstFailure;
+                if (isUnused()
+                        || Thread.currentThread().isInterrupted()
+                        || System.nanoTime() - firstFailure > PATIENCE_NANOS) {
+                    throw e;
+                }
+                LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(PAUSE_NANOS_MAX));
+                if (attempts % ATTEMPTS_BEFORE_CLEARING == 0) {
+                    // The attempt's own blocks may lie so that they leave no hole for the last of them.
+                    synchronized (disk) {
+                        neededLastFirst().forEach(this::spill);
+                    }
+                }
+            }
+        }
+    }
+
+    public synchronized long highWater() {
+        return Math.min(memory.byteSize(), highWater + largeWater);
+    }
+
+    public RunProfile.Spills spills() {
+        return new RunProfile.Spills(bytesSpilled.get(), bytesRestored.get(), diskNanos.get() / 1e9);
+    }
+
+    /** Keeps the mapping until {@link #leave}. False if it is gone, and then no block may be touched. */
+    public boolean enter() {
+        return users.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
+    }
+
+    public void leave() {
+        if (users.decrementAndGet() == 0) {
+            MemoryMapping.unmap(memory);
+            scratch.close();
+        }
+    }
+
+    private long makeRoom(long length) {
+        long offset = take(length);
+        while (offset == FreeRanges.NO_ROOM) {
+            synchronized (disk) {
+                offset = take(length);
+                for (Block victim : offset == FreeRanges.NO_ROOM ? victims(length) : List.<Block>of()) {
+                    spill(victim);
+                    offset = take(length);
+                    if (offset != FreeRanges.NO_ROOM) {
+                        break;
+                    }
+                }
+            }
+        }
+        return offset;
+    }
+
+    /**
+     * Large blocks come from the far end. Otherwise small ones would settle in the hole that an old version's tile has
+     * left, and the next version's tile, which has the same size, would no longer fit in it.
+     */
+    private synchronized long take(long length) {
+        boolean large = length > memory.byteSize() / LARGE_SHARE;
+        long offset = large ? free.takeHighest(length) : free.takeLowest(length);
+        if (offset != FreeRanges.NO_ROOM) {
+            largeWater = large ? Math.max(largeWater, memory.byteSize() - offset) : largeWater;
+            highWater = large ? highWater : Math.max(highWater, offset + length);
+        }
+        return offset;
+    }
+
+    /** The blocks in the first hole that would be large enough if all were spilled in turn, the one needed last first. */
+    private List<Block> victims(long length) {
+        List<Block> candidates = neededLastFirst();
+        synchronized (this) {
+            FreeRanges imagined = free.copy();
+            if (imagined.takeLowest(length) != FreeRanges.NO_ROOM) {
+                return List.of();
+            }
+            List<Block> gone = new ArrayList<>();
+            for (Block block : candidates) {
+                if (spillable.contains(block)) {
+                    gone.add(block);
+                    FreeRanges.Range hole = imagined.add(block.offset, block.length);
+                    if (hole.length() >= length) {
+                        return gone.stream()
+                                .filter(other -> hole.contains(other.offset))
+                                .toList();
+                    }
+                }
+            }
+        }
+        throw new OutOfBudgetException(memory.byteSize());
+    }
+
+    private List<Block> neededLastFirst() {
+        List<Block> all;
+        synchronized (this) {
+            all = List.copyOf(spillable);
+        }
+        return all.stream()
+                .filter(Block::isIdle)
+                .map(block -> new Victim(block, block.nextUse.getAsLong()))
+                .sorted(Comparator.comparingLong(Victim::nextUse).reversed())
+                .map(Victim::block)
+                .toList();
+    }
+
+    private void spill(Block block) {
+        long offset = block.leaveMemory();
+        if (offset == ON_DISK) {
+            return;
+        }
+        long start = System.nanoTime();
+        try {
+            if (block.copy == null) {
+                ScratchFile.Copy copy = scratch.write(memory.asSlice(offset, block.length));
+                synchronized (block) {
+                    block.copy = copy;
+                }
+                bytesSpilled.addAndGet(block.length);
+            }
+            free(block, offset, block.length);
+        } catch (ScratchException e) {
+            // A version that is being saved outlives the run, and its blocks are still whole.
+            block.offset = offset;
+            throw e;
+        } finally {
+            block.release();
+            diskNanos.addAndGet(System.nanoTime() - start);
+        }
+    }
+
+    private void restore(Block block) {
+        long offset = makeRoom(block.length);
+        long start = System.nanoTime();
+        scratch.read(block.copy, memory.asSlice(offset, block.length));
+        block.offset = offset;
+        enrol(block);
+        bytesRestored.addAndGet(block.length);
+        diskNanos.addAndGet(System.nanoTime() - start);
+    }
+
+    private synchronized void enrol(Block block) {
+        spillable.add(block);
+    }
+
+    private synchronized boolean isUnused() {
+        return spillable.isEmpty() && bytesSpilled.get() == 0;
+    }
+
+    private synchronized void free(Block block, long offset, long length) {
+        spillable.remove(block);
+        free.add(offset, length);
+    }
+
+    private static long aligned(long bytes) {
+        return Math.ceilDiv(Math.max(1, bytes), Matrix.ALIGNMENT) * Matrix.ALIGNMENT;
+    }
+}

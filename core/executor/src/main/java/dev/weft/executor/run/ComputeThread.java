@@ -1,0 +1,200 @@
+package dev.weft.executor.run;
+
+import dev.weft.executor.RunCallbacks;
+import dev.weft.executor.flow.BlockMessage;
+import dev.weft.executor.flow.Dataflow.Access;
+import dev.weft.executor.flow.FrameExecution;
+import dev.weft.executor.flow.ReadyOperation;
+import dev.weft.executor.flow.ReadyQueue;
+import dev.weft.executor.memory.MemoryPool;
+import dev.weft.executor.memory.PinnedBlocks;
+import dev.weft.language.Operator;
+import dev.weft.planner.task.BroadcastTree;
+import dev.weft.planner.task.Work;
+import dev.weft.tensor.Matrix;
+import dev.weft.tensor.Rect;
+import dev.weft.tensor.Span;
+import dev.weft.tensor.elementwise.Elementwise;
+import dev.weft.tensor.fold.Folds;
+import dev.weft.tensor.product.Packed;
+import dev.weft.tensor.product.Products;
+import dev.weft.tensor.product.Transposes;
+import dev.weft.tensor.wire.MatrixCodec;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** One thread's loop: takes the most urgent firing, and calls its kernel. */
+final class ComputeThread {
+    private static final int FORMULAS_CACHED_MAX = 4096;
+
+    private final ReadyQueue readyQueue;
+    private final MemoryPool pool;
+    private final RunLinks links;
+    private final RunCallbacks runCallbacks;
+    private final RunMeter meter;
+    private final MatrixCodec.Effort effort;
+    private final PinnedBlocks pinnedBlocks = new PinnedBlocks();
+    private final Map<Operator.Apply, Elementwise> formulas = new IdentityHashMap<>();
+
+    ComputeThread(
+            ReadyQueue readyQueue,
+            MemoryPool pool,
+            RunLinks links,
+            RunCallbacks runCallbacks,
+            RunMeter meter,
+            MatrixCodec.Effort effort) {
+        this.readyQueue = readyQueue;
+        this.pool = pool;
+        this.links = links;
+        this.runCallbacks = runCallbacks;
+        this.meter = meter;
+        this.effort = effort;
+    }
+
+    void work(ReadyQueue.Lane lane) throws InterruptedException {
+        RunMeter.Stopwatch stopwatch = meter.stopwatch(lane);
+        while (true) {
+            ReadyOperation readyOperation = readyQueue.take(lane);
+            stopwatch.begin();
+            pool.patiently(() -> attempt(readyOperation));
+            stopwatch.end(readyOperation);
+            readyQueue.done(readyOperation);
+        }
+    }
+
+    /** An operation gets all its memory before it changes any, so one that finds no room can be begun again. */
+    private ReadyOperation attempt(ReadyOperation readyOperation) {
+        try (pinnedBlocks) {
+            run(readyOperation);
+            return readyOperation;
+        }
+    }
+
+    private Matrix read(FrameExecution frameExecution, Access access) {
+        return pinnedBlocks.read(frameExecution.held(access));
+    }
+
+    private Matrix write(FrameExecution frameExecution, Access access) {
+        return pinnedBlocks.write(frameExecution.held(access));
+    }
+
+    private void run(ReadyOperation readyOperation) {
+        FrameExecution frameExecution = readyOperation.pass();
+        List<Access> accesses = readyOperation.operation().accesses();
+        Access first = accesses.getFirst();
+        Access last = accesses.getLast();
+        switch (readyOperation.work()) {
+            case Work.Pack pack -> pack(frameExecution, pack, first, last);
+            case Work.Multiply multiply -> {
+                Matrix sums = write(frameExecution, last);
+                Products.multiply(
+                        frameExecution.packed(first, pinnedBlocks),
+                        Span.of(sums.rows()),
+                        frameExecution.packed(accesses.get(1), pinnedBlocks),
+                        Span.of(sums.cols()),
+                        sums,
+                        multiply.continues() || continuesOwnSums(readyOperation));
+            }
+            case Work.MultiplyUnpacked(var product, var _, boolean continues) ->
+                Products.multiply(
+                        read(frameExecution, first),
+                        product.transposeLeft(),
+                        read(frameExecution, accesses.get(1)),
+                        product.transposeRight(),
+                        write(frameExecution, last),
+                        continues || continuesOwnSums(readyOperation));
+            case Work.Compute(var apply) -> compute(readyOperation, apply);
+            case Work.Aggregate(var reduce, boolean continues) -> {
+                if (reduce.over() == Operator.Axis.ROWS) {
+                    Folds.rows(
+                            reduce.fold(),
+                            read(frameExecution, first),
+                            write(frameExecution, last),
+                            continues || continuesOwnSums(readyOperation));
+                } else {
+                    Folds.cols(reduce.fold(), read(frameExecution, first), write(frameExecution, last), continues);
+                }
+            }
+            case Work.Transpose _ -> Transposes.copy(read(frameExecution, first), write(frameExecution, last));
+            case Work.Copy _ -> read(frameExecution, first).copyTo(write(frameExecution, last));
+            case Work.Await _ -> {}
+            case Work.Fetch(var part) ->
+                runCallbacks.readBatch(readyOperation.iteration(), part, last.rect(), write(frameExecution, last));
+            case Work.Send send -> send(readyOperation, send);
+            case Work.Receive _ -> {
+                pinnedBlocks.add(readyOperation.message().block(), false);
+                MatrixCodec.decode(readyOperation.message().bytes(), write(frameExecution, last));
+                readyOperation.message().block().release();
+            }
+            case Work.Import _ ->
+                frameExecution.adopt(last, readyOperation.cell().tile(), pinnedBlocks);
+            case Work.Export _ ->
+                readyQueue.fill(
+                        readyOperation.cell(), frameExecution.held(first).share());
+            case Work.Keep(var slot) ->
+                readyQueue.offerTile(
+                        readyOperation.iteration(),
+                        new ReadyQueue.Kept(
+                                slot, first.rect(), frameExecution.held(first).share()));
+            case Work.ReportLoss _ ->
+                readyQueue.setLoss(
+                        readyOperation.iteration(), read(frameExecution, first).get(0, 0));
+        }
+    }
+
+    /** A sum over the batch goes on from where the previous rows left it. */
+    private static boolean continuesOwnSums(ReadyOperation readyOperation) {
+        return !readyOperation.operation().firstSlice()
+                && !readyOperation.operation().task().write().orElseThrow().sliced();
+    }
+
+    private void pack(FrameExecution frameExecution, Work.Pack pack, Access source, Access target) {
+        Matrix matrix = read(frameExecution, source);
+        int rows = pack.transpose() ? matrix.cols() : matrix.rows();
+        int cols = pack.transpose() ? matrix.rows() : matrix.cols();
+        MemoryPool.Block block =
+                pool.allocate(pack.left() ? Products.leftBytes(rows, cols) : Products.rightBytes(rows, cols));
+        Packed packed = pack.left()
+                ? Products.packLeft(matrix, pack.transpose(), block.memory())
+                : Products.packRight(matrix, pack.transpose(), block.memory());
+        frameExecution.setPacked(target, block, packed);
+    }
+
+    private void compute(ReadyOperation readyOperation, Operator.Apply apply) {
+        List<Access> accesses = readyOperation.operation().accesses();
+        Matrix[] inputs = new Matrix[accesses.size() - 1];
+        for (int input = 0; input < inputs.length; input++) {
+            inputs[input] = read(readyOperation.pass(), accesses.get(input));
+        }
+        double[] parameters = new double[apply.parameters().size()];
+        for (int parameter = 0; parameter < parameters.length; parameter++) {
+            parameters[parameter] = apply.parameters().get(parameter).at(readyOperation.iteration());
+        }
+        if (formulas.size() > FORMULAS_CACHED_MAX) {
+            formulas.clear();
+        }
+        Rect rect = accesses.getLast().rect();
+        formulas.computeIfAbsent(apply, _ -> Elementwise.compile(apply.formula()))
+                .apply(
+                        inputs,
+                        parameters,
+                        write(readyOperation.pass(), accesses.getLast()),
+                        rect.rows().from(),
+                        rect.cols().from());
+    }
+
+    private void send(ReadyOperation readyOperation, Work.Send send) {
+        List<Access> accesses = readyOperation.operation().accesses();
+        Matrix values = read(readyOperation.pass(), accesses.getFirst());
+        Matrix gate = accesses.size() > 1 ? read(readyOperation.pass(), accesses.get(1)) : null;
+        MemoryPool.Block block = pool.allocate(MatrixCodec.maxBytes(values.rows(), values.cols()));
+        int length = Math.toIntExact(MatrixCodec.encode(values, gate, effort, block.memory()));
+        block.trim(length);
+        int row = readyOperation.operation().rows().from();
+        int checksum = LinkProtocol.checksum(block.memory().asSlice(0, length));
+        BlockMessage message = new BlockMessage(readyOperation.frame(), send.transfer(), row, block, length, checksum);
+        message.maySpill();
+        links.send(message, BroadcastTree.turned(send.route(), send.transfer() + row / values.rows()));
+    }
+}

@@ -1,0 +1,141 @@
+package dev.weft.executor.run;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.weft.cluster.rpc.PeerConnection;
+import dev.weft.executor.flow.BlockMessage;
+import dev.weft.executor.memory.MemoryPool;
+import java.io.EOFException;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/**
+ * The bytes on a connection between two executors, which carries messages one way. Each is a fixed header, the nodes
+ * that it has yet to reach, and the encoded block. A header of length 0 only says that the sender is alive.
+ */
+final class LinkProtocol {
+    private static final int VERSION = 2;
+    private static final int RUN_ID_BYTES_MAX = 256;
+    private static final int HEADER_BYTES = Long.BYTES + 5 * Integer.BYTES;
+    private static final int MESSAGE_BYTES_MAX = 1 << 30;
+
+    /** @param onward the nodes to which the receiver must pass the message */
+    record Envelope(BlockMessage message, List<Integer> onward) {}
+
+    record Greeting(String runId, int node) {}
+
+    private final PeerConnection channel;
+    private final int nodeCount;
+    private final ByteBuffer header;
+    private volatile long bytesRead;
+
+    LinkProtocol(PeerConnection channel, int nodeCount) {
+        this.channel = channel;
+        this.nodeCount = nodeCount;
+        this.header = ByteBuffer.allocateDirect(HEADER_BYTES + nodeCount * Integer.BYTES);
+    }
+
+    static int checksum(MemorySegment bytes) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes.asByteBuffer());
+        return (int) crc.getValue();
+    }
+
+    static void greet(PeerConnection channel, Greeting greeting) throws IOException {
+        byte[] id = greeting.runId().getBytes(UTF_8);
+        ByteBuffer bytes = ByteBuffer.allocate(3 * Integer.BYTES + id.length);
+        bytes.putInt(VERSION).putInt(greeting.node()).putInt(id.length).put(id).flip();
+        while (bytes.hasRemaining()) {
+            channel.write(bytes);
+        }
+    }
+
+    static Greeting readGreeting(PeerConnection channel) throws IOException {
+        LinkProtocol linkProtocol = new LinkProtocol(channel, 0);
+        ByteBuffer fixed = linkProtocol.fill(ByteBuffer.allocate(3 * Integer.BYTES));
+        int version = fixed.getInt();
+        int node = fixed.getInt();
+        int length = fixed.getInt();
+        if (version != VERSION || length < 0 || length > RUN_ID_BYTES_MAX) {
+            throw new IOException("The peer speaks version " + version + " of the block protocol, not " + VERSION);
+        }
+        byte[] id = linkProtocol.fill(ByteBuffer.allocate(length)).array();
+        return new Greeting(new String(id, UTF_8), node);
+    }
+
+    long bytesRead() {
+        return bytesRead;
+    }
+
+    /** Returns the bytes written. */
+    long write(Envelope envelope) throws IOException {
+        BlockMessage message = envelope.message();
+        header.clear()
+                .putInt(message.length())
+                .putInt(envelope.onward().size())
+                .putLong(message.frame())
+                .putInt(message.transfer())
+                .putInt(message.row())
+                .putInt(message.checksum());
+        envelope.onward().forEach(header::putInt);
+        ByteBuffer[] parts = {header.flip(), message.bytes().asByteBuffer()};
+        long written = 0;
+        while (parts[1].hasRemaining()) {
+            written += channel.write(parts);
+        }
+        return written;
+    }
+
+    void writeSignOfLife() throws IOException {
+        header.clear().put(new byte[HEADER_BYTES]).flip();
+        while (header.hasRemaining()) {
+            channel.write(header);
+        }
+    }
+
+    Envelope read(MemoryPool pool) throws IOException {
+        int length;
+        do {
+            length = fill(header.clear().limit(HEADER_BYTES)).getInt();
+        } while (length == 0);
+        int hops = header.getInt();
+        long frame = header.getLong();
+        int transfer = header.getInt();
+        int row = header.getInt();
+        int checksum = header.getInt();
+        if (length < 0 || length > MESSAGE_BYTES_MAX || hops < 0 || hops > nodeCount) {
+            throw new IOException("A malformed message header");
+        }
+        fill(header.clear().limit(hops * Integer.BYTES));
+        List<Integer> onward = new ArrayList<>(hops);
+        while (header.hasRemaining()) {
+            onward.add(header.getInt());
+            if (onward.getLast() < 0 || onward.getLast() >= nodeCount) {
+                throw new IOException("A message for a node that is not in the run");
+            }
+        }
+        int bytes = length;
+        BlockMessage message =
+                new BlockMessage(frame, transfer, row, pool.patiently(() -> pool.allocate(bytes)), length, checksum);
+        fill(message.bytes().asByteBuffer());
+        if (checksum(message.bytes()) != checksum) {
+            throw new IOException("A message was damaged on its way");
+        }
+        return new Envelope(message, onward);
+    }
+
+    private ByteBuffer fill(ByteBuffer buffer) throws IOException {
+        while (buffer.hasRemaining()) {
+            int count = channel.read(buffer);
+            if (count < 0) {
+                throw new EOFException("The peer closed the link");
+            }
+            bytesRead += count;
+        }
+        return buffer.flip();
+    }
+}

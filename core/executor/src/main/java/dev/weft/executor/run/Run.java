@@ -1,0 +1,203 @@
+package dev.weft.executor.run;
+
+import dev.weft.cluster.rpc.Handshake;
+import dev.weft.cluster.rpc.PeerConnection;
+import dev.weft.executor.Activity;
+import dev.weft.executor.BlockExecutor;
+import dev.weft.executor.FrozenVersion;
+import dev.weft.executor.Retiling;
+import dev.weft.executor.RunCallbacks;
+import dev.weft.executor.RunProfile;
+import dev.weft.executor.RunSpec;
+import dev.weft.executor.TraceEvent;
+import dev.weft.executor.WorkCounters;
+import dev.weft.executor.flow.Dataflow;
+import dev.weft.executor.flow.FrameExecution;
+import dev.weft.executor.flow.ReadyQueue;
+import dev.weft.executor.flow.SlotTiles;
+import dev.weft.executor.memory.MemoryPool;
+import dev.weft.executor.memory.PinnedBlocks;
+import dev.weft.executor.memory.PooledMatrix;
+import dev.weft.language.Slot;
+import dev.weft.planner.layout.Tile;
+import dev.weft.planner.schedule.FrameScheduler;
+import dev.weft.planner.schedule.Schedule;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.LinkedBlockingQueue;
+
+/**
+ * This node's part in one attempt of a job. It holds nothing that cannot be recomputed, so it never repairs anything:
+ * on any failure it stops, and the job starts another run from the last committed version.
+ */
+public final class Run implements BlockExecutor.Running, AutoCloseable {
+    private final RunSpec spec;
+    private final RunCallbacks runCallbacks;
+    private final MemoryPool pool;
+    private final RunThreads threads;
+    private final ReadyQueue readyQueue;
+    private final RunLinks links;
+    private final RunMeter meter = new RunMeter();
+    private final BlockingQueue<ReadyQueue.Finished> reports = new LinkedBlockingQueue<>();
+
+    private final NavigableMap<Long, Retiling> retilings = new ConcurrentSkipListMap<>();
+
+    private volatile RunProfile profile;
+
+    Run(RunSpec spec, RunCallbacks runCallbacks, Handshake handshake, Path scratch) {
+        this.profile = meter.profile(spec.threads(), 0, RunProfile.Spills.NONE);
+        this.spec = spec;
+        this.runCallbacks = runCallbacks;
+        this.pool = new MemoryPool(spec.memoryBytes(), scratch);
+        this.threads = new RunThreads(pool, runCallbacks::failed);
+        this.readyQueue =
+                new ReadyQueue(spec.fromVersion() + 1, spec.layout().thrift().waitsForSaves() ? 0 : 1, reports::add);
+        this.links = new RunLinks(spec, handshake, pool, threads, meter, readyQueue::deliver);
+        threads.start("plan", -1, this::plan);
+        threads.start("report", -1, this::report);
+        threads.start("feed", -1, () -> worker().work(ReadyQueue.Lane.FEED));
+        for (int thread = 0; thread < spec.threads(); thread++) {
+            threads.start("compute-" + thread, -1, () -> worker().work(ReadyQueue.Lane.COMPUTE));
+        }
+    }
+
+    /**
+     * Lets the run go as far as an iteration. A version to keep must be named no later than the call that reaches it.
+     * Calls may repeat or overtake each other.
+     */
+    @Override
+    public void allow(long upToIteration, Collection<Long> versionsToKeep) {
+        readyQueue.allow(upToIteration, versionsToKeep);
+    }
+
+    @Override
+    public void retile(Retiling retiling) {
+        if (retiling.from() <= spec.lastFixedIteration()) {
+            throw new IllegalArgumentException("Too early for new shares: " + retiling.from());
+        }
+        retilings.put(retiling.from(), retiling);
+    }
+
+    @Override
+    public WorkCounters exertion() {
+        return WorkCounters.of(meter.profile(spec.threads(), 0, RunProfile.Spills.NONE));
+    }
+
+    /** As of the end of the latest iteration, so that the difference of two covers whole iterations. */
+    @Override
+    public RunProfile profile() {
+        return profile;
+    }
+
+    /** The latest operations, oldest first. */
+    @Override
+    public List<TraceEvent> trace() {
+        return meter.trace();
+    }
+
+    /** Stops at once, without waiting for the threads. Peers that are still running will report a broken link. */
+    @Override
+    public void close() {
+        threads.stop();
+    }
+
+    boolean isStopped() {
+        return threads.isStopped();
+    }
+
+    boolean accept(PeerConnection channel, int peer) {
+        return links.accept(channel, peer);
+    }
+
+    private ComputeThread worker() {
+        return new ComputeThread(
+                readyQueue, pool, links, runCallbacks, meter, spec.layout().wire());
+    }
+
+    /** Stays a frame ahead of the workers, as far as the layout is known. */
+    private void plan() throws InterruptedException {
+        ScheduleStream scheduleStream = runCallbacks.plan(() -> new ScheduleStream(spec));
+        if (spec.fromVersion() >= 0) {
+            load(scheduleStream.scheduler());
+        }
+        Dataflow flow = null;
+        for (long number = 0; ; number++) {
+            long iteration = scheduleStream.iteration();
+            readyQueue.awaitNeed(iteration, iteration > spec.lastFixedIteration());
+            Schedule schedule = runCallbacks.plan(
+                    () -> dueAt(iteration).flatMap(scheduleStream::adopt).orElseGet(scheduleStream::next));
+            if (flow == null || flow.schedule() != schedule) {
+                links.prepare(schedule);
+                flow = runCallbacks.plan(() -> new Dataflow(schedule, scheduleStream.layout()));
+            }
+            readyQueue.begin(new FrameExecution(number, iteration, flow, pool));
+        }
+    }
+
+    private Optional<Retiling> dueAt(long iteration) {
+        Optional<Retiling> due =
+                Optional.ofNullable(retilings.floorEntry(iteration)).map(Map.Entry::getValue);
+        retilings.headMap(iteration, true).clear();
+        return due;
+    }
+
+    private void load(FrameScheduler scheduler) {
+        List<Runnable> reads = new ArrayList<>();
+        scheduler
+                .resume(spec.program(), spec.fromVersion())
+                .forEach((slot, tiles) -> tiles.stream()
+                        .filter(tile -> tile.node() == spec.self())
+                        .forEach(tile -> reads.add(read(slot, tile))));
+        threads.start("load", -1, () -> reads.forEach(Runnable::run));
+    }
+
+    private Runnable read(Slot slot, Tile tile) {
+        SlotTiles.Cell cell = readyQueue.promise(slot, tile.rect());
+        return () -> {
+            PooledMatrix pooledMatrix = pool.patiently(() -> PooledMatrix.allocate(pool, tile.rect()));
+            runCallbacks.readState(slot, tile.rect(), pooledMatrix.matrix());
+            pooledMatrix.block().maySpill(() -> Long.MAX_VALUE);
+            readyQueue.fill(cell, pooledMatrix);
+        };
+    }
+
+    private void report() throws InterruptedException {
+        while (true) {
+            ReadyQueue.Finished finished = reports.take();
+            meter.countIteration();
+            profile = meter.profile(spec.threads(), pool.highWater(), pool.spills());
+            if (finished.tiles() != null) {
+                runCallbacks.keep(freeze(finished.iteration(), finished.tiles()));
+            }
+            runCallbacks.finished(finished.iteration(), finished.loss());
+        }
+    }
+
+    private FrozenVersion freeze(long version, List<ReadyQueue.Kept> kept) {
+        pool.enter();
+        long frozenAt = System.nanoTime();
+        List<FrozenVersion.Source> tiles = kept.stream().map(this::source).toList();
+        return new FrozenVersion(version, tiles, () -> {
+            kept.forEach(tile -> tile.held().release());
+            readyQueue.saved(version);
+            meter.add(Activity.COMMIT, System.nanoTime() - frozenAt);
+            pool.leave();
+        });
+    }
+
+    private FrozenVersion.Source source(ReadyQueue.Kept tile) {
+        return reader -> {
+            try (var _ = PinnedBlocks.of(tile.held().block(), pool)) {
+                reader.accept(new FrozenVersion.Tile(
+                        tile.slot(), tile.rect(), tile.held().matrix()));
+            }
+        };
+    }
+}

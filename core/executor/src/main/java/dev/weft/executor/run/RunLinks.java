@@ -1,0 +1,165 @@
+package dev.weft.executor.run;
+
+import dev.weft.cluster.rpc.Handshake;
+import dev.weft.cluster.rpc.PeerConnection;
+import dev.weft.executor.RunSpec;
+import dev.weft.executor.flow.BlockMessage;
+import dev.weft.executor.memory.MemoryPool;
+import dev.weft.executor.memory.PinnedBlocks;
+import dev.weft.executor.run.LinkProtocol.Envelope;
+import dev.weft.planner.schedule.Schedule;
+import dev.weft.planner.task.BroadcastTree;
+import dev.weft.planner.task.Task;
+import dev.weft.planner.task.Work;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
+import java.nio.channels.SocketChannel;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * A run's connections, each with a thread of its own. Reading never waits for the arithmetic, so no cycle of full
+ * sockets can form, and a message that is only passing through goes on at once.
+ */
+final class RunLinks {
+    static final Duration SILENCE_MAX = Duration.ofSeconds(8);
+
+    private static final int CONNECT_MILLIS_MAX = 15_000;
+
+    private final RunSpec spec;
+    private final Handshake handshake;
+    private final MemoryPool pool;
+    private final RunThreads threads;
+    private final RunMeter meter;
+    private final Consumer<BlockMessage> inbox;
+    private final Map<Integer, BlockingQueue<Envelope>> outboxes = new ConcurrentHashMap<>();
+    private final Map<LinkProtocol, Watch> inbound = new ConcurrentHashMap<>();
+
+    private static final class Watch {
+        final int peer;
+        long bytesSeen;
+        int silentSeconds;
+
+        Watch(int peer) {
+            this.peer = peer;
+        }
+    }
+
+    RunLinks(
+            RunSpec spec,
+            Handshake handshake,
+            MemoryPool pool,
+            RunThreads threads,
+            RunMeter meter,
+            Consumer<BlockMessage> inbox) {
+        this.spec = spec;
+        this.handshake = handshake;
+        this.pool = pool;
+        this.threads = threads;
+        this.meter = meter;
+        this.inbox = inbox;
+        threads.start("watch", -1, this::watch);
+    }
+
+    /** Opens the connections that a schedule will use, all at once instead of one by one along the pipeline. */
+    void prepare(Schedule schedule) {
+        for (Task task : schedule.tasks()) {
+            if (task.work() instanceof Work.Send send) {
+                send.route().forEach(this::outbox);
+            } else if (task.work() instanceof Work.Receive(var _, List<Integer> route)) {
+                int position = route.indexOf(spec.self());
+                BroadcastTree.strides(route.size())
+                        .forEach(stride -> outbox(route.get((position + stride) % route.size())));
+            }
+        }
+    }
+
+    /** Takes over the caller's hold on the message. */
+    void send(BlockMessage message, List<Integer> route) {
+        outbox(route.getFirst()).add(new Envelope(message, route.subList(1, route.size())));
+    }
+
+    /** Reads a peer's connection until the run ends, and then closes it. */
+    boolean accept(PeerConnection channel, int peer) {
+        if (peer < 0
+                || peer >= spec.peers().size()
+                || !spec.peers().get(peer).nodeId().equals(channel.peerId())) {
+            return false;
+        }
+        return threads.start("from-" + peer, peer, () -> {
+            try (channel) {
+                receive(new LinkProtocol(channel, spec.peers().size()), peer);
+            }
+        });
+    }
+
+    private void receive(LinkProtocol linkProtocol, int peer) throws IOException {
+        inbound.put(linkProtocol, new Watch(peer));
+        RunMeter.Share share = meter.receiving();
+        while (true) {
+            Envelope envelope = linkProtocol.read(pool);
+            envelope.message().maySpill();
+            for (List<Integer> branch : BroadcastTree.branches(envelope.onward())) {
+                envelope.message().block().retain();
+                send(envelope.message(), branch);
+            }
+            inbox.accept(envelope.message());
+            share.add(envelope.message().length());
+        }
+    }
+
+    private BlockingQueue<Envelope> outbox(int peer) {
+        return outboxes.computeIfAbsent(peer, _ -> {
+            BlockingQueue<Envelope> outbox = new LinkedBlockingQueue<>();
+            threads.start("to-" + peer, peer, () -> transmit(peer, outbox));
+            return outbox;
+        });
+    }
+
+    private void transmit(int peer, BlockingQueue<Envelope> outbox) throws IOException, InterruptedException {
+        RunSpec.Peer address = spec.peers().get(peer);
+        try (SocketChannel channel = SocketChannel.open()) {
+            channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
+            channel.socket().connect(new InetSocketAddress(address.host(), address.port()), CONNECT_MILLIS_MAX);
+            PeerConnection peerConnection = handshake.initiate(channel, address.nodeId());
+            LinkProtocol.greet(peerConnection, new LinkProtocol.Greeting(spec.id(), spec.self()));
+            LinkProtocol linkProtocol =
+                    new LinkProtocol(peerConnection, spec.peers().size());
+            RunMeter.Share share = meter.sendingTo(address.nodeId());
+            while (true) {
+                Envelope envelope = outbox.poll(1, TimeUnit.SECONDS);
+                if (envelope == null) {
+                    linkProtocol.writeSignOfLife();
+                } else {
+                    try (var _ = PinnedBlocks.of(envelope.message().block(), pool)) {
+                        share.add(linkProtocol.write(envelope));
+                    }
+                    envelope.message().block().release();
+                }
+            }
+        }
+    }
+
+    /** Counts its own ticks, not the clock, so that a node that was paused does not wake and blame its peers. */
+    private void watch() throws InterruptedException {
+        while (true) {
+            TimeUnit.SECONDS.sleep(1);
+            inbound.forEach((linkProtocol, watch) -> {
+                long seen = linkProtocol.bytesRead();
+                watch.silentSeconds = seen == watch.bytesSeen ? watch.silentSeconds + 1 : 0;
+                watch.bytesSeen = seen;
+                if (watch.silentSeconds >= SILENCE_MAX.toSeconds()) {
+                    threads.fail(
+                            watch.peer, new IOException("The link was silent for " + SILENCE_MAX.toSeconds() + " s"));
+                }
+            });
+        }
+    }
+}

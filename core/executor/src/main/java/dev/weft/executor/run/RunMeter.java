@@ -1,0 +1,170 @@
+package dev.weft.executor.run;
+
+import dev.weft.executor.Activity;
+import dev.weft.executor.RunProfile;
+import dev.weft.executor.TraceEvent;
+import dev.weft.executor.flow.ReadyOperation;
+import dev.weft.executor.flow.ReadyQueue;
+import dev.weft.planner.task.Granularity;
+import dev.weft.planner.task.Task;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongConsumer;
+
+/** Accounts for a run's time and bytes, and keeps a trace of its latest operations. */
+final class RunMeter {
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+    private static final int TRACE_EVENTS_MAX = 20_000;
+
+    private final long startNanos = System.nanoTime();
+    private final long startMicros = System.currentTimeMillis() * 1000;
+    private final long collectorMillisBefore = collectorMillis();
+    private final long[] nanos = new long[Activity.values().length];
+    private final Map<String, Long> bytesSentTo = new HashMap<>();
+    private final List<Stopwatch> computing = new ArrayList<>();
+    private final Deque<TraceEvent> trace = new ArrayDeque<>();
+    private double flops;
+    private double recomputedFlops;
+    private long bytesReceived;
+    private long iterations;
+
+    /** Times the firings of one worker. */
+    final class Stopwatch {
+        private final int thread;
+        private long changedAt = startNanos;
+        private long processorAtStart;
+        private boolean running;
+
+        private Stopwatch(int thread) {
+            this.thread = thread;
+        }
+
+        void begin() {
+            processorAtStart = THREADS.getCurrentThreadCpuTime();
+            synchronized (RunMeter.this) {
+                long now = System.nanoTime();
+                nanos[Activity.WAITING.ordinal()] += thread < 0 ? 0 : now - changedAt;
+                changedAt = now;
+                running = true;
+            }
+        }
+
+        void end(ReadyOperation readyOperation) {
+            long processor = THREADS.getCurrentThreadCpuTime() - processorAtStart;
+            Activity activity = Activity.of(readyOperation.work());
+            synchronized (RunMeter.this) {
+                long elapsed = System.nanoTime() - changedAt;
+                nanos[activity.ordinal()] += processor;
+                nanos[Activity.DISPLACED.ordinal()] += thread < 0 ? 0 : elapsed - processor;
+                flops += activity == Activity.PRODUCTS ? flops(readyOperation) : 0;
+                recomputedFlops += readyOperation.operation().task().origin().repeated() ? flops(readyOperation) : 0;
+                if (trace.size() == TRACE_EVENTS_MAX) {
+                    trace.removeFirst();
+                }
+                trace.add(new TraceEvent(
+                        thread,
+                        activity,
+                        readyOperation.iteration(),
+                        readyOperation.operation().rows().from(),
+                        readyOperation.operation().task().pace() == Granularity.GROUP,
+                        startMicros + (changedAt - startNanos) / 1000,
+                        (int) (elapsed / 1000)));
+                changedAt += elapsed;
+                running = false;
+            }
+        }
+    }
+
+    /** Charges all of a link thread's processor time to one activity. */
+    final class Share {
+        private final Activity activity;
+        private final LongConsumer count;
+        private long processor = THREADS.getCurrentThreadCpuTime();
+
+        private Share(Activity activity, LongConsumer count) {
+            this.count = count;
+            this.activity = activity;
+        }
+
+        void add(long moved) {
+            long now = THREADS.getCurrentThreadCpuTime();
+            synchronized (RunMeter.this) {
+                nanos[activity.ordinal()] += now - processor;
+                count.accept(moved);
+            }
+            processor = now;
+        }
+    }
+
+    synchronized Stopwatch stopwatch(ReadyQueue.Lane lane) {
+        if (lane == ReadyQueue.Lane.FEED) {
+            return new Stopwatch(-1);
+        }
+        computing.add(new Stopwatch(computing.size()));
+        return computing.getLast();
+    }
+
+    Share sendingTo(String peer) {
+        return new Share(Activity.SENDING, bytes -> bytesSentTo.merge(peer, bytes, Long::sum));
+    }
+
+    Share receiving() {
+        return new Share(Activity.RECEIVING, bytes -> bytesReceived += bytes);
+    }
+
+    synchronized void add(Activity activity, long spentNanos) {
+        nanos[activity.ordinal()] += spentNanos;
+    }
+
+    synchronized void countIteration() {
+        iterations++;
+    }
+
+    synchronized RunProfile profile(int threads, long peakMemoryBytes, RunProfile.Spills spills) {
+        long now = System.nanoTime();
+        Map<Activity, Double> seconds = new EnumMap<>(Activity.class);
+        for (Activity activity : Activity.values()) {
+            seconds.put(activity, nanos[activity.ordinal()] / 1e9);
+        }
+        for (Stopwatch stopwatch : computing) {
+            seconds.merge(Activity.WAITING, stopwatch.running ? 0 : (now - stopwatch.changedAt) / 1e9, Double::sum);
+        }
+        seconds.put(Activity.GARBAGE_COLLECTION, (collectorMillis() - collectorMillisBefore) / 1e3);
+        return new RunProfile(
+                (now - startNanos) / 1e9,
+                threads,
+                iterations,
+                seconds,
+                flops,
+                Map.copyOf(bytesSentTo),
+                bytesReceived,
+                peakMemoryBytes,
+                spills,
+                recomputedFlops);
+    }
+
+    synchronized List<TraceEvent> trace() {
+        return List.copyOf(trace);
+    }
+
+    private static double flops(ReadyOperation readyOperation) {
+        Task task = readyOperation.operation().task();
+        return task.flops()
+                * readyOperation.operation().rows().length()
+                / task.rows().length();
+    }
+
+    private static long collectorMillis() {
+        return ManagementFactory.getGarbageCollectorMXBeans().stream()
+                .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+                .sum();
+    }
+}

@@ -1,0 +1,196 @@
+package dev.weft.executor.run;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import dev.weft.executor.Retiling;
+import dev.weft.language.Program;
+import dev.weft.language.Signature;
+import dev.weft.language.compile.ProgramCompiler;
+import dev.weft.language.network.StandardNetwork;
+import dev.weft.language.network.StandardNetwork.Activation;
+import dev.weft.language.network.StandardNetwork.Optimizer;
+import dev.weft.language.network.StandardNetwork.Options;
+import dev.weft.language.network.StandardNetwork.Task;
+import dev.weft.planner.Plan;
+import dev.weft.planner.Planner;
+import dev.weft.planner.layout.Geometry;
+import dev.weft.planner.layout.Layout;
+import dev.weft.planner.layout.LinkCosts;
+import dev.weft.planner.layout.Machine;
+import dev.weft.planner.layout.MemoryPolicy;
+import dev.weft.planner.layout.TileRebalancer;
+import dev.weft.tensor.wire.MatrixCodec;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** However a program is laid out, every version and every loss has the bits that the reference interpreter gives. */
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+final class ExecutorTest {
+    private static final int LAST_VERSION = 6;
+
+    static IntStream seeds() {
+        return IntStream.range(0, Integer.getInteger("executor.seeds", 40));
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void anyNetworkOnAnyLayoutGivesTheReferenceBits(int seed) throws IOException {
+        Random random = new Random(seed * 7919L);
+        Task task = pick(random, Task.values());
+        List<Integer> hidden = Stream.generate(() -> pick(random, 1, 7, 31, 64, 97, 128, 211))
+                .limit(random.nextInt(5))
+                .toList();
+        boolean classes = task == Task.CLASSIFICATION;
+        Options options = new Options(
+                task,
+                hidden,
+                pick(random, Activation.RELU, Activation.RELU, Activation.GELU, Activation.TANH),
+                pick(random, Optimizer.values()),
+                pick(random, 0.0, 0.01),
+                pick(random, 0.0, 0.2),
+                classes && random.nextBoolean());
+        int batch = pick(random, 1, 5, 64, 300, 1100);
+        Program program =
+                bind(StandardNetwork.text(options), batch, pick(random, 1, 13, 70), classes ? pick(random, 2, 19) : 1);
+        check(program, random);
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void productsWithoutABatchGiveTheReferenceBits(int seed) throws IOException {
+        Random random = new Random(seed * 104_729L);
+        String text = """
+                x[0] AS (SELECT r, c, m FROM TABLE(random_blocks(%1$d, %2$d, stream => 0, scale => 1))),
+                u[0] AS (SELECT r, c, m FROM TABLE(random_blocks(%1$d, %3$d, stream => 1, scale => 0.1))),
+                v[0] AS (SELECT r, c, m FROM TABLE(random_blocks(%2$d, %3$d, stream => 2, scale => 0.1))),
+                p[i:1...] AS (SELECT u.r, v.r AS c, sum(matmul(u.m, transpose(v.m))) AS m
+                              FROM u[i-1] u JOIN v[i-1] v ON u.c = v.c GROUP BY u.r, v.r),
+                e[i:1...] AS (SELECT r, c, p.m - x.m AS m FROM p[i] p JOIN x[0] x USING (r, c)),
+                du[i:1...] AS (SELECT e.r, v.c, sum(matmul(e.m, v.m)) AS m
+                               FROM e[i] e JOIN v[i-1] v ON e.c = v.r GROUP BY e.r, v.c),
+                dv[i:1...] AS (SELECT e.c AS r, u.c, sum(matmul(transpose(e.m), u.m)) AS m
+                               FROM e[i] e JOIN u[i-1] u ON e.r = u.r GROUP BY e.c, u.c),
+                u[i:1...] AS (SELECT r, c, u.m - 0.001 * d.m AS m FROM u[i-1] u JOIN du[i] d USING (r, c)),
+                v[i:1...] AS (SELECT r, c, v.m - 0.001 * d.m AS m FROM v[i-1] v JOIN dv[i] d USING (r, c)),
+                cost[i:1...] AS (SELECT sum(pow(norm(m), 2)) FROM e[i])
+                LOSS cost[i]
+                """.formatted(pick(random, 3, 150, 333), pick(random, 1, 90, 257), pick(random, 1, 8, 100));
+        check(bind(text, 8, 1, 0), random);
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void anyProgramOnAnyLayoutGivesTheReferenceBits(int seed) throws IOException {
+        Random random = new Random(seed * 15_485_863L);
+        check(new RandomProgram(random).bind(), random);
+    }
+
+    @Test
+    void aHundredThousandOperatorsInFramesThatNeverRepeatGiveTheReferenceBits() throws IOException {
+        String text = """
+                w[0] AS (SELECT * FROM TABLE(random_blocks(3, 3, scale => 0.5))),
+                h[i:1...][l:-1...0] AS (SELECT r, c, m + l FROM features[i]),
+                h[i:1...][l:1...52000] AS (
+                    SELECT r, c, tanh(p.m + far.m / (l + 1)) FROM p[i][l] p JOIN h[i][l-2] far USING (r, c)),
+                p[i:1...][l:1...52000] AS (
+                    SELECT h.r, w.c, sum(matmul(h.m, w.m)) FROM h[i][l-1] h JOIN w[i-1] w ON h.c = w.r GROUP BY h.r, w.c),
+                cost[i:1...] AS (SELECT sum(total(m * m)) FROM h[i][52000]),
+                w[i:1...] AS (SELECT w.r, w.c, w.m + s.m / 100 FROM w[i-1] w, cost[i] s)
+                LOSS cost[i]""";
+        Program program = bind(text, 4, 3, 0);
+        List<Machine> machines = Collections.nCopies(2, new Machine(1e11, 1, 1L << 30));
+        Plan plan = Planner.plan(program, Geometry.parse("nodes = 2, layout = data"), machines, LinkCosts.LOOPBACK);
+        Rehearsal rehearsal = new Rehearsal(program, 2);
+        assertThat(rehearsal.run(plan.layout(), -1, 1)).isEqualTo(rehearsal.expected(-1));
+    }
+
+    @Test
+    void theBytesAtTheSocketsAreThosePredicted() throws IOException {
+        Options options = new Options(
+                Task.CLASSIFICATION, Collections.nCopies(4, 512), Activation.RELU, Optimizer.SGD, 0, 0, false);
+        Program program = bind(StandardNetwork.text(options), 512, 64, 10);
+        List<Machine> machines = Collections.nCopies(12, new Machine(1e11, 1, 1L << 30));
+        Plan plan =
+                Planner.plan(program, Geometry.parse("nodes = 12, layout = pipeline"), machines, LinkCosts.LOOPBACK);
+        Rehearsal rehearsal = new Rehearsal(program, 3);
+        assertThat(rehearsal.run(plan.layout(), 0, 1)).isEqualTo(rehearsal.expected(0));
+        assertThat(rehearsal.bytesSent() / 3).isCloseTo(plan.estimate().networkBytes(), withinPercentage(10));
+    }
+
+    private static void check(Program program, Random random) throws IOException {
+        Rehearsal rehearsal = new Rehearsal(program, LAST_VERSION);
+        for (long fromVersion : List.of(-1L, 1L + random.nextInt(3))) {
+            Layout layout = anyLayout(program, random);
+            assertThat(rehearsal.run(layout, fromVersion, pick(random, 1, 3)))
+                    .as("%s", layout)
+                    .isEqualTo(rehearsal.expected(fromVersion));
+        }
+        checkRetilings(program, random);
+    }
+
+    /** Frames hold up to four iterations, so these take effect at one or two borders between frames. */
+    private static void checkRetilings(Program program, Random random) throws IOException {
+        Rehearsal rehearsal = new Rehearsal(program, 11);
+        Layout first = anyLayout(program, random);
+        List<TileRebalancer.Cost> costs = Stream.generate(
+                        () -> new TileRebalancer.Cost(random.nextDouble(1, 4), random.nextDouble()))
+                .limit(first.nodeCount())
+                .toList();
+        Layout unrelated = Stream.generate(() -> anyLayout(program, random, first.nodeCount(), first.block()))
+                .limit(5)
+                .filter(other -> other.nodeCount() == first.nodeCount())
+                .findFirst()
+                .orElse(first);
+        Retiling[] retilings = {
+            new Retiling(3, TileRebalancer.evenOut(first, costs)), new Retiling(random.nextInt(4, 9), unrelated)
+        };
+        long fromVersion = random.nextInt(-1, 2);
+        assertThat(rehearsal.run(first, fromVersion, pick(random, 1, 3), retilings))
+                .as("%s, then %s", first, List.of(retilings))
+                .isEqualTo(rehearsal.expected(fromVersion));
+    }
+
+    private static Layout anyLayout(Program program, Random random) {
+        return anyLayout(program, random, pick(random, 1, 2, 3, 4, 6, 8, 13), pick(random, 4, 7, 16, 128));
+    }
+
+    private static Layout anyLayout(Program program, Random random, int nodes, int block) {
+        List<Machine> machines = Stream.generate(() -> new Machine(random.nextDouble(1e11, 2e11), 1, 1L << 30))
+                .limit(nodes)
+                .toList();
+        Geometry geometry =
+                new Geometry(block, nodes, pick(random, Geometry.Strategy.values()), pick(random, 0, 16, 50));
+        Layout planned =
+                Planner.plan(program, geometry, machines, LinkCosts.LOOPBACK).layout();
+        return new Layout(
+                planned.strategy(),
+                planned.machines(),
+                planned.replicas(),
+                planned.homes(),
+                planned.block(),
+                planned.microBatch(),
+                planned.groupRowsMax(),
+                pick(random, 64, 1024),
+                random.nextInt(4) == 0 ? new MemoryPolicy(0, true, true, List.of()) : MemoryPolicy.NONE,
+                pick(random, MatrixCodec.Effort.values()));
+    }
+
+    private static Program bind(String text, int batch, int features, int labels) {
+        return ProgramCompiler.bind(text, new Signature(batch, features, labels, 7, Map.of("learning_rate", 0.01)));
+    }
+
+    @SafeVarargs
+    private static <T> T pick(Random random, T... choices) {
+        return choices[random.nextInt(choices.length)];
+    }
+}

@@ -1,0 +1,207 @@
+package dev.weft.executor.run;
+
+import dev.weft.cluster.rpc.Handshake;
+import dev.weft.cluster.rpc.Secret;
+import dev.weft.executor.FrozenVersion;
+import dev.weft.executor.Retiling;
+import dev.weft.executor.RunCallbacks;
+import dev.weft.executor.RunProfile;
+import dev.weft.executor.RunSpec;
+import dev.weft.language.Interpreter;
+import dev.weft.language.Operator;
+import dev.weft.language.Operator.BatchPart;
+import dev.weft.language.Program;
+import dev.weft.language.Slot;
+import dev.weft.language.Step;
+import dev.weft.planner.layout.Layout;
+import dev.weft.tensor.Matrix;
+import dev.weft.tensor.Rect;
+import dev.weft.tensor.fold.Fingerprint;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalDouble;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntToLongFunction;
+import java.util.stream.LongStream;
+
+/** Runs a program on executors that talk over real sockets, and in the reference interpreter, on the same batches. */
+final class Rehearsal {
+    private static final long MEMORY_BYTES = 1L << 30;
+    /** With memory to spare, a run that touched the disk would fail. */
+    static final Path NO_DISK = Path.of("/dev/null/nowhere");
+
+    /** Fingerprints by version and slot, and losses by iteration. */
+    record Outcome(Map<String, Long> fingerprints, Map<Long, Double> losses) {}
+
+    private final Program program;
+    private final List<Map<Slot, Matrix>> versions = new ArrayList<>();
+    private final Map<Long, Double> losses = new TreeMap<>();
+    private List<RunProfile> profiles;
+
+    Rehearsal(Program program, int lastVersion) {
+        this.program = program;
+        Map<Slot, Matrix> state = Map.of();
+        for (long iteration = 0; iteration <= lastVersion; iteration++) {
+            long now = iteration;
+            Step step = program.step(now);
+            var outcome = Interpreter.run(step, now, state::get, part -> batch(step, now, part));
+            outcome.result().ifPresent(loss -> losses.put(now, (double) loss.get(0, 0)));
+            state = outcome.state();
+            versions.add(state);
+        }
+    }
+
+    Outcome expected(long fromVersion) {
+        Outcome outcome = new Outcome(new TreeMap<>(), new TreeMap<>());
+        for (long version = fromVersion + 1; version < versions.size(); version++) {
+            for (var slot : versions.get((int) version).entrySet()) {
+                outcome.fingerprints().put(version + " " + slot.getKey(), Fingerprint.of(slot.getValue(), 0, 0, 0));
+            }
+            if (losses.containsKey(version)) {
+                outcome.losses().put(version, losses.get(version));
+            }
+        }
+        return outcome;
+    }
+
+    /** What all nodes wrote to their sockets in the latest run. */
+    long bytesSent() {
+        return profiles.stream().mapToLong(RunProfile::bytesReceived).sum();
+    }
+
+    /** Of the latest run. */
+    List<RunProfile> profiles() {
+        return profiles;
+    }
+
+    Outcome run(Layout layout, long fromVersion, int threads, Retiling... retilings) throws IOException {
+        return run(layout, fromVersion, threads, _ -> MEMORY_BYTES, NO_DISK, retilings);
+    }
+
+    /** @param budgets by the node's place in the layout */
+    Outcome run(
+            Layout layout,
+            long fromVersion,
+            int threads,
+            IntToLongFunction budgets,
+            Path scratch,
+            Retiling... retilings)
+            throws IOException {
+        long last = versions.size() - 1;
+        List<NodeExecutor> executors = new ArrayList<>();
+        List<RunSpec.Peer> peers = new ArrayList<>();
+        InetAddress loopback = InetAddress.getLoopbackAddress();
+        for (int node = 0; node < layout.nodeCount(); node++) {
+            executors.add(new NodeExecutor(
+                    new InetSocketAddress(loopback, 0), new Handshake(Secret.NONE, "n" + node), scratch));
+            peers.add(new RunSpec.Peer(
+                    "n" + node, loopback.getHostAddress(), executors.getLast().port()));
+        }
+        Recorder recorder = new Recorder(layout, fromVersion, last);
+        String id = UUID.randomUUID().toString();
+        try {
+            List<Run> runs = new ArrayList<>();
+            for (int node = 0; node < layout.nodeCount(); node++) {
+                RunSpec spec =
+                        new RunSpec(id, program, layout, node, peers, fromVersion, threads, budgets.applyAsLong(node));
+                runs.add(executors.get(node).start(spec, recorder));
+                List.of(retilings).forEach(runs.getLast()::retile);
+                runs.getLast()
+                        .allow(last, LongStream.rangeClosed(0, last).boxed().toList());
+            }
+            recorder.done.join();
+            profiles = runs.stream().map(Run::profile).toList();
+            return recorder.outcome;
+        } finally {
+            for (NodeExecutor executor : executors) {
+                executor.close();
+            }
+        }
+    }
+
+    private static Matrix batch(Step step, long iteration, BatchPart part) {
+        Rect whole = step.operators().stream()
+                .filter(operator -> operator instanceof Operator.Batch batch && batch.part() == part)
+                .findFirst()
+                .orElseThrow()
+                .shape()
+                .whole();
+        Matrix batch = Matrix.zeros(whole.rows().length(), whole.cols().length());
+        SplittableRandom random = new SplittableRandom(iteration * 8 + part.ordinal());
+        for (int row = 0; row < batch.rows(); row++) {
+            int hot = random.nextInt(batch.cols());
+            for (int col = 0; col < batch.cols(); col++) {
+                boolean oneHot = part == BatchPart.LABELS && batch.cols() > 1;
+                double value = part == BatchPart.WEIGHTS ? random.nextDouble() : random.nextGaussian();
+                batch.set(row, col, oneHot ? (col == hot ? 1 : 0) : (float) value);
+            }
+        }
+        return batch;
+    }
+
+    private final class Recorder implements RunCallbacks {
+        final Outcome outcome = new Outcome(new ConcurrentSkipListMap<>(), new ConcurrentSkipListMap<>());
+        final CompletableFuture<Void> done = new CompletableFuture<>();
+        private final AtomicInteger running;
+        private final int block;
+        private final long fromVersion;
+        private final long last;
+
+        Recorder(Layout layout, long fromVersion, long last) {
+            this.running = new AtomicInteger(layout.nodeCount());
+            this.block = layout.block();
+            this.fromVersion = fromVersion;
+            this.last = last;
+        }
+
+        @Override
+        public void readState(Slot slot, Rect rect, Matrix into) {
+            versions.get((int) fromVersion).get(slot).window(rect).copyTo(into);
+        }
+
+        @Override
+        public void readBatch(long iteration, BatchPart part, Rect rect, Matrix into) {
+            batch(program.step(iteration), iteration, part).window(rect).copyTo(into);
+        }
+
+        @Override
+        public void keep(FrozenVersion version) {
+            try (version) {
+                version.forEachTile(tile -> {
+                    int row = tile.rect().rows().from();
+                    int col = tile.rect().cols().from();
+                    if (row % block != 0 || col % block != 0) {
+                        throw new AssertionError("not whole blocks: " + tile);
+                    }
+                    long fingerprint = Fingerprint.of(tile.values(), 0, row, col);
+                    outcome.fingerprints().merge(version.number() + " " + tile.slot(), fingerprint, Long::sum);
+                });
+            } catch (RuntimeException e) {
+                done.completeExceptionally(e);
+            }
+        }
+
+        @Override
+        public void finished(long iteration, OptionalDouble loss) {
+            loss.ifPresent(value -> outcome.losses().merge(iteration, value, Double::sum));
+            if (iteration == last && running.decrementAndGet() == 0) {
+                done.complete(null);
+            }
+        }
+
+        @Override
+        public void failed(int peer, Throwable cause) {
+            done.completeExceptionally(cause);
+        }
+    }
+}

@@ -1,0 +1,99 @@
+package dev.weft.language;
+
+import dev.weft.language.Operator.BatchPart;
+import dev.weft.tensor.Matrix;
+import dev.weft.tensor.elementwise.Elementwise;
+import dev.weft.tensor.fold.Folds;
+import dev.weft.tensor.product.Products;
+import dev.weft.tensor.product.Transposes;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+
+/**
+ * Evaluates operators on whole matrices, in one thread. It defines the bits that every layout must reproduce.
+ *
+ * @param slots the previous version
+ */
+public record Interpreter(Function<Slot, Matrix> slots, Function<BatchPart, Matrix> batch) {
+    /** Its matrices may be the very ones that were given, since nothing is ever changed in place. */
+    public record Outcome(SequencedMap<Slot, Matrix> state, Optional<Matrix> result) {}
+
+    public static Outcome run(
+            Step step, long iteration, Function<Slot, Matrix> slots, Function<BatchPart, Matrix> batch) {
+        Interpreter interpreter = new Interpreter(slots, batch);
+        List<Operator> operators = step.operators();
+        int[] lastUses = lastUses(step);
+        Matrix[] values = new Matrix[operators.size()];
+        for (int id = 0; id < values.length; id++) {
+            values[id] = interpreter.evaluate(operators.get(id), iteration, input -> values[input]);
+            for (int input : operators.get(id).inputs()) {
+                values[input] = lastUses[input] == id ? null : values[input];
+            }
+        }
+        SequencedMap<Slot, Matrix> state = new LinkedHashMap<>();
+        step.state().forEach((slot, id) -> state.put(slot, values[id]));
+        return new Outcome(
+                state, step.result().stream().mapToObj(id -> values[id]).findFirst());
+    }
+
+    public Matrix evaluate(Operator operator, long iteration, IntFunction<Matrix> values) {
+        return switch (operator) {
+            case Operator.Read(var shape, var slot) -> given(slot, shape, slots.apply(slot));
+            case Operator.Batch(var shape, var part) -> given(part, shape, batch.apply(part));
+            case Operator.Product(var shape, int left, boolean transposeLeft, int right, boolean transposeRight) -> {
+                Matrix out = allocate(shape);
+                Products.multiply(values.apply(left), transposeLeft, values.apply(right), transposeRight, out, false);
+                yield out;
+            }
+            case Operator.Apply(var shape, var formula, var inputs, var parameters) -> {
+                Matrix out = allocate(shape);
+                Matrix[] operands = inputs.stream().map(values::apply).toArray(Matrix[]::new);
+                double[] numbers = parameters.stream()
+                        .mapToDouble(parameter -> parameter.at(iteration))
+                        .toArray();
+                Elementwise.compile(formula).apply(operands, numbers, out, 0, 0);
+                yield out;
+            }
+            case Operator.Reduce(var shape, var fold, var over, int input) -> {
+                Matrix out = allocate(shape);
+                switch (over) {
+                    case ROWS -> Folds.rows(fold, values.apply(input), out, false);
+                    case COLS -> Folds.cols(fold, values.apply(input), out, false);
+                }
+                yield out;
+            }
+            case Operator.Transpose(var shape, int input) -> {
+                Matrix out = allocate(shape);
+                Transposes.copy(values.apply(input), out);
+                yield out;
+            }
+        };
+    }
+
+    private static Matrix allocate(Shape shape) {
+        return Matrix.zeros(shape.rows(), shape.cols());
+    }
+
+    private static Matrix given(Object name, Shape shape, Matrix matrix) {
+        if (matrix == null || matrix.rows() != shape.rows() || matrix.cols() != shape.cols()) {
+            throw new IllegalArgumentException("expected " + name + " to be " + shape.rows() + " x " + shape.cols());
+        }
+        return matrix;
+    }
+
+    private static int[] lastUses(Step step) {
+        int[] lastUses = new int[step.operators().size()];
+        for (int id = 0; id < lastUses.length; id++) {
+            for (int input : step.operators().get(id).inputs()) {
+                lastUses[input] = id;
+            }
+        }
+        step.state().values().forEach(id -> lastUses[id] = Integer.MAX_VALUE);
+        step.result().ifPresent(id -> lastUses[id] = Integer.MAX_VALUE);
+        return lastUses;
+    }
+}

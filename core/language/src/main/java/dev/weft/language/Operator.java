@@ -1,0 +1,59 @@
+package dev.weft.language;
+
+import dev.weft.tensor.Fold;
+import dev.weft.tensor.Formula;
+import java.util.List;
+
+/**
+ * One step over whole tables of blocks. Its result does not depend on how the tables are cut into blocks.
+ *
+ * <p>Inputs are positions of earlier operators in the same list, not operators: a record hashes its components
+ * recursively, which takes exponential time on a deep plan with shared inputs.
+ */
+public sealed interface Operator {
+    Shape shape();
+
+    /** What an earlier step or frame left in a slot. */
+    record Read(Shape shape, Slot slot) implements Operator {}
+
+    /** A part of this iteration's batch. */
+    record Batch(Shape shape, BatchPart part) implements Operator {}
+
+    /**
+     * A join on the inner block index and the sum of the blocks' products. Each element is one chain of fused
+     * multiply-adds over the whole inner index, ascending, from +0.
+     */
+    record Product(Shape shape, int left, boolean transposeLeft, int right, boolean transposeRight)
+            implements Operator {}
+
+    /** A join on block position. An input with one row or one column is repeated along that axis. */
+    record Apply(Shape shape, Formula formula, List<Integer> inputs, List<Scalar> parameters) implements Operator {}
+
+    /** An aggregation that leaves one row (over {@code ROWS}) or one column (over {@code COLS}). */
+    record Reduce(Shape shape, Fold fold, Axis over, int input) implements Operator {}
+
+    record Transpose(Shape shape, int input) implements Operator {}
+
+    enum Axis {
+        ROWS,
+        COLS
+    }
+
+    enum BatchPart {
+        FEATURES,
+        /** One-hot classes, or the one column of a regression's target. */
+        LABELS,
+        /** One column: the weight of each example's class. */
+        WEIGHTS
+    }
+
+    default List<Integer> inputs() {
+        return switch (this) {
+            case Read _, Batch _ -> List.of();
+            case Product product -> List.of(product.left(), product.right());
+            case Apply apply -> apply.inputs();
+            case Reduce reduce -> List.of(reduce.input());
+            case Transpose transpose -> List.of(transpose.input());
+        };
+    }
+}

@@ -1,0 +1,18 @@
+package dev.weft.language;
+
+import java.util.Optional;
+
+/** A recursive program, bound and shape-checked. */
+public interface Program {
+    /** Iteration 0 makes the initial state from nothing. Iterations that are alike return the same object. */
+    Step step(long iteration);
+
+    /** An iteration from which all steps are alike, at least 1. */
+    long steadyFrom();
+
+    /** {@code PREDICT} for a number of rows at a version, with dropout off. It is evaluated as iteration version + 1. */
+    Optional<Step> scoring(long version, int rows);
+
+    /** Roughly what it holds on the heap. */
+    long heapBytes();
+}

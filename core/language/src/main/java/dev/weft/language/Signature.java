@@ -1,0 +1,19 @@
+package dev.weft.language;
+
+import java.util.Map;
+
+/**
+ * What a program may know of its model. The text reads the sizes as {@code batch_size}, {@code feature_width} and
+ * {@code label_width}.
+ *
+ * @param labelWidth the number of classes, 1 for a regression, 0 for a model without a label
+ * @param constants numbers that the text reads by their lower-case names, such as {@code learning_rate}
+ */
+public record Signature(int batchSize, int featureWidth, int labelWidth, long seed, Map<String, Double> constants) {
+    public Signature {
+        if (batchSize < 1 || featureWidth < 0 || labelWidth < 0) {
+            throw new IllegalArgumentException("bad sizes: " + batchSize + ", " + featureWidth + ", " + labelWidth);
+        }
+        constants = Map.copyOf(constants);
+    }
+}

@@ -1,0 +1,2 @@
+/** The recursive language: syntax, binding, operators, the standard network. */
+package dev.weft.language;

@@ -1,0 +1,10 @@
+package dev.weft.language.syntax;
+
+import java.util.List;
+
+/**
+ * A family's name with its brackets: the head of a definition, or a reference.
+ *
+ * @param family in lower case
+ */
+public record IndexedName(TextPosition position, String family, List<IndexBracket> brackets) {}

@@ -1,0 +1,143 @@
+package dev.weft.language.syntax;
+
+import io.trino.sql.parser.ParsingException;
+import io.trino.sql.parser.SqlParser;
+import io.trino.sql.tree.Expression;
+import io.trino.sql.tree.Query;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * <pre>
+ * program    := definition (',' definition)* ('LOSS' indexed)? ('PREDICT' indexed)? ';'?
+ * definition := indexed 'AS' '(' query ')'
+ * indexed    := name ('[' (expression | (name ':')? expression '...' expression?) ']')*
+ * </pre>
+ */
+public final class ProgramParser {
+    private static final int CHARACTERS_MAX = 1_000_000;
+    private static final SqlParser SQL = new SqlParser(ParserCache::install);
+
+    private final TextCursor cursor;
+
+    private ProgramParser(String text) {
+        cursor = new TextCursor(text);
+    }
+
+    public static ProgramText parse(String text) {
+        if (text.length() > CHARACTERS_MAX) {
+            throw new TextPosition(1, 1).error("a program may have at most " + CHARACTERS_MAX + " characters");
+        }
+        return new ProgramParser(text).program();
+    }
+
+    private ProgramText program() {
+        List<RecursiveDefinition> definitions = new ArrayList<>();
+        do {
+            definitions.add(definition());
+        } while (cursor.accept(','));
+        Optional<IndexedName> loss = cursor.accept("loss") ? Optional.of(indexed()) : Optional.empty();
+        Optional<IndexedName> predict = cursor.accept("predict") ? Optional.of(indexed()) : Optional.empty();
+        cursor.accept(';');
+        if (!cursor.atEnd()) {
+            String expected = predict.isPresent() ? "" : loss.isPresent() ? "PREDICT or " : "',', LOSS, PREDICT or ";
+            throw cursor.position().error("expected " + expected + "the end of the program");
+        }
+        return new ProgramText(List.copyOf(definitions), loss, predict);
+    }
+
+    private RecursiveDefinition definition() {
+        IndexedName head = indexed();
+        if (!cursor.accept("as") || cursor.peek() != '(') {
+            throw cursor.position().error("expected AS (SELECT ...) to define " + head.family());
+        }
+        int start = cursor.offset() + 1;
+        int end = cursor.closing(start - 1);
+        Map<TextPosition, IndexedName> references = takeReferences(start, end);
+        if (!(parse(SQL::createStatement, start, end) instanceof Query query)) {
+            throw cursor.position(start).error("a definition must be a query");
+        }
+        cursor.moveTo(end + 1);
+        return new RecursiveDefinition(head, query, cursor.slice(start, end), cursor.position(start), references);
+    }
+
+    /** Finds each {@code name[..][..]}, and leaves only its name behind. */
+    private Map<TextPosition, IndexedName> takeReferences(int start, int end) {
+        Map<TextPosition, IndexedName> references = new HashMap<>();
+        cursor.moveTo(start);
+        for (TextPosition position = cursor.position(); cursor.offset() < end; position = cursor.position()) {
+            String name = cursor.word();
+            if (name.isEmpty()) {
+                cursor.skip();
+            } else if (!name.equals("array") && cursor.peek() == '[') {
+                int first = cursor.offset();
+                references.put(position, new IndexedName(position, name, brackets()));
+                cursor.blank(first, cursor.offset());
+            }
+        }
+        return references;
+    }
+
+    private IndexedName indexed() {
+        TextPosition position = cursor.position();
+        String family = cursor.word();
+        if (family.isEmpty()) {
+            throw position.error("expected the name of a table, such as w[i][l]");
+        }
+        return new IndexedName(position, family, brackets());
+    }
+
+    private List<IndexBracket> brackets() {
+        List<IndexBracket> brackets = new ArrayList<>();
+        while (cursor.peek() == '[') {
+            int end = cursor.closing(cursor.offset());
+            cursor.skip();
+            brackets.add(bracket(end));
+            cursor.moveTo(end + 1);
+        }
+        return List.copyOf(brackets);
+    }
+
+    private IndexBracket bracket(int end) {
+        TextPosition position = cursor.position();
+        int start = cursor.offset();
+        String name = cursor.word();
+        boolean named = !name.isEmpty() && cursor.accept(':');
+        start = named ? cursor.offset() : start;
+        int dots = cursor.slice(start, end).indexOf("...");
+        if (dots < 0) {
+            if (named) {
+                throw position.error("expected a range, such as [" + name + ":1...3] or [" + name + ":1...]");
+            }
+            return new IndexBracket.Single(position, expression(start, end));
+        }
+        int afterDots = start + dots + "...".length();
+        return new IndexBracket.Range(
+                position,
+                named ? Optional.of(name) : Optional.empty(),
+                expression(start, start + dots),
+                cursor.slice(afterDots, end).isBlank() ? Optional.empty() : Optional.of(expression(afterDots, end)));
+    }
+
+    private Expression expression(int start, int end) {
+        return parse(SQL::createExpression, start, end);
+    }
+
+    private <T> T parse(Function<String, T> parser, int start, int end) {
+        try {
+            return parser.apply(cursor.slice(start, end));
+        } catch (ParsingException e) {
+            String message = e.getErrorMessage().lines().findFirst().orElse("syntax error");
+            throw cursor.position(start)
+                    .advance(e.getLineNumber(), e.getColumnNumber())
+                    .error(message);
+        } catch (IllegalArgumentException | UnsupportedOperationException e) {
+            // Trino's syntax tree refuses a few things that its grammar lets through.
+            throw cursor.position(start).error("this is not valid SQL: " + e.getMessage());
+        }
+    }
+}

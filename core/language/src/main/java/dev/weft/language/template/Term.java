@@ -1,0 +1,35 @@
+package dev.weft.language.template;
+
+import dev.weft.language.Operator.Axis;
+import dev.weft.tensor.Fold;
+import dev.weft.tensor.Formula.BinaryFunction;
+import dev.weft.tensor.Formula.UnaryFunction;
+
+/** An expression over whole matrices. */
+public sealed interface Term {
+    /** Counts through the value columns of all of a block query's sources. */
+    record Column(int index) implements Term {}
+
+    /** The result of one of the block query's aggregates. */
+    record Aggregated(int index) implements Term {}
+
+    record Numeric(IndexExpression value) implements Term {}
+
+    record Unary(UnaryFunction function, Term operand) implements Term {}
+
+    record Binary(BinaryFunction function, Term left, Term right) implements Term {}
+
+    /** The exponent does not depend on the iteration. */
+    record Power(Term base, IndexExpression exponent) implements Term {}
+
+    record Dropout(Term operand, IndexExpression rate, IndexExpression stream) implements Term {}
+
+    record Product(Term left, Term right) implements Term {}
+
+    record Transposed(Term operand) implements Term {}
+
+    record Reduced(Fold fold, Axis over, Term operand) implements Term {}
+
+    /** The sum of all elements. */
+    record Total(Term operand) implements Term {}
+}

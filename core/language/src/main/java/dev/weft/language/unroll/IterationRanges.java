@@ -1,0 +1,186 @@
+package dev.weft.language.unroll;
+
+import dev.weft.language.Cancellation;
+import dev.weft.language.Slot;
+import dev.weft.language.syntax.TextPosition;
+import dev.weft.language.template.BlockQuery;
+import dev.weft.language.template.FromItem;
+import dev.weft.language.template.Template;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** All iterations from 0 on, as a few eras, and what must be carried from each iteration to the next. */
+final class IterationRanges {
+    private static final int ERAS_MAX = 256;
+
+    /**
+     * A member of some iteration, kept in a version.
+     *
+     * @param before its slot in the version before, if it is older than this one
+     */
+    record Kept(Slot member, long iteration, Slot before) {}
+
+    private record Demand(IterationRange era, Slot member, long iteration, TextPosition position) {}
+
+    private final TemplateIndex templateIndex;
+    private final NavigableMap<Long, IterationRange> eras = new TreeMap<>();
+    private final int lagMax;
+
+    IterationRanges(TemplateIndex templateIndex, UnrollBudget budget) {
+        this.templateIndex = templateIndex;
+        NavigableSet<Long> starts = starts(templateIndex.templates());
+        for (long start : starts) {
+            Long next = starts.higher(start);
+            eras.put(
+                    start,
+                    new IterationRange(start, next == null ? Template.ENDLESS : next - 1, templateIndex, budget));
+        }
+        unroll(budget);
+        lagMax = eras.values().stream()
+                .flatMap(era -> era.past().keySet().stream())
+                .mapToInt(target -> target instanceof ReferenceTarget.Lagged(var _, int lag) ? lag : 1)
+                .max()
+                .orElse(1);
+    }
+
+    private static NavigableSet<Long> starts(List<Template> templates) {
+        NavigableSet<Long> starts = new TreeSet<>(List.of(0L, 1L));
+        for (Template template : templates) {
+            starts.add(template.first());
+            if (template.last() != Template.ENDLESS) {
+                starts.add(template.last() + 1);
+            }
+            isolateFixedIterations(template.query(), starts);
+            if (starts.size() > ERAS_MAX) {
+                throw template.position()
+                        .error("the definitions may change at most " + ERAS_MAX + " times over the iterations");
+            }
+        }
+        return starts;
+    }
+
+    private static void isolateFixedIterations(BlockQuery query, NavigableSet<Long> starts) {
+        for (FromItem source : query.sources()) {
+            switch (source) {
+                case FromItem.Reference(var _, var _, FromItem.Fixed(long iteration), var _) ->
+                    starts.addAll(List.of(iteration, iteration + 1));
+                case FromItem.Subquery(var inner) -> isolateFixedIterations(inner, starts);
+                case FromItem.Branches(var _, var queries) ->
+                    queries.forEach(inner -> isolateFixedIterations(inner, starts));
+                case FromItem.Reference _, FromItem.Batch _, FromItem.Generated _ -> {}
+            }
+        }
+    }
+
+    /** A read from the past asks earlier eras for a member, which may read from the past in turn. */
+    private void unroll(UnrollBudget budget) {
+        Deque<Demand> demands = new ArrayDeque<>();
+        for (IterationRange era : eras.values()) {
+            for (Template template : templateIndex.templates()) {
+                if (!template.onDemand() && template.covers(era.first())) {
+                    TemplateIndex.members(template, budget)
+                            .forEach(member -> demands.add(new Demand(era, member, era.first(), template.position())));
+                }
+            }
+        }
+        while (!demands.isEmpty()) {
+            Demand demand = demands.remove();
+            IterationRange reader = demand.era();
+            reader.demand(demand.member(), demand.iteration(), demand.position(), (target, position) -> {
+                long earliest = earliest(reader, target);
+                if (earliest < 0) {
+                    throw position.error(reader.undefined(target.member(), earliest));
+                }
+                if (target instanceof ReferenceTarget.Lagged(var _, int lag)) {
+                    // Each further iteration of lag is one more table in every version.
+                    budget.spend(position, lag - 1);
+                }
+                for (IterationRange writer : writers(reader, target)) {
+                    budget.spend(position, 1);
+                    demands.add(new Demand(writer, target.member(), Math.max(earliest, writer.first()), position));
+                }
+            });
+        }
+    }
+
+    Collection<IterationRange> eras() {
+        return eras.values();
+    }
+
+    IterationRange eraOf(long iteration) {
+        return eras.floorEntry(iteration).getValue();
+    }
+
+    long steadyFrom() {
+        return eras.lastKey();
+    }
+
+    /** The earliest iteration that is sure to have the same step: only near its era's end does the future differ. */
+    long representative(long iteration) {
+        IterationRange era = eraOf(iteration);
+        return era.last() == Template.ENDLESS || iteration <= era.last() - lagMax ? era.first() : iteration;
+    }
+
+    /** The first iteration whose member an era reads. */
+    static long earliest(IterationRange reader, ReferenceTarget target) {
+        return switch (target) {
+            case ReferenceTarget.Current _ -> reader.first();
+            case ReferenceTarget.Lagged(var _, int lag) -> reader.first() - lag;
+            case ReferenceTarget.Pinned(var _, long iteration) -> iteration;
+        };
+    }
+
+    /** The eras that make what another reads. */
+    Collection<IterationRange> writers(IterationRange reader, ReferenceTarget target) {
+        long earliest = earliest(reader, target);
+        long latest = target instanceof ReferenceTarget.Lagged(var _, int lag) ? reader.last() - lag : earliest;
+        return eras.subMap(eraOf(earliest).first(), true, latest, true).values();
+    }
+
+    /** The slot of the previous version in which an iteration finds its target. */
+    Slot slotOf(ReferenceTarget target) {
+        return switch (target) {
+            case ReferenceTarget.Current _ -> throw new IllegalArgumentException("not from the past: " + target);
+            case ReferenceTarget.Lagged(var member, int lag) -> aged(member, lag - 1);
+            case ReferenceTarget.Pinned(var member, long iteration) ->
+                templateIndex.definedOnlyAt(member.family(), iteration) ? member : suffixed(member, "$at" + iteration);
+        };
+    }
+
+    /** The state of a version: whatever a later iteration reads of it or of what came before. */
+    Map<Slot, Kept> state(long version) {
+        Map<Slot, Kept> state = new HashMap<>();
+        for (IterationRange reader : eras.tailMap(eraOf(version + 1).first()).values()) {
+            for (ReferenceTarget target : reader.past().keySet()) {
+                Cancellation.pass();
+                if (target instanceof ReferenceTarget.Pinned(var member, long iteration) && iteration <= version) {
+                    state.put(slotOf(target), new Kept(member, iteration, slotOf(target)));
+                } else if (target instanceof ReferenceTarget.Lagged(var member, int lag)) {
+                    for (int age = 0; age < lag; age++) {
+                        long readAt = version - age + lag;
+                        if (reader.first() <= readAt && readAt <= reader.last()) {
+                            state.put(aged(member, age), new Kept(member, version - age, aged(member, age - 1)));
+                        }
+                    }
+                }
+            }
+        }
+        return state;
+    }
+
+    private static Slot aged(Slot member, int age) {
+        return age <= 0 ? member : suffixed(member, "$lag" + age);
+    }
+
+    private static Slot suffixed(Slot member, String suffix) {
+        return new Slot(member.family() + suffix, member.indices());
+    }
+}

@@ -1,0 +1,204 @@
+package dev.weft.language.unroll;
+
+import dev.weft.language.Operator;
+import dev.weft.language.ProgramException;
+import dev.weft.language.Shape;
+import dev.weft.language.Signature;
+import dev.weft.language.Slot;
+import dev.weft.language.syntax.TextPosition;
+import dev.weft.language.template.BlockQuery;
+import dev.weft.language.template.FromItem;
+import dev.weft.language.template.ShapeCheck;
+import dev.weft.language.template.Template;
+import dev.weft.language.unroll.MatrixValue.Extent;
+import dev.weft.tensor.Fold;
+import dev.weft.tensor.Formula;
+import dev.weft.tensor.Formula.BinaryFunction;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/** Turns the instances of an era into operators, and checks their shapes on the way. */
+final class OperatorLowering {
+    /** @param training whether dropout is on */
+    record Mode(Signature signature, int rows, boolean training) {}
+
+    private record Table(List<Extent> keys, List<MatrixValue> values) {
+        static Table of(MatrixValue value) {
+            return new Table(List.of(value.rows(), value.cols()), List.of(value));
+        }
+    }
+
+    private final IterationRange iterationRange;
+    private final Mode mode;
+    private final Function<ReferenceTarget, Operator.Read> past;
+    private final UnrollBudget budget;
+    private final MatrixGraphBuilder matrixGraphBuilder = new MatrixGraphBuilder();
+    private final Map<Slot, MatrixValue> values = new HashMap<>();
+
+    OperatorLowering(
+            IterationRange iterationRange,
+            Mode mode,
+            Function<ReferenceTarget, Operator.Read> past,
+            UnrollBudget budget) {
+        this.iterationRange = iterationRange;
+        this.mode = mode;
+        this.past = past;
+        this.budget = budget;
+    }
+
+    MatrixGraphBuilder matrices() {
+        return matrixGraphBuilder;
+    }
+
+    MatrixValue valueOf(Slot member) {
+        return values.get(member);
+    }
+
+    /** Whatever it reads in its iteration must have been lowered already. */
+    void lower(TemplateInstance instance) {
+        Template template = instance.template();
+        Table table = TemplateInstance.located(template, () -> query(template.query(), instance));
+        values.put(instance.member(), table.values().getFirst());
+    }
+
+    private Table query(BlockQuery query, TemplateInstance instance) {
+        List<Table> folded = new ArrayList<>();
+        UnionExpansion.forEach(query, instance.variables(), budget, () -> {
+            budget.spend(query.position(), instance.template());
+            int before = matrixGraphBuilder.graph().size();
+            Table pass = pass(query, instance);
+            folded.add(folded.isEmpty() ? pass : fold(query, instance, folded.removeLast(), pass));
+            budget.spend(query.position(), matrixGraphBuilder.graph().size() - before);
+        });
+        if (folded.isEmpty()) {
+            throw error(query.position(), instance, "this query has no rows; give the case a definition of its own");
+        }
+        Table table = folded.getFirst();
+        if (query.aggregates().isEmpty()) {
+            return table;
+        }
+        TermLowering terms = terms(instance, List.of(), table.values());
+        return new Table(table.keys(), query.values().stream().map(terms::lower).toList());
+    }
+
+    /** The keys of the result, with the arguments of the aggregates if there are any, or else the result's values. */
+    private Table pass(BlockQuery query, TemplateInstance instance) {
+        List<Extent> extents = new ArrayList<>();
+        List<MatrixValue> columns = new ArrayList<>();
+        for (FromItem source : query.sources()) {
+            Table table = source(source, instance);
+            extents.addAll(table.keys());
+            columns.addAll(table.values());
+        }
+        query.checks().forEach(check -> check(check, query.keyNames(), extents, instance));
+        TermLowering terms = terms(instance, columns, List.of());
+        return new Table(
+                query.keys().stream()
+                        .map(key -> key == BlockQuery.ZERO ? Extent.SINGLE : extents.get(key))
+                        .toList(),
+                query.aggregates().isEmpty()
+                        ? query.values().stream().map(terms::lower).toList()
+                        : query.aggregates().stream()
+                                .map(aggregate -> terms.lower(aggregate.term()))
+                                .toList());
+    }
+
+    private Table fold(BlockQuery query, TemplateInstance instance, Table sofar, Table next) {
+        List<MatrixValue> folded = new ArrayList<>();
+        for (int index = 0; index < sofar.values().size(); index++) {
+            MatrixValue left = sofar.values().get(index);
+            MatrixValue right = next.values().get(index);
+            if (!left.kept().equals(right.kept())) {
+                throw error(
+                        query.position(),
+                        instance,
+                        "shapes do not match: this union has both " + left + " and " + right);
+            }
+            BinaryFunction function =
+                    query.aggregates().get(index).fold() == Fold.SUM ? BinaryFunction.ADD : BinaryFunction.MAX;
+            Formula formula = new Formula.Binary(function, new Formula.Input(0), new Formula.Input(1));
+            folded.add(matrixGraphBuilder.apply(formula, List.of(left, right), List.of(), false));
+        }
+        return new Table(sofar.keys(), folded);
+    }
+
+    private Table source(FromItem source, TemplateInstance instance) {
+        return switch (source) {
+            case FromItem.Reference reference -> {
+                ReferenceTarget target = iterationRange.resolve(reference, instance.variables());
+                yield Table.of(
+                        target instanceof ReferenceTarget.Current
+                                ? values.get(target.member())
+                                : matrixGraphBuilder.add(past.apply(target)));
+            }
+            case FromItem.Batch(var part) -> {
+                int cols = switch (part) {
+                    case FEATURES -> mode.signature().featureWidth();
+                    case LABELS -> mode.signature().labelWidth();
+                    case WEIGHTS -> 1;
+                };
+                yield Table.of(matrixGraphBuilder.add(new Operator.Batch(new Shape(mode.rows(), cols, true), part)));
+            }
+            case FromItem.Generated generated ->
+                Table.of(terms(instance, List.of(), List.of()).generate(generated));
+            case FromItem.Subquery(var query) -> query(query, instance);
+            case FromItem.Branches(int variable, var queries) ->
+                query(queries.get(instance.variables()[variable]), instance);
+        };
+    }
+
+    private void check(ShapeCheck check, List<String> names, List<Extent> extents, TemplateInstance instance) {
+        Function<Integer, String> spans =
+                key -> names.get(key) + " spans " + (extents.get(key).batched() ? "the batch of " : "")
+                        + extents.get(key).length();
+        switch (check) {
+            case ShapeCheck.Same(var position, int left, int right) -> {
+                if (extents.get(left).length() != extents.get(right).length()) {
+                    throw error(
+                            position,
+                            instance,
+                            "shapes do not match: " + spans.apply(left) + " but " + spans.apply(right));
+                }
+            }
+            case ShapeCheck.Single(var position, int key, String otherwise) -> {
+                if (!extents.get(key).equals(Extent.SINGLE)) {
+                    throw error(
+                            position,
+                            instance,
+                            "the result would depend on block shape: " + spans.apply(key) + ", and " + otherwise);
+                }
+            }
+            case ShapeCheck.OneWide(var position, var keys) -> {
+                List<Integer> wide = keys.stream()
+                        .filter(key -> !extents.get(key).equals(Extent.SINGLE))
+                        .toList();
+                if (wide.size() > 1) {
+                    throw error(
+                            position,
+                            instance,
+                            "the result would depend on block shape: " + names.get(wide.get(0)) + " and "
+                                    + names.get(wide.get(1)) + " are not joined");
+                }
+            }
+        }
+    }
+
+    private TermLowering terms(TemplateInstance instance, List<MatrixValue> columns, List<MatrixValue> aggregates) {
+        return new TermLowering(
+                matrixGraphBuilder,
+                budget,
+                mode.signature().seed(),
+                mode.training(),
+                instance.variables(),
+                columns,
+                aggregates);
+    }
+
+    private ProgramException error(TextPosition position, TemplateInstance instance, String problem) {
+        return position.error(
+                "in " + TemplateInstance.name(instance.member(), iterationRange.first()) + ", " + problem);
+    }
+}

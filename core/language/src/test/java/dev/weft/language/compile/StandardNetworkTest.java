@@ -1,0 +1,165 @@
+package dev.weft.language.compile;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.weft.language.Operator;
+import dev.weft.language.Program;
+import dev.weft.language.Signature;
+import dev.weft.language.Slot;
+import dev.weft.language.network.StandardNetwork;
+import dev.weft.language.network.StandardNetwork.Activation;
+import dev.weft.language.network.StandardNetwork.Optimizer;
+import dev.weft.language.network.StandardNetwork.Options;
+import dev.weft.language.network.StandardNetwork.Task;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+final class StandardNetworkTest {
+    private static final int ROWS = 13;
+    private static final int FEATURES = 7;
+    private static final int LABELS = 3;
+    private static final List<Integer> HIDDEN = List.of(11, 5);
+
+    static List<Options> networks() {
+        List<Options> networks = new ArrayList<>();
+        for (Optimizer optimizer : Optimizer.values()) {
+            for (Activation activation : Activation.values()) {
+                networks.add(new Options(Task.CLASSIFICATION, HIDDEN, activation, optimizer, 0, 0, false));
+                networks.add(new Options(Task.CLASSIFICATION, HIDDEN, activation, optimizer, 0.05, 0.3, true));
+                networks.add(new Options(Task.REGRESSION, HIDDEN, activation, optimizer, 0, 0, false));
+            }
+            networks.add(new Options(Task.CLASSIFICATION, List.of(), Activation.RELU, optimizer, 0, 0.5, false));
+            networks.add(new Options(Task.REGRESSION, List.of(1), Activation.TANH, optimizer, 1e-4, 0, false));
+        }
+        return networks;
+    }
+
+    @ParameterizedTest
+    @MethodSource("networks")
+    void eachStepMatchesAFloat64Reference(Options options) {
+        Random random = new Random(1);
+        Run run = new Run(bind(options, ROWS, 0.05));
+        for (int iteration = 1; iteration <= 3; iteration++) {
+            Run.Batch batch = batch(options, random, ROWS, 1);
+            ReferenceNetwork reference = new ReferenceNetwork(options, 0.05, run.state(), masks(options, iteration));
+            double loss = reference.step(batch, iteration);
+
+            assertThat(run.step(batch)).isCloseTo(loss, within(1e-5 * loss));
+            assertThat(run.state().keySet()).isEqualTo(reference.state().keySet());
+            reference
+                    .state()
+                    .forEach((slot, expected) ->
+                            Run.assertClose(slot, run.state().get(slot), expected, 1e-4));
+        }
+    }
+
+    /** Adam divides by the root of a second moment of about 1e-21 here, which must not have been flushed to zero. */
+    @ParameterizedTest
+    @EnumSource(Optimizer.class)
+    void gradientsOfABillionthStillMoveTheWeights(Optimizer optimizer) {
+        Options options = new Options(Task.REGRESSION, List.of(), Activation.RELU, optimizer, 0, 0, false);
+        double learningRate = optimizer == Optimizer.ADAM ? 0.5 : 1e8;
+        Run run = new Run(bind(options, ROWS, learningRate));
+        Run.Batch batch = batch(options, new Random(2), ROWS, 1e-8);
+        Slot weights = new Slot(StandardNetwork.WEIGHTS, List.of(1));
+        double[][] before = run.state().get(weights);
+        ReferenceNetwork reference = new ReferenceNetwork(options, learningRate, run.state(), List.of());
+        reference.step(batch, 1);
+        run.step(batch);
+
+        assertThat(reference.smallestGradient()).isLessThan(1e-9);
+        Run.assertClose(
+                weights,
+                Run.combine(run.state().get(weights), before, (x, y) -> x - y),
+                Run.combine(reference.state().get(weights), before, (x, y) -> x - y),
+                1e-5);
+    }
+
+    @Test
+    void scoresAnyNumberOfRowsWithDropoutOff() {
+        Options options = new Options(Task.CLASSIFICATION, HIDDEN, Activation.GELU, Optimizer.ADAM, 0, 0.5, true);
+        Run run = new Run(bind(options, ROWS, 0.05));
+        run.step(batch(options, new Random(3), ROWS, 1));
+        for (int rows : List.of(1, 2, 100)) {
+            double[][] features = batch(options, new Random(4), rows, 1).features();
+            double[][] expected = new ReferenceNetwork(options, 0, run.state(), List.of()).predict(features);
+            Run.assertClose("predictions", run.predict(features), expected, 1e-5);
+        }
+    }
+
+    @Test
+    void hugeLogitsGiveAFiniteLoss() {
+        Options options = new Options(Task.CLASSIFICATION, List.of(), Activation.RELU, Optimizer.SGD, 0, 0, false);
+        Run run = new Run(bind(options, ROWS, 0));
+        assertThat(run.step(batch(options, new Random(5), ROWS, 1e4)))
+                .isFinite()
+                .isGreaterThan(100);
+    }
+
+    @Test
+    void twelveRectifiedLayersLearnWithPlainGradientDescent() {
+        List<Integer> hidden = Collections.nCopies(12, 128);
+        Options options = new Options(Task.CLASSIFICATION, hidden, Activation.RELU, Optimizer.SGD, 0, 0, false);
+        Run run = new Run(bind(options, 32, 0.02));
+        Run.Batch batch = batch(options, new Random(6), 32, 1);
+        double first = run.step(batch);
+        double last = first;
+        for (int iteration = 0; iteration < 60; iteration++) {
+            last = run.step(batch);
+        }
+        assertThat(first).isBetween(0.9, 3.0);
+        assertThat(last).isLessThan(first / 2);
+    }
+
+    @ParameterizedTest
+    @MethodSource("networks")
+    void everyIterationIsOneStepWithoutTransposes(Options options) {
+        Program program = bind(options, ROWS, 0.05);
+        assertThat(program.steadyFrom()).isEqualTo(1);
+        assertThat(program.step(1_000_000_000_000L)).isSameAs(program.step(1));
+        assertThat(program.step(1).operators()).noneMatch(Operator.Transpose.class::isInstance);
+    }
+
+    private static Program bind(Options options, int rows, double learningRate) {
+        return ProgramCompiler.bind(StandardNetwork.text(options), signature(rows, learningRate));
+    }
+
+    private static Signature signature(int rows, double learningRate) {
+        return new Signature(rows, FEATURES, LABELS, 7, Map.of(StandardNetwork.LEARNING_RATE, learningRate));
+    }
+
+    /** What dropout does to a matrix of ones, for each hidden layer. */
+    private static List<double[][]> masks(Options options, int iteration) {
+        List<double[][]> masks = new ArrayList<>();
+        for (int layer = 1; options.dropout() > 0 && layer <= options.hidden().size(); layer++) {
+            Run run = new Run(ProgramCompiler.bind(
+                    """
+                    mask[i:0...] AS (SELECT r, c, dropout(m, %s, %s) FROM TABLE(constant_blocks(batch_size, %s, 1))),
+                    keep[i:1...] AS (SELECT * FROM mask[i-1])
+                    """.formatted(options.dropout(), layer, options.hidden().get(layer - 1)), signature(ROWS, 0)));
+            masks.add(run.skip(iteration).get("mask"));
+        }
+        return masks;
+    }
+
+    private static Run.Batch batch(Options options, Random random, int rows, double scale) {
+        double[][] features = Run.random(random, rows, FEATURES, scale);
+        double[][] labels = Run.random(random, rows, LABELS, 1);
+        double[][] weights = new double[rows][1];
+        for (int row = 0; row < rows && options.task() == Task.CLASSIFICATION; row++) {
+            int label = random.nextInt(LABELS);
+            labels[row] = new double[LABELS];
+            labels[row][label] = 1;
+            weights[row][0] = options.classWeights() ? 0.5 + 2 * label : 1;
+        }
+        return new Run.Batch(features, labels, weights);
+    }
+}

@@ -1,0 +1,190 @@
+package dev.weft.planner;
+
+import dev.weft.planner.layout.ArithmeticProfile;
+import dev.weft.planner.layout.Geometry;
+import dev.weft.planner.layout.Geometry.Strategy;
+import dev.weft.planner.layout.Layout;
+import dev.weft.planner.layout.LayoutSkeleton;
+import dev.weft.planner.layout.Machine;
+import dev.weft.planner.layout.MemoryPolicy;
+import dev.weft.planner.layout.StageAssigner;
+import dev.weft.planner.layout.Tiler;
+import dev.weft.planner.layout.Tiler.Share;
+import dev.weft.tensor.wire.MatrixCodec;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * The ways to line up some machines that are worth pricing, and the tiles that follow from each.
+ *
+ * @param fastestFirst the machines that may be used
+ * @param previous nodes that are to keep their places in line, and change only their shares
+ */
+record LayoutCandidates(
+        ArithmeticProfile workload,
+        Geometry geometry,
+        List<Machine> machines,
+        List<Integer> fastestFirst,
+        Optional<LayoutSkeleton> previous) {
+    private static final int PIECE_WIDTH = 1024;
+    private static final int MICRO_BATCH_DEFAULT = 128;
+    private static final int GROUP_ROWS = 512;
+    /** Below this much arithmetic for each node, fewer nodes may be faster. */
+    private static final double NODE_SECONDS_MIN = 0.2;
+    /** As a share of the mean. */
+    private static final double SMALL_BUDGET = 0.75;
+
+    record Arrangement(Strategy strategy, int nodes, int replicas, double snap) {}
+
+    static LayoutCandidates of(
+            ArithmeticProfile workload, Geometry geometry, List<Machine> machines, Optional<LayoutSkeleton> previous) {
+        List<Integer> fastestFirst = IntStream.range(0, machines.size())
+                .boxed()
+                .sorted(Comparator.comparingDouble(index -> -machines.get(index).totalFlops()))
+                .toList();
+        return new LayoutCandidates(workload, geometry, machines, fastestFirst, previous);
+    }
+
+    /** Empty if no machine has much less memory than the others, or if all must keep their places. */
+    Optional<LayoutCandidates> withoutSmallBudgets() {
+        double least = SMALL_BUDGET * budgetOf(fastestFirst) / fastestFirst.size();
+        List<Integer> larger = fastestFirst.stream()
+                .filter(index -> machines.get(index).memoryBytes() >= least)
+                .toList();
+        return previous.isEmpty() && larger.size() < fastestFirst.size()
+                ? Optional.of(new LayoutCandidates(workload, geometry, machines, larger, previous))
+                : Optional.empty();
+    }
+
+    boolean haveEqualBudgets() {
+        long first = machines.get(fastestFirst.getFirst()).memoryBytes();
+        return fastestFirst.stream().allMatch(index -> machines.get(index).memoryBytes() == first);
+    }
+
+    Set<Arrangement> all() {
+        Set<Arrangement> arrangements = new LinkedHashSet<>();
+        Strategy asked = previous.map(LayoutSkeleton::strategy).orElse(geometry.layout());
+        for (int nodes : nodeCounts()) {
+            if (asked == Strategy.AUTO || asked == Strategy.PIPELINE) {
+                boolean wholeNodes = nodes >= 20 * workload.heavy().size();
+                for (double snap : wholeNodes ? List.of(0.5) : List.of(0.12, 0.3, 0.5)) {
+                    arrangements.add(new Arrangement(
+                            Strategy.PIPELINE,
+                            nodes,
+                            previous.map(LayoutSkeleton::replicas).orElse(1),
+                            snap));
+                }
+            }
+            boolean few = nodes <= 32 || workload.heavy().size() < 3;
+            if (asked == Strategy.GRID || (asked == Strategy.AUTO && few)) {
+                arrangements.add(new Arrangement(Strategy.GRID, nodes, 1, 0));
+            }
+            if (asked == Strategy.DATA || (asked == Strategy.AUTO && few)) {
+                int replicas = Math.clamp(workload.batchRows(), 1, nodes);
+                arrangements.add(new Arrangement(Strategy.DATA, replicas, replicas, 0));
+            }
+            for (int replicas : List.of(2, 4)) {
+                if (asked == Strategy.AUTO
+                        && few
+                        && nodes % replicas == 0
+                        && nodes > replicas
+                        && workload.batchRows() >= replicas) {
+                    arrangements.add(new Arrangement(Strategy.PIPELINE, nodes, replicas, 0.12));
+                }
+            }
+        }
+        return arrangements;
+    }
+
+    private List<Integer> nodeCounts() {
+        int all = fastestFirst.size();
+        if (previous.isPresent()) {
+            return List.of(previous.get().machines().size());
+        }
+        if (geometry.nodes() > 0) {
+            return List.of(Math.min(geometry.nodes(), all));
+        }
+        double seconds =
+                workload.flops() / machines.get(fastestFirst.getFirst()).totalFlops();
+        if (seconds / all > NODE_SECONDS_MIN) {
+            return List.of(all);
+        }
+        List<Integer> counts = new ArrayList<>();
+        for (int nodes = 1; nodes < all; nodes *= 2) {
+            counts.add(nodes);
+        }
+        counts.add(all);
+        return counts;
+    }
+
+    boolean mayFit(Arrangement arrangement, long bytesPerReplica) {
+        return bytesPerReplica * arrangement.replicas() <= budgetOf(line(arrangement));
+    }
+
+    long budgetOf(List<Integer> chosen) {
+        return chosen.stream()
+                .mapToLong(index -> machines.get(index).memoryBytes())
+                .sum();
+    }
+
+    /** The machines in the order of the layout's nodes. Twins are neighbours in speed. */
+    private List<Integer> line(Arrangement arrangement) {
+        if (previous.isPresent()) {
+            return previous.get().machines();
+        }
+        int replicas = arrangement.replicas();
+        double[] slowestTwins = IntStream.range(0, arrangement.nodes() / replicas)
+                .mapToDouble(part -> machines.get(fastestFirst.get(part * replicas + replicas - 1))
+                        .totalFlops())
+                .toArray();
+        List<Integer> parts = StageAssigner.lineUp(workload.heavy(), slowestTwins);
+        return IntStream.range(0, replicas)
+                .boxed()
+                .flatMap(replica -> parts.stream().map(part -> fastestFirst.get(part * replicas + replica)))
+                .toList();
+    }
+
+    /** Those of the last replica, which has the slowest twins. */
+    double[] speeds(Arrangement arrangement) {
+        return line(arrangement).stream()
+                .skip(arrangement.nodes() - arrangement.nodes() / arrangement.replicas())
+                .mapToDouble(index -> machines.get(index).totalFlops())
+                .toArray();
+    }
+
+    Layout layout(Arrangement arrangement, double[] shares, MatrixCodec.Effort wire) {
+        int replicas = arrangement.replicas();
+        List<Integer> order = line(arrangement);
+        int lastReplica = order.size() - shares.length;
+        List<ArithmeticProfile.Load> loads = workload.heavy();
+        List<Share> line = IntStream.range(0, shares.length)
+                .mapToObj(part -> new Share(lastReplica + part, shares[part]))
+                .toList();
+        List<List<Share>> stages = arrangement.strategy() == Strategy.PIPELINE
+                ? StageAssigner.pipeline(loads, line, arrangement.snap())
+                : Collections.nCopies(loads.size(), line);
+        List<Layout.Home> homes = IntStream.range(0, loads.size())
+                .mapToObj(index -> new Layout.Home(
+                        loads.get(index).slot(),
+                        Tiler.tile(loads.get(index).shape(), stages.get(index), geometry.block())))
+                .toList();
+        int microBatch = geometry.microBatch() > 0 ? geometry.microBatch() : MICRO_BATCH_DEFAULT;
+        return new Layout(
+                arrangement.strategy(),
+                order,
+                replicas,
+                homes,
+                geometry.block(),
+                microBatch,
+                GROUP_ROWS,
+                PIECE_WIDTH,
+                MemoryPolicy.NONE,
+                wire);
+    }
+}

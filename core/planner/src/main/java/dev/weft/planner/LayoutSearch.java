@@ -1,0 +1,277 @@
+package dev.weft.planner;
+
+import dev.weft.planner.LayoutCandidates.Arrangement;
+import dev.weft.planner.LayoutPricer.MemoryOptions;
+import dev.weft.planner.cost.Estimate;
+import dev.weft.planner.cost.NodeLoad;
+import dev.weft.planner.frame.Frame;
+import dev.weft.planner.layout.ArithmeticProfile;
+import dev.weft.planner.layout.Layout;
+import dev.weft.planner.layout.LinkCosts;
+import dev.weft.planner.layout.Machine;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Tries a few arrangements of the nodes, prices each by its real schedule, and evens out the best. */
+final class LayoutSearch {
+    private static final List<Integer> MICRO_BATCHES = List.of(64, 96, 128, 256, 512);
+    private static final int SHRINKING_ROUNDS_MAX = 8;
+    private static final int BALANCING_ROUNDS_MAX = 8;
+
+    /** Planning stops improving once it has priced about this many tasks and operators. */
+    private static final long EFFORT_MAX = 450_000;
+
+    /** Many windows are tried for each tiling. */
+    private static final long THRIFTY_EFFORT = 2;
+    /** With this many tasks, tiles are a few blocks wide, and rounding them undoes what further rounds would correct. */
+    private static final int COSTLY_ROUND = 40_000;
+    /** More nodes must be this much faster to be worth taking from the analysts. */
+    private static final double GAIN_MIN = 1.03;
+
+    private record Trial(
+            Arrangement arrangement, double[] shares, MemoryOptions means, LayoutPricer pricing, Plan plan) {}
+
+    private final LayoutCandidates layoutCandidates;
+    private final ArithmeticProfile arithmeticProfile;
+    private final Frame iteration;
+    private final List<Machine> machines;
+    private final LinkCosts costs;
+    private long effort;
+    private boolean wasShort;
+    private long neededBytes = Long.MAX_VALUE;
+
+    LayoutSearch(LayoutCandidates layoutCandidates, Frame iteration, LinkCosts costs) {
+        this.layoutCandidates = layoutCandidates;
+        this.arithmeticProfile = layoutCandidates.workload();
+        this.iteration = iteration;
+        this.machines = layoutCandidates.machines();
+        this.costs = costs;
+    }
+
+    /** Empty if nothing fits. */
+    Optional<Plan> best() {
+        List<Trial> roomy = new ArrayList<>();
+        for (Arrangement arrangement : layoutCandidates.all()) {
+            if (layoutCandidates.mayFit(arrangement, 2 * arithmeticProfile.stateBytes())
+                    && (fitting(roomy).isEmpty() || effort < EFFORT_MAX / 2)) {
+                roomy.add(attempt(arrangement, layoutCandidates.speeds(arrangement), MemoryOptions.NONE));
+            }
+        }
+        List<Trial> trials = fitting(roomy);
+        wasShort = roomy.stream()
+                .min(Comparator.comparingDouble(trial -> trial.plan().seconds()))
+                .filter(fastest -> fits(fastest.plan()))
+                .isEmpty();
+        if (wasShort) {
+            effort = 0;
+            roomy.stream()
+                    .filter(trial -> !fits(trial.plan()))
+                    .forEach(trial -> withinBudgets(trial).ifPresent(trials::add));
+            addThrifty(trials);
+        }
+        return trials.isEmpty() ? Optional.empty() : Optional.of(refine(trials));
+    }
+
+    boolean fitsAtOnce() {
+        return layoutCandidates.all().stream()
+                .filter(arrangement -> layoutCandidates.mayFit(arrangement, 2 * arithmeticProfile.stateBytes()))
+                .anyMatch(arrangement -> effort < EFFORT_MAX / 2
+                        && fits(attempt(arrangement, layoutCandidates.speeds(arrangement), MemoryOptions.NONE)
+                                .plan()));
+    }
+
+    /** Whether the fastest arrangement did not fit as it was. */
+    boolean wasShort() {
+        return wasShort;
+    }
+
+    /** What the most sparing plan that was tried would need, on all nodes together. */
+    long neededBytes() {
+        return neededBytes == Long.MAX_VALUE ? 2 * arithmeticProfile.heavyBytes() : neededBytes;
+    }
+
+    /** The disk is not considered if a plan fits without giving anything up. */
+    private void addThrifty(List<Trial> trials) {
+        List<MemoryOptions> choices = new ArrayList<>();
+        for (boolean repacks : List.of(false, true)) {
+            // A small node that may spill keeps its share, where it might do better to hand work to a large one.
+            if (!trials.isEmpty() || !layoutCandidates.haveEqualBudgets()) {
+                choices.add(new MemoryOptions(true, repacks, false));
+            }
+            if (trials.isEmpty()) {
+                choices.add(new MemoryOptions(true, repacks, true));
+            }
+        }
+        for (Arrangement arrangement : layoutCandidates.all()) {
+            if (layoutCandidates.mayFit(arrangement, arithmeticProfile.heavyBytes())
+                    && (trials.isEmpty() || effort < EFFORT_MAX / 2)) {
+                for (MemoryOptions means : choices) {
+                    Trial trial = attempt(arrangement, layoutCandidates.speeds(arrangement), means);
+                    withinBudgets(trial).ifPresent(trials::add);
+                    if (arrangement.replicas() == 1) {
+                        long needed = trial.plan().estimate().maxMemoryBytes() * arrangement.nodes();
+                        neededBytes = Math.min(neededBytes, needed);
+                    }
+                }
+            }
+        }
+    }
+
+    /** Takes work from the nodes that are too full, for as long as the others have room for it. */
+    private Optional<Trial> withinBudgets(Trial first) {
+        Trial trial = first;
+        for (int round = 0; round < SHRINKING_ROUNDS_MAX && !fits(trial.plan()) && hasRoom(trial.plan()); round++) {
+            double[] shares = trial.shares().clone();
+            for (int part = 0; part < shares.length; part++) {
+                double fullness = fullness(trial, part);
+                // Activations shrink only with a tile's edges, so a share must fall by more than the excess.
+                shares[part] *= fullness > 1 ? Math.pow(0.95, round + 1) * Math.pow(fullness, -1.5) : 1;
+            }
+            trial = attempt(trial.arrangement(), shares, trial.means());
+        }
+        return Optional.of(trial).filter(last -> fits(last.plan()));
+    }
+
+    private boolean hasRoom(Plan plan) {
+        return IntStream.range(0, plan.layout().nodeCount()).anyMatch(node -> plan.fullness(node, machines) < 1)
+                && plan.estimate().nodes().stream()
+                                .mapToLong(NodeLoad::memoryBytes)
+                                .sum()
+                        < (layoutCandidates.haveEqualBudgets() ? 1 : 2)
+                                * layoutCandidates.budgetOf(plan.layout().machines());
+    }
+
+    /** Of the fullest node that plays a part. */
+    private double fullness(Trial trial, int part) {
+        Layout layout = trial.plan().layout();
+        return IntStream.range(0, layout.replicas())
+                .mapToDouble(replica -> trial.plan().fullness(layout.twin(part, replica), machines))
+                .max()
+                .orElseThrow();
+    }
+
+    private List<Trial> fitting(List<Trial> trials) {
+        return trials.stream().filter(trial -> fits(trial.plan())).collect(Collectors.toCollection(ArrayList::new));
+    }
+
+    private Plan refine(List<Trial> trials) {
+        List<Trial> allBusy = trials.stream().filter(LayoutSearch::keepsAllBusy).toList();
+        boolean mustUseAll = layoutCandidates.geometry().nodes() > 0 && !allBusy.isEmpty();
+        List<Trial> promising = new ArrayList<>(mustUseAll ? allBusy : trials);
+        promising.sort(Comparator.comparingDouble(trial -> LayoutPricer.cost(trial.plan())));
+        Plan best = null;
+        for (Trial trial : promising) {
+            // Evening out can at best bring the busiest node down to the mean.
+            if (best == null || (effort < EFFORT_MAX && trial.plan().estimate().meanSeconds() < best.seconds())) {
+                Plan plan = withBestMicroBatch(balanced(trial, mustUseAll));
+                best = best == null || isBetter(plan, best) ? plan : best;
+            }
+        }
+        return best;
+    }
+
+    static boolean isBetter(Plan plan, Plan best) {
+        int more = Integer.compare(plan.layout().nodeCount(), best.layout().nodeCount());
+        return LayoutPricer.cost(plan) * Math.pow(GAIN_MIN, more) < LayoutPricer.cost(best);
+    }
+
+    private boolean fits(Plan plan) {
+        return plan.fits(machines);
+    }
+
+    private static boolean keepsAllBusy(Trial trial) {
+        return trial.plan().layout().nodeCount() >= trial.arrangement().nodes()
+                && trial.plan().estimate().nodes().stream().allMatch(node -> node.arithmeticSeconds() > 0);
+    }
+
+    /** Nodes at the edges of a grid send less, and some have a light matrix too, so shares are corrected by cost. */
+    private Trial balanced(Trial first, boolean mustUseAll) {
+        if (!wasShort) {
+            // Surveying memory is a third of the work, and as a rule only the winner needs it.
+            long effortBefore = effort;
+            Trial fastest = balanced(first, mustUseAll, LayoutPricer::withoutMemory);
+            Plan plan = fastest.pricing().at(fastest.plan().layout().microBatch());
+            if (fits(plan)) {
+                return new Trial(fastest.arrangement(), fastest.shares(), fastest.means(), fastest.pricing(), plan);
+            }
+            effort = effortBefore;
+        }
+        return balanced(first, mustUseAll, LayoutPricer::at);
+    }
+
+    private Trial balanced(Trial first, boolean mustUseAll, BiFunction<LayoutPricer, Integer, Plan> price) {
+        boolean mindsBudgets = wasShort && !layoutCandidates.haveEqualBudgets();
+        Trial best = first;
+        Trial latest = first;
+        for (int round = 0; round < BALANCING_ROUNDS_MAX && effort < EFFORT_MAX; round++) {
+            Estimate estimate = latest.plan().estimate();
+            double[] shares = latest.shares().clone();
+            if (shares.length == 1 || estimate.busiestSeconds() < 1.01 * estimate.meanSeconds()) {
+                break;
+            }
+            double meanSeconds = estimate.meanSeconds();
+            int lastReplica = estimate.nodes().size() - shares.length;
+            for (int part = 0; part < shares.length; part++) {
+                double ratio = meanSeconds
+                        / Math.max(
+                                1e-9, estimate.nodes().get(lastReplica + part).busySeconds());
+                if (mindsBudgets) {
+                    ratio = Math.min(ratio, 0.97 / fullness(latest, part));
+                }
+                shares[part] *= Math.pow(Math.clamp(ratio, 0.5, 1.5), round < 2 ? 1 : 0.5);
+            }
+            latest = attempt(first.arrangement(), shares, first.means(), price);
+            if (LayoutPricer.cost(latest.plan()) < LayoutPricer.cost(best.plan())
+                    && fits(latest.plan())
+                    && (!mustUseAll || keepsAllBusy(latest))) {
+                best = latest;
+            } else if (latest.pricing().taskCount() > COSTLY_ROUND) {
+                break;
+            }
+        }
+        return best;
+    }
+
+    /** Small micro-batches shorten the round trip, and large ones make better use of the cache. */
+    private Plan withBestMicroBatch(Trial trial) {
+        Plan best = trial.plan();
+        for (int rows : layoutCandidates.geometry().microBatch() > 0 ? List.<Integer>of() : MICRO_BATCHES) {
+            if (rows != trial.plan().layout().microBatch()) {
+                Plan plan = trial.pricing().at(rows);
+                best = LayoutPricer.cost(plan) < LayoutPricer.cost(best) && fits(plan) ? plan : best;
+            }
+        }
+        return withBestGroups(trial, best);
+    }
+
+    /** The gradient of a batch's last group cannot fill the wait for that group, so a small batch may need smaller ones. */
+    private Plan withBestGroups(Trial trial, Plan plan) {
+        if (arithmeticProfile.batchRows() > 4 * plan.layout().groupRowsMax()) {
+            return plan;
+        }
+        int rows = Math.min(plan.layout().groupRowsMax(), arithmeticProfile.batchRows()) / 2;
+        Plan halved = trial.pricing().at(plan.layout().microBatch(), rows);
+        return LayoutPricer.cost(halved) < LayoutPricer.cost(plan) && fits(halved) ? halved : plan;
+    }
+
+    private Trial attempt(Arrangement arrangement, double[] shares, MemoryOptions means) {
+        return attempt(arrangement, shares, means, LayoutPricer::at);
+    }
+
+    private Trial attempt(
+            Arrangement arrangement,
+            double[] shares,
+            MemoryOptions means,
+            BiFunction<LayoutPricer, Integer, Plan> price) {
+        Layout layout = layoutCandidates.layout(arrangement, shares, costs.wireEffort());
+        LayoutPricer pricing =
+                new LayoutPricer(layout, means, iteration, arithmeticProfile.batchRows(), machines, costs);
+        effort += pricing.taskCount() * (means.thrifty() ? THRIFTY_EFFORT : 1L);
+        return new Trial(arrangement, shares, means, pricing, price.apply(pricing, layout.microBatch()));
+    }
+}

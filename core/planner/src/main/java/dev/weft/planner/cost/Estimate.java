@@ -1,0 +1,79 @@
+package dev.weft.planner.cost;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * What one iteration is expected to cost.
+ *
+ * @param roundTripSeconds how long one micro-batch takes to pass through idle nodes, forward and back
+ */
+public record Estimate(
+        List<NodeLoad> nodes,
+        double roundTripSeconds,
+        long blockOperations,
+        InFlight inFlight,
+        List<MemorySaving> reliefs) {
+    /** On real nodes a micro-batch also waits for the tasks that it finds under way. */
+    private static final double QUEUEING = 1.3;
+
+    /** The shares of the batch that a node may have under way, and that it finishes with at a time. */
+    public record InFlight(double window, double group) {
+        static final InFlight ALL = new InFlight(1, 0);
+    }
+
+    /**
+     * The node that sets the pace is idle from when it passes the last micro-batch back until the first of the next
+     * iteration reaches it: one round trip. It fills that with the gradients that it has put off, as far as they go.
+     * Through a window, no more rows pass in a round trip than it holds.
+     */
+    public double seconds() {
+        double trip = roundTripSeconds * (1 - 1.0 / nodes.size());
+        double seconds = nodes.stream()
+                .mapToDouble(node -> node.busySeconds() + unfilled(trip, node.deferredSeconds()))
+                .max()
+                .orElseThrow();
+        return inFlight.window() < 1
+                ? Math.max(seconds, (QUEUEING * trip + inFlight.group() * busiestSeconds()) / inFlight.window())
+                : seconds;
+    }
+
+    /** The first node waits for its own last rows to come back, which their gradient cannot fill. */
+    private double unfilled(double trip, double deferred) {
+        double atTheHead = trip - deferred * (1 - inFlight.group());
+        return Math.max(0, Math.max(QUEUEING * trip - deferred * inFlight.window(), atTheHead));
+    }
+
+    public boolean spills() {
+        return reliefs.stream().anyMatch(relief -> relief.kind() != MemorySaving.Kind.RECOMPUTE);
+    }
+
+    public Estimate plus(List<MemorySaving> others) {
+        return new Estimate(
+                nodes,
+                roundTripSeconds,
+                blockOperations,
+                inFlight,
+                Stream.concat(reliefs.stream(), others.stream()).toList());
+    }
+
+    public double busiestSeconds() {
+        return nodes.stream().mapToDouble(NodeLoad::busySeconds).max().orElseThrow();
+    }
+
+    public double meanSeconds() {
+        return nodes.stream().mapToDouble(NodeLoad::busySeconds).average().orElseThrow();
+    }
+
+    public long networkBytes() {
+        return nodes.stream().mapToLong(NodeLoad::bytesSent).sum();
+    }
+
+    public int maxFanIn() {
+        return nodes.stream().mapToInt(NodeLoad::fanIn).max().orElseThrow();
+    }
+
+    public long maxMemoryBytes() {
+        return nodes.stream().mapToLong(NodeLoad::memoryBytes).max().orElseThrow();
+    }
+}

@@ -1,0 +1,184 @@
+package dev.weft.planner.cost;
+
+import dev.weft.planner.layout.Layout;
+import dev.weft.planner.layout.LinkCosts;
+import dev.weft.planner.layout.Machine;
+import dev.weft.planner.schedule.Schedule;
+import dev.weft.planner.task.BroadcastTree;
+import dev.weft.planner.task.Granularity;
+import dev.weft.planner.task.Task;
+import dev.weft.planner.task.View;
+import dev.weft.planner.task.Work;
+import dev.weft.tensor.wire.MatrixCodec;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Prices the very tasks that will run, so that the cost model cannot drift from the executor. */
+public final class Estimator {
+    // Work that is bound by memory, as the floating-point operations that a core could have done instead.
+    private static final double FLOPS_PER_ELEMENT_PACKED = 110;
+    private static final double FLOPS_PER_ELEMENT_TOUCHED = 35;
+    private static final double FLOPS_PER_ELEMENT_ENCODED = 60;
+    private static final double FLOPS_PER_WEIGHT_STREAMED = 24;
+    private static final double FLOPS_PER_TASK = 1e6;
+
+    /** Half the elements, and a bitmap. */
+    private static final double SPARSE_SIZE = 0.5 + 1.0 / 32;
+
+    private static final double TIGHT_SIZE = 0.88;
+
+    private static final class Tally {
+        double arithmetic;
+        double packing;
+        double network;
+        double deferred;
+        double flops;
+        double sent;
+        double received;
+        final BitSet senders = new BitSet();
+    }
+
+    private final Layout layout;
+    private final LinkCosts costs;
+    private final List<Machine> machines;
+    private final List<Tally> tallies = new ArrayList<>();
+    private final Map<Integer, Set<Integer>> strides = new HashMap<>();
+    private long blockOperations;
+
+    private Estimator(Layout layout, List<Machine> offered, LinkCosts costs) {
+        this.layout = layout;
+        this.costs = costs;
+        this.machines = layout.machines().stream().map(offered::get).toList();
+        machines.forEach(_ -> tallies.add(new Tally()));
+    }
+
+    /**
+     * Time and traffic. {@link MemoryModel} adds memory, and what a lack of it costs.
+     *
+     * @param iteration the schedule of one iteration, with the tasks of all nodes
+     */
+    public static Estimate estimate(Schedule iteration, Layout layout, List<Machine> offered, LinkCosts costs) {
+        Estimator estimator = new Estimator(layout, offered, costs);
+        RoundTrip trip = new RoundTrip(layout.nodeCount());
+        iteration.tasks().forEach(task -> estimator.price(task, trip));
+        List<NodeLoad> loads = new ArrayList<>();
+        for (int node = 0; node < layout.nodeCount(); node++) {
+            Tally tally = estimator.tallies.get(node);
+            int cores = estimator.machines.get(node).cores();
+            loads.add(new NodeLoad(
+                    tally.arithmetic / cores,
+                    tally.packing / cores,
+                    tally.network / cores,
+                    0,
+                    tally.deferred / cores,
+                    tally.flops,
+                    (long) tally.sent,
+                    (long) tally.received,
+                    0,
+                    tally.senders.cardinality()));
+        }
+        return new Estimate(loads, trip.seconds(), estimator.blockOperations, Estimate.InFlight.ALL, List.of());
+    }
+
+    private void price(Task task, RoundTrip trip) {
+        Tally tally = tallies.get(task.node());
+        Machine machine = machines.get(task.node());
+        int slices = task.sliceCount(layout);
+        blockOperations += slices;
+        tally.flops +=
+                task.work() instanceof Work.Multiply || task.work() instanceof Work.MultiplyUnpacked ? task.flops() : 0;
+        double seconds = seconds(task, slices, machine);
+        switch (task.work()) {
+            case Work.Send send -> {
+                tally.network += seconds;
+                trip.send(task, send.transfer(), travel(task, send, slices));
+            }
+            case Work.Receive receive -> {
+                tally.network += seconds;
+                trip.receive(task, receive.transfer());
+            }
+            default -> {
+                if (task.work() instanceof Work.Pack) {
+                    tally.packing += seconds;
+                } else {
+                    tally.arithmetic += seconds;
+                }
+                tally.deferred += task.pace() == Granularity.GROUP && layout.replicas() == 1 ? seconds : 0;
+                // A sum that passes from replica to replica leaves each only when all its rows are in.
+                boolean whole = task.pace() == Granularity.GROUP && layout.replicas() > 1;
+                if (whole || task.pace() != Granularity.GROUP) {
+                    trip.compute(task, seconds / (whole ? 1 : slices), machine.cores());
+                }
+            }
+        }
+    }
+
+    /** Of one core. */
+    static double seconds(Task task, int slices, Machine machine) {
+        return (flops(task, slices) + FLOPS_PER_TASK * slices) / machine.flops();
+    }
+
+    private static double flops(Task task, int slices) {
+        double written = task.write().isPresent() ? task.write().get().rect().elements() : 0;
+        return switch (task.work()) {
+            case Work.Multiply _ -> task.flops() + FLOPS_PER_WEIGHT_STREAMED * streamed(task, slices);
+            case Work.MultiplyUnpacked _ ->
+                task.flops() + FLOPS_PER_ELEMENT_PACKED * (streamed(task, slices) + read(task));
+            case Work.Pack _ -> FLOPS_PER_ELEMENT_PACKED * written;
+            case Work.Compute _, Work.Aggregate _, Work.Transpose _, Work.Copy _, Work.Fetch _ ->
+                FLOPS_PER_ELEMENT_TOUCHED * (written + read(task));
+            case Work.Send _ -> FLOPS_PER_ELEMENT_ENCODED * read(task);
+            case Work.Receive _ -> FLOPS_PER_ELEMENT_ENCODED * written;
+            case Work.Import _, Work.Export _, Work.Keep _, Work.ReportLoss _, Work.Await _ -> 0;
+        };
+    }
+
+    private static double read(Task task) {
+        double elements = 0;
+        for (View view : task.reads()) {
+            elements += view.rect().elements();
+        }
+        return elements;
+    }
+
+    /** The tile that stays passes through the cache once for each slice of the batch. */
+    private static double streamed(Task task, int slices) {
+        View tile =
+                task.pace() == Granularity.GROUP && !task.write().orElseThrow().sliced()
+                        ? task.write().orElseThrow()
+                        : task.reads().get(1);
+        return (double) tile.rect().elements() * slices;
+    }
+
+    /** Charges a transfer to its sender and its route, and returns how long one message takes to reach them all. */
+    private double travel(Task task, Work.Send send, int slices) {
+        double bytes = task.reads().getFirst().rect().bytes();
+        if (layout.wire() != MatrixCodec.Effort.PLAIN) {
+            bytes *= (send.sparse() ? SPARSE_SIZE : 1) * (layout.wire() == MatrixCodec.Effort.TIGHT ? TIGHT_SIZE : 1);
+        }
+        double hop = bytes * costs.flopsPerByte() + slices * costs.flopsPerMessage();
+        Tally sender = tallies.get(task.node());
+        sender.sent += bytes;
+        Machine machine = machines.get(task.node());
+        sender.network += hop / 2 / machine.flops();
+        List<Integer> route = send.route();
+        double passedOn = (route.size() - 1.0) / route.size();
+        Set<Integer> ahead = strides.computeIfAbsent(route.size(), BroadcastTree::strides);
+        for (int index = 0; index < route.size(); index++) {
+            Tally taker = tallies.get(route.get(index));
+            taker.received += bytes;
+            taker.sent += bytes * passedOn;
+            taker.network +=
+                    hop / 2 * (1 + passedOn) / machines.get(route.get(index)).flops();
+            taker.senders.set(task.node());
+            for (int stride : ahead) {
+                taker.senders.set(route.get(Math.floorMod(index - stride, route.size())));
+            }
+        }
+        return BroadcastTree.depth(route.size()) * (hop / slices / machine.flops() + costs.latencySeconds());
+    }
+}

@@ -1,0 +1,257 @@
+package dev.weft.planner.cost;
+
+import dev.weft.language.Cancellation;
+import dev.weft.language.Slot;
+import dev.weft.planner.layout.Layout;
+import dev.weft.planner.layout.Machine;
+import dev.weft.planner.schedule.Recomputation;
+import dev.weft.planner.schedule.Recomputation.Recipe;
+import dev.weft.planner.task.Granularity;
+import dev.weft.planner.task.LocalValue;
+import dev.weft.planner.task.Task;
+import dev.weft.planner.task.Work;
+import dev.weft.tensor.product.Packed;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * What one node holds at each moment of an iteration. A task that runs once is a moment. So are all of a phase's tasks
+ * that run for each slice of the batch, since their order is not known beforehand.
+ */
+final class MemoryTimeline {
+    /** Neighbouring moments of a larger program count as one. */
+    private static final int MOMENTS_MAX = 512;
+    /** Rows that have been received and wait for a core, as a share of those in flight. */
+    private static final double BACKLOG_SHARE = 0.25;
+    /** Operands, a result and a message. */
+    private static final int SLICES_PER_CORE = 4;
+    /** Padded rows, and holes between blocks. */
+    private static final double WASTE = 1.1;
+
+    enum Stay {
+        /** All of it, from its first moment to its last. */
+        WHOLE,
+        /** State that is no longer read, but that a save may still hold. */
+        UNSAVED,
+        /** The rows that are in flight. */
+        IN_FLIGHT,
+        /** An idle core packs a gradient's operand early. One with no idle time holds errors instead, so half counts. */
+        SECOND_COPY,
+        BACKLOG
+    }
+
+    /** @param slot that it is imported from or exported to, or null */
+    record Holding(LocalValue value, Stay stay, int first, int last, Slot slot) {
+        long bytes(Layout layout) {
+            long rows = Math.min(value.rows(), (long) layout.groupsInFlight() * layout.groupRows());
+            long held = switch (stay) {
+                case WHOLE, UNSAVED -> value.rows();
+                case IN_FLIGHT -> rows;
+                case SECOND_COPY -> Math.max(rows / 2, layout.groupRows());
+                case BACKLOG -> Math.max((long) (BACKLOG_SHARE * rows), Math.min(rows, 2L * layout.groupRows()));
+            };
+            return bytesOf(value, held, layout);
+        }
+    }
+
+    final List<Holding> holdings = new ArrayList<>();
+    private final List<Task> tasks;
+    private final Map<Integer, LocalValue> values;
+    private final Map<Integer, BitSet> uses = new HashMap<>();
+    /** Rows then flow one way, and no window holds back a sender that is faster than this node. */
+    private final boolean waitsForWholeBatch;
+
+    /** Values whose rows are used as soon as they are made. */
+    private final List<LocalValue> passing = new ArrayList<>();
+
+    private final int[] moments;
+    private final int end;
+    private Map<Integer, Optional<Recipe>> recipes;
+    private long stateBytes;
+
+    MemoryTimeline(List<Task> tasksOfOneNode) {
+        tasks = tasksOfOneNode;
+        values = LocalValue.allOf(tasks);
+        moments = moments(tasks);
+        end = Arrays.stream(moments).max().orElse(0);
+        Set<Slot> imported = new HashSet<>();
+        for (Task task : tasks) {
+            Cancellation.pass();
+            if (task.work() instanceof Work.Import(Slot slot)) {
+                imported.add(slot);
+            }
+        }
+        waitsForWholeBatch = values.values().stream()
+                .anyMatch(value -> crossesPhases(value) && !(value.firstWriter().work() instanceof Work.Fetch));
+        values.values().forEach(value -> survey(value, imported));
+    }
+
+    static long bytesOf(LocalValue value, long rows, Layout layout) {
+        long held = Math.min(rows, value.rows());
+        Task writer = value.firstWriter();
+        if (!(writer.work() instanceof Work.Pack pack)) {
+            return value.bytes() / value.rows() * held;
+        }
+        // Each slice is padded to the kernel's panels, which can make a thin one many times as large.
+        int slice = Math.min(value.rows(), writer.pace().rows(layout));
+        int cols = writer.write().orElseThrow().rect().cols().length();
+        int height = pack.transpose() ? cols : slice;
+        int width = pack.transpose() ? slice : cols;
+        return Math.ceilDiv(held, slice)
+                * (pack.left()
+                        ? Packed.bytesAtMost(Packed.Side.LEFT, height, width)
+                        : Packed.bytesAtMost(Packed.Side.RIGHT, width, height));
+    }
+
+    static long withWaste(long bytes) {
+        return (long) (WASTE * bytes);
+    }
+
+    /** For each moment. */
+    long[] bytes(Layout layout, Machine machine) {
+        long[] bytes = new long[end + 2];
+        long passingBytes = 0;
+        for (LocalValue value : passing) {
+            passingBytes = Math.max(passingBytes, bytesOf(value, layout.groupRows(), layout));
+        }
+        bytes[0] =
+                (layout.thrift().waitsForSaves() ? 0 : stateBytes) + passingBytes * SLICES_PER_CORE * machine.cores();
+        for (Holding holding : holdings) {
+            Cancellation.pass();
+            long held = holding.bytes(layout);
+            bytes[holding.first()] += held;
+            bytes[holding.last() + 1] -= held;
+        }
+        for (int moment = 1; moment <= end; moment++) {
+            bytes[moment] += bytes[moment - 1];
+        }
+        return Arrays.copyOf(bytes, end + 1);
+    }
+
+    /** The moments at which a task needs the value's elements. Handing a tile on needs none. */
+    BitSet uses(LocalValue value) {
+        return uses.computeIfAbsent(value.id(), _ -> findUses(value));
+    }
+
+    Optional<Recipe> recipe(LocalValue value) {
+        if (recipes == null) {
+            Recomputation recomputation = new Recomputation(tasks, values);
+            recipes = new HashMap<>();
+            holdings.forEach(holding ->
+                    recipes.computeIfAbsent(holding.value().id(), _ -> recomputation.recipe(holding.value())));
+        }
+        return recipes.get(value.id());
+    }
+
+    private BitSet findUses(LocalValue value) {
+        BitSet found = new BitSet();
+        for (List<Integer> positions : List.of(value.writers(), value.readers())) {
+            for (int position : positions) {
+                if (!handsOn(tasks.get(position).work())) {
+                    found.set(moments[position]);
+                }
+            }
+        }
+        return found;
+    }
+
+    private void survey(LocalValue value, Set<Slot> imported) {
+        BitSet used = findUses(value);
+        int first = Math.max(0, used.nextSetBit(0));
+        int last = Math.max(0, used.length() - 1);
+        if (value.sliced()) {
+            surveyRows(value, first, last);
+            return;
+        }
+        Slot slot = null;
+        boolean leaves = false;
+        for (int position : value.readers()) {
+            Work work = tasks.get(position).work();
+            leaves |= work instanceof Work.Keep || work instanceof Work.Export;
+            slot = work instanceof Work.Export export ? export.slot() : slot;
+        }
+        if (value.firstWriter().work() instanceof Work.Import(Slot read)) {
+            holdings.add(new Holding(value, Stay.WHOLE, 0, leaves ? end : last, read));
+            if (!leaves && last < end) {
+                holdings.add(new Holding(value, Stay.UNSAVED, last + 1, end, null));
+            }
+            stateBytes += leaves ? 0 : value.bytes();
+        } else {
+            // What is exported but was not imported is an invariant, which later iterations hold throughout.
+            boolean hoisted = slot != null && !imported.contains(slot);
+            holdings.add(new Holding(value, Stay.WHOLE, hoisted ? 0 : first, leaves ? end : last, slot));
+        }
+    }
+
+    private void surveyRows(LocalValue value, int first, int last) {
+        Task writer = value.firstWriter();
+        if (crossesPhases(value) || (waitsForWholeBatch && writer.work() instanceof Work.Receive)) {
+            holdings.add(new Holding(value, Stay.WHOLE, first, last, null));
+        } else if (waits(value)) {
+            Stay stay = writer.work() instanceof Work.Pack ? Stay.SECOND_COPY : Stay.IN_FLIGHT;
+            holdings.add(new Holding(value, stay, first, last, null));
+        } else if (writer.work() instanceof Work.Receive) {
+            holdings.add(new Holding(value, Stay.BACKLOG, first, last, null));
+        } else {
+            passing.add(value);
+        }
+        if (writer.work() instanceof Work.Fetch) {
+            // The next iteration's rows are read meanwhile.
+            holdings.add(new Holding(value, Stay.IN_FLIGHT, 0, end, null));
+        }
+    }
+
+    private static boolean crossesPhases(LocalValue value) {
+        return value.sliced()
+                && value.keptUntil() > value.firstWriter().origin().phase();
+    }
+
+    private boolean waits(LocalValue value) {
+        Task writer = value.firstWriter();
+        if (writer.pace() != Granularity.GROUP || writer.work() instanceof Work.Fetch) {
+            return value.keptUntil() >= 0;
+        }
+        // A gradient's packed operand takes the place of its source, unless both must wait.
+        if (writer.work() instanceof Work.Pack && !writer.origin().repeated()) {
+            LocalValue source = values.get(writer.reads().getFirst().value());
+            return source.readers().stream()
+                    .map(tasks::get)
+                    .anyMatch(reader -> reader.pace() != Granularity.GROUP && source.waitsFor(reader));
+        }
+        return false;
+    }
+
+    private static boolean handsOn(Work work) {
+        return work instanceof Work.Import || work instanceof Work.Export || work instanceof Work.Keep;
+    }
+
+    private static int[] moments(List<Task> tasks) {
+        long[] keys = new long[tasks.size()];
+        for (int position = 0; position < keys.length; position++) {
+            Task task = tasks.get(position);
+            int within = task.pace() == Granularity.ONCE ? task.origin().operator() : Integer.MAX_VALUE;
+            keys[position] = (long) task.origin().phase() << Integer.SIZE | within;
+        }
+        long[] distinct = keys.clone();
+        Arrays.sort(distinct);
+        int count = 0;
+        for (long key : distinct) {
+            if (count == 0 || distinct[count - 1] != key) {
+                distinct[count++] = key;
+            }
+        }
+        int[] moments = new int[keys.length];
+        for (int position = 0; position < keys.length; position++) {
+            moments[position] =
+                    Arrays.binarySearch(distinct, 0, count, keys[position]) / Math.ceilDiv(count, MOMENTS_MAX);
+        }
+        return moments;
+    }
+}

@@ -1,0 +1,85 @@
+package dev.weft.planner.layout;
+
+import dev.weft.language.Operator;
+import dev.weft.language.Program;
+import dev.weft.language.Shape;
+import dev.weft.language.Slot;
+import dev.weft.language.Step;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Where one iteration's arithmetic lies.
+ *
+ * @param heavy the state that anchors nearly all products, in order of first use
+ * @param batchRows 0 if the program reads no batch
+ */
+public record ArithmeticProfile(List<Load> heavy, double flops, long stateBytes, int batchRows) {
+    /** Light matrices go wherever their inputs are, so together they must be too little to unbalance the nodes. */
+    private static final double LIGHT_SHARE_OF_ALL = 0.05;
+
+    private static final double LIGHT_SHARE_OF_HEAVIEST = 1.0 / 8;
+
+    public record Load(Slot slot, Shape shape, double flops) {}
+
+    /** Of a typical iteration. */
+    public static ArithmeticProfile of(Program program) {
+        Step step = program.step(program.steadyFrom());
+        List<Operator> operators = step.operators();
+        TilingGroups tilingGroups = new TilingGroups(operators, step.state().entrySet());
+        Map<Integer, Slot> slots = new HashMap<>();
+        long stateBytes = 0;
+        for (var entry : step.state().entrySet()) {
+            slots.putIfAbsent(tilingGroups.head(entry.getValue()), entry.getKey());
+            stateBytes += operators.get(entry.getValue()).shape().bytes();
+        }
+        Map<Integer, Double> anchored = new LinkedHashMap<>();
+        double flops = 0;
+        int batchRows = 0;
+        for (int id = 0; id < operators.size(); id++) {
+            Shape shape = operators.get(id).shape();
+            batchRows = shape.batched() ? shape.rows() : batchRows;
+            if (operators.get(id) instanceof Operator.Product product) {
+                double work = 2.0 * shape.whole().elements() * Anchor.innerLength(product, operators);
+                anchored.merge(
+                        tilingGroups.head(Anchor.of(product, operators).operator(product, id)), work, Double::sum);
+                flops += work;
+            }
+        }
+        List<Load> loads = new ArrayList<>();
+        anchored.forEach((head, work) -> {
+            Shape shape = operators.get(head).shape();
+            if (slots.containsKey(head) && !shape.batched()) {
+                loads.add(new Load(slots.get(head), shape, work));
+            }
+        });
+        return new ArithmeticProfile(withoutLight(loads, flops), flops, stateBytes, batchRows);
+    }
+
+    public long heavyBytes() {
+        return heavy.stream().mapToLong(load -> load.shape().bytes()).sum();
+    }
+
+    private static List<Load> withoutLight(List<Load> loads, double flops) {
+        List<Load> ascending =
+                loads.stream().sorted(Comparator.comparingDouble(Load::flops)).toList();
+        Set<Slot> light = new HashSet<>();
+        double sum = 0;
+        for (Load load : ascending) {
+            sum += load.flops();
+            if (sum > LIGHT_SHARE_OF_ALL * flops
+                    || load.flops()
+                            > LIGHT_SHARE_OF_HEAVIEST * ascending.getLast().flops()) {
+                break;
+            }
+            light.add(load.slot());
+        }
+        return loads.stream().filter(load -> !light.contains(load.slot())).toList();
+    }
+}

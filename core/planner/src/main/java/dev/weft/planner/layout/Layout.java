@@ -1,0 +1,79 @@
+package dev.weft.planner.layout;
+
+import dev.weft.language.Slot;
+import dev.weft.tensor.Span;
+import dev.weft.tensor.wire.MatrixCodec;
+import java.util.List;
+
+/**
+ * The planner's decisions for a job. With the program, it is all that a node needs to derive its schedule.
+ *
+ * @param machines for each node of the run, its index in the list of machines that was offered
+ * @param replicas how many equal sets of nodes each hold the model and take a part of the batch
+ * @param homes where the matrices that cause most of the work live, in the last replica; the rest follows from these
+ * @param groupRowsMax sums over the batch read and write a whole tile each time, so they wait for about this many rows
+ * @param pieceWidth the most columns of a result that one task computes
+ */
+public record Layout(
+        Geometry.Strategy strategy,
+        List<Integer> machines,
+        int replicas,
+        List<Home> homes,
+        int block,
+        int microBatch,
+        int groupRowsMax,
+        int pieceWidth,
+        MemoryPolicy thrift,
+        MatrixCodec.Effort wire) {
+
+    /** A window moves on by a whole group, and the pipeline would drain if that were most of it. */
+    private static final int GROUPS_IN_A_WINDOW = 4;
+
+    public record Home(Slot slot, List<Tile> tiles) {}
+
+    public int nodeCount() {
+        return machines.size();
+    }
+
+    public int nodesPerReplica() {
+        return machines.size() / replicas;
+    }
+
+    /** The node that plays the same part in another replica. */
+    public int twin(int node, int replica) {
+        return replica * nodesPerReplica() + node % nodesPerReplica();
+    }
+
+    public Span rowsOf(int replica, int batchRows) {
+        return new Span(
+                (int) ((long) batchRows * replica / replicas), (int) ((long) batchRows * (replica + 1) / replicas));
+    }
+
+    public int groupRows() {
+        int rows = thrift.window() == 0 ? groupRowsMax : Math.min(groupRowsMax, thrift.window() / GROUPS_IN_A_WINDOW);
+        return Math.max(1, rows / microBatch) * microBatch;
+    }
+
+    /** How many groups of rows a node may have under way. */
+    public int groupsInFlight() {
+        return thrift.window() == 0 ? Integer.MAX_VALUE : Math.max(1, thrift.window() / groupRows());
+    }
+
+    public Layout withHomes(List<Home> others) {
+        return new Layout(
+                strategy, machines, replicas, others, block, microBatch, groupRowsMax, pieceWidth, thrift, wire);
+    }
+
+    public Layout withMicroBatch(int rows) {
+        return new Layout(strategy, machines, replicas, homes, block, rows, groupRowsMax, pieceWidth, thrift, wire);
+    }
+
+    public Layout withGroupRowsMax(int rows) {
+        return new Layout(strategy, machines, replicas, homes, block, microBatch, rows, pieceWidth, thrift, wire);
+    }
+
+    public Layout with(MemoryPolicy other) {
+        return new Layout(
+                strategy, machines, replicas, homes, block, microBatch, groupRowsMax, pieceWidth, other, wire);
+    }
+}

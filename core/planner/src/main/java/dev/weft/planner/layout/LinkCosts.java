@@ -1,0 +1,29 @@
+package dev.weft.planner.layout;
+
+import dev.weft.tensor.wire.MatrixCodec;
+
+/**
+ * What a cluster's links cost. Sending and receiving take processor time, which is given as the arithmetic that both
+ * ends together could have done instead. So a node that is half as fast also sends half as fast.
+ *
+ * @param latencySeconds from one busy node to another
+ */
+public record LinkCosts(double flopsPerByte, double flopsPerMessage, double latencySeconds) {
+    /** For processes on one machine, until a run has measured better. */
+    public static final LinkCosts LOOPBACK = new LinkCosts(50, 6e6, 0.5e-3);
+
+    /** For separate machines, until a run has measured better: small virtual ones on a tunnelled network. */
+    public static final LinkCosts NETWORK = new LinkCosts(1900, 50e6, 2.5e-3);
+
+    public LinkCosts times(double factor) {
+        return new LinkCosts(flopsPerByte * factor, flopsPerMessage * factor, latencySeconds);
+    }
+
+    /** Squeezing a message pays only when its bytes cost more than the squeezing. */
+    public MatrixCodec.Effort wireEffort() {
+        if (flopsPerByte > 300) {
+            return MatrixCodec.Effort.TIGHT;
+        }
+        return flopsPerByte > 25 ? MatrixCodec.Effort.SPARSE : MatrixCodec.Effort.PLAIN;
+    }
+}

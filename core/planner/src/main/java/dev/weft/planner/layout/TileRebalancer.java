@@ -1,0 +1,140 @@
+package dev.weft.planner.layout;
+
+import dev.weft.planner.layout.Tiler.Share;
+import dev.weft.tensor.Rect;
+import dev.weft.tensor.Span;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
+
+/**
+ * Evens out a running layout by shifting the borders between its tiles. Every tile keeps its node and its neighbours, so
+ * little has to move, and whatever the cost model misjudges about a place stays with the node that was measured in it.
+ */
+public final class TileRebalancer {
+    private static final int ROUNDS = 40;
+    private static final double DAMPING = 0.7;
+
+    /** What a node's tiles cost it now: arithmetic goes with their area, and traffic with their edges. */
+    public record Cost(double computeSeconds, double networkSeconds) {
+        public double seconds() {
+            return computeSeconds + networkSeconds;
+        }
+    }
+
+    private record Extent(double[] areas, double[] edges) {}
+
+    private record Grid(Layout.Home home, Rect whole, List<List<Share>> strips) {
+        static Grid of(Layout.Home home) {
+            Map<Span, List<Share>> strips = new LinkedHashMap<>();
+            for (Tile tile : home.tiles()) {
+                strips.computeIfAbsent(tile.rect().cols(), _ -> new ArrayList<>())
+                        .add(new Share(tile.node(), tile.rect().elements()));
+            }
+            return new Grid(home, Tile.hull(home.tiles()), List.copyOf(strips.values()));
+        }
+
+        List<List<Share>> scaled(double[] scales) {
+            return strips.stream()
+                    .map(strip -> strip.stream()
+                            .map(share -> new Share(share.node(), share.weight() * scales[share.node()]))
+                            .toList())
+                    .toList();
+        }
+    }
+
+    private TileRebalancer() {}
+
+    /** @param costs by node; of twins, the last replica's entry counts */
+    public static Layout evenOut(Layout layout, List<Cost> costs) {
+        List<Grid> grids = layout.homes().stream().map(Grid::of).toList();
+        double[] scales = scales(grids, costs);
+        return layout.withHomes(grids.stream()
+                .map(grid -> new Layout.Home(
+                        grid.home.slot(),
+                        Tiler.cut(
+                                grid.whole,
+                                grid.scaled(scales),
+                                (length, weights) -> deal(length, weights, layout.block()))))
+                .toList());
+    }
+
+    /** Each gets a block, so that its speed stays known, and each further block goes to whoever it overloads least. */
+    private static List<Span> deal(int length, List<Double> weights, int block) {
+        int[] blocks = new int[weights.size()];
+        Arrays.fill(blocks, 1);
+        int lacking = Math.ceilDiv(length, block) * block - length;
+        IntToDoubleFunction loadWithAnother = index ->
+                ((blocks[index] + 1.0) * block - (index == blocks.length - 1 ? lacking : 0)) / weights.get(index);
+        PriorityQueue<Integer> next = new PriorityQueue<>(Comparator.comparingDouble(loadWithAnother::applyAsDouble));
+        IntStream.range(0, blocks.length).forEach(next::add);
+        for (int dealt = blocks.length; dealt < Math.ceilDiv(length, block); dealt++) {
+            int index = next.remove();
+            blocks[index]++;
+            next.add(index);
+        }
+        List<Span> spans = new ArrayList<>();
+        for (int count : blocks) {
+            int from = spans.isEmpty() ? 0 : spans.getLast().to();
+            spans.add(new Span(from, (int) Math.min(length, from + (long) count * block)));
+        }
+        return spans;
+    }
+
+    /** Work passes from one matrix to the next through the nodes that serve both. */
+    private static double[] scales(List<Grid> grids, List<Cost> costs) {
+        double[] scales = new double[costs.size()];
+        Arrays.fill(scales, 1);
+        Extent before = extent(grids, scales);
+        double[] best = scales.clone();
+        double bestSeconds = Double.MAX_VALUE;
+        for (int round = 0; round < ROUNDS; round++) {
+            double[] seconds = seconds(costs, before, extent(grids, scales));
+            var summary = Arrays.stream(seconds).filter(time -> time > 0).summaryStatistics();
+            // A matrix that cannot be helped sets the pace either way, but the others must still be evened out.
+            if (summary.getMax() <= 1.001 * bestSeconds) {
+                bestSeconds = Math.min(bestSeconds, summary.getMax());
+                best = scales.clone();
+            }
+            for (int node = 0; node < scales.length; node++) {
+                scales[node] *= seconds[node] > 0 ? Math.pow(summary.getAverage() / seconds[node], DAMPING) : 1;
+            }
+        }
+        return best;
+    }
+
+    private static double[] seconds(List<Cost> costs, Extent before, Extent after) {
+        double[] seconds = new double[costs.size()];
+        for (int node = 0; node < seconds.length; node++) {
+            if (before.areas[node] > 0) {
+                seconds[node] = costs.get(node).computeSeconds() * after.areas[node] / before.areas[node]
+                        + costs.get(node).networkSeconds() * after.edges[node] / before.edges[node];
+            }
+        }
+        return seconds;
+    }
+
+    private static Extent extent(List<Grid> grids, double[] scales) {
+        Extent extent = new Extent(new double[scales.length], new double[scales.length]);
+        for (Grid grid : grids) {
+            List<List<Share>> strips = grid.scaled(scales);
+            double all = strips.stream().mapToDouble(Tiler::weight).sum();
+            for (List<Share> strip : strips) {
+                double weight = Tiler.weight(strip);
+                double width = grid.whole.cols().length() * weight / all;
+                for (Share share : strip) {
+                    double height = grid.whole.rows().length() * share.weight() / weight;
+                    extent.areas[share.node()] += height * width;
+                    extent.edges[share.node()] += height + Tiler.ROW_CUT_PRICE * width;
+                }
+            }
+        }
+        return extent;
+    }
+}

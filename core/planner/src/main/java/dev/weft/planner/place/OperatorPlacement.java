@@ -1,0 +1,291 @@
+package dev.weft.planner.place;
+
+import dev.weft.language.Cancellation;
+import dev.weft.language.Operator;
+import dev.weft.language.Shape;
+import dev.weft.language.Slot;
+import dev.weft.planner.frame.Frame;
+import dev.weft.planner.layout.Anchor;
+import dev.weft.planner.layout.Layout;
+import dev.weft.planner.layout.Tile;
+import dev.weft.planner.layout.TilingGroups;
+import dev.weft.tensor.Rect;
+import dev.weft.tensor.Span;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Decides which nodes compute which parts of each operator of a frame. A product runs where its anchor lives,
+ * element-wise work runs where its input was made, and a light matrix moves in with whatever first uses it.
+ */
+public final class OperatorPlacement {
+    private static final Span ONE = Span.of(1);
+
+    private final List<Operator> operators;
+    private final Layout layout;
+    private final SlotLocations slotLocations;
+    private final Map<Slot, List<Tile>> imports;
+    private final TilingGroups tilingGroups;
+    private final boolean[] free;
+    private final List<List<Integer>> consumers = new ArrayList<>();
+    private final Map<Integer, List<Tile>> kinTiles = new HashMap<>();
+    private final Map<Integer, List<WorkBox>> boxes = new HashMap<>();
+    private final Map<Integer, List<Tile>> finished = new HashMap<>();
+
+    /** @param imports where earlier frames left each slot */
+    public OperatorPlacement(Frame frame, Layout layout, SlotLocations slotLocations, Map<Slot, List<Tile>> imports) {
+        this.operators = frame.operators();
+        this.layout = layout;
+        this.slotLocations = slotLocations;
+        this.imports = imports;
+        this.free = new boolean[operators.size()];
+        List<Map.Entry<Slot, Integer>> writes = new ArrayList<>(frame.exports().entrySet());
+        for (Frame.Result result : frame.results()) {
+            if (result instanceof Frame.State state) {
+                writes.add(Map.entry(state.slot(), state.operator()));
+            }
+        }
+        this.tilingGroups = new TilingGroups(operators, writes);
+        for (int id = 0; id < operators.size(); id++) {
+            Cancellation.pass();
+            survey(id);
+        }
+        writes.forEach(write -> slotLocations
+                .find(write.getKey(), shape(write.getValue()))
+                .ifPresent(home -> adopt(write.getValue(), home)));
+        for (int id = 0; id < operators.size(); id++) {
+            Cancellation.pass();
+            if (!free[id]) {
+                place(id);
+            }
+        }
+    }
+
+    /** Whether an operator needs nothing from any node, so that each node that wants a part of it makes that part. */
+    public boolean isFree(int id) {
+        return free[id];
+    }
+
+    public List<Integer> consumers(int id) {
+        return consumers.get(id);
+    }
+
+    public List<WorkBox> boxes(int id) {
+        return boxes.computeIfAbsent(id, _ -> wholeBoxes(kinTiles(id)));
+    }
+
+    /** Where an operator's finished values appear. */
+    public List<Tile> tiles(int id) {
+        if (free[id]) {
+            return kinTiles(id);
+        }
+        return finished.computeIfAbsent(id, _ -> chainEnds(boxes(id)));
+    }
+
+    private static List<Tile> chainEnds(List<WorkBox> parts) {
+        int end = 0;
+        for (WorkBox box : parts) {
+            end = Math.max(end, box.inner().to());
+        }
+        List<Tile> ends = new ArrayList<>();
+        for (WorkBox box : parts) {
+            if (box.inner().to() == end) {
+                ends.add(new Tile(box.result(), box.node()));
+            }
+        }
+        return List.copyOf(ends);
+    }
+
+    private void survey(int id) {
+        Operator operator = operators.get(id);
+        consumers.add(new ArrayList<>());
+        operator.inputs().forEach(input -> consumers.get(input).add(id));
+        free[id] = operator instanceof Operator.Batch
+                || (operator instanceof Operator.Apply
+                        && operator.inputs().stream().allMatch(input -> free[input]));
+        if (operator instanceof Operator.Read(var shape, var slot)) {
+            List<Tile> tiles =
+                    imports.getOrDefault(slot, slotLocations.find(slot, shape).orElse(null));
+            if (tiles != null) {
+                boxes.put(id, wholeBoxes(tiles));
+                adopt(id, tiles);
+            }
+        }
+    }
+
+    /** What is left without boxes here runs on its kin's tiles, which a later operator may still choose. */
+    private void place(int id) {
+        switch (operators.get(id)) {
+            case Operator.Read _, Operator.Batch _ -> {}
+            case Operator.Apply apply -> placeApply(id, apply);
+            case Operator.Product product -> settle(id, productBoxes(id, product));
+            case Operator.Reduce reduce -> settle(id, reduceBoxes(id, reduce));
+            case Operator.Transpose transpose ->
+                settle(
+                        id,
+                        tiles(transpose.input()).stream()
+                                .map(tile -> WorkBox.whole(tile.rect().transpose(), tile.node()))
+                                .toList());
+        }
+    }
+
+    private void settle(int id, List<WorkBox> parts) {
+        boxes.put(id, parts);
+        adopt(id, tiles(id));
+    }
+
+    private void placeApply(int id, Operator.Apply apply) {
+        Shape shape = apply.shape();
+        if (!shape.batched()) {
+            return;
+        }
+        List<Tile> tiles = apply.inputs().stream()
+                .filter(input -> !free[input] && shape(input).equals(shape))
+                .max(Integer::compare)
+                .map(this::tiles)
+                .orElseGet(() -> slotLocations.anywhere(shape));
+        settle(id, wholeBoxes(tiles));
+        for (int input : apply.inputs()) {
+            Shape row = shape(input);
+            if (!row.batched() && row.rows() == 1 && row.cols() == shape.cols()) {
+                adopt(
+                        input,
+                        lastRows(tiles, shape).stream()
+                                .map(tile -> new Tile(new Rect(ONE, tile.rect().cols()), tile.node()))
+                                .toList());
+            }
+        }
+    }
+
+    private List<WorkBox> productBoxes(int id, Operator.Product product) {
+        Span rows = Span.of(product.shape().rows());
+        Span cols = Span.of(product.shape().cols());
+        Span inner = Span.of(Anchor.innerLength(product, operators));
+        Anchor anchor = Anchor.of(product, operators);
+        boolean streams = Anchor.streamsRows(product, operators);
+        boolean sums = Anchor.sumsOverBatch(product, operators);
+        if (streams && !product.transposeRight() && !kinTiles.containsKey(tilingGroups.head(product.right()))) {
+            moveIn(id, product);
+        }
+        List<WorkBox> parts = new ArrayList<>();
+        for (Tile tile : kinTiles(anchor.operator(product, id))) {
+            WorkBox box = switch (anchor) {
+                case LEFT -> {
+                    Rect left = product.transposeLeft() ? tile.rect().transpose() : tile.rect();
+                    yield new WorkBox(new Rect(left.rows(), cols), left.cols(), tile.node());
+                }
+                case RIGHT -> {
+                    Rect right = product.transposeRight() ? tile.rect().transpose() : tile.rect();
+                    yield new WorkBox(new Rect(rows, right.cols()), right.rows(), tile.node());
+                }
+                case RESULT -> new WorkBox(tile.rect(), inner, tile.node());
+            };
+            parts.addAll(streams ? splitRows(box) : sums ? splitInner(box) : List.of(box));
+        }
+        return parts;
+    }
+
+    /**
+     * A light weight lives where the wide side of its product is: with the nodes that made its input or, if it reads
+     * the batch itself, with those that will send its errors back.
+     */
+    private void moveIn(int id, Operator.Product product) {
+        Shape weight = shape(product.right());
+        if (!free[product.left()]) {
+            adopt(
+                    product.right(),
+                    lastRows(tiles(product.left()), shape(product.left())).stream()
+                            .map(tile -> new Tile(new Rect(tile.rect().cols(), Span.of(weight.cols())), tile.node()))
+                            .toList());
+            return;
+        }
+        int value = id;
+        while (!consumers.get(value).isEmpty()) {
+            int consumer = consumers.get(value).getFirst();
+            if (operators.get(consumer) instanceof Operator.Product next && next.left() == value) {
+                List<Tile> downstream = kinTiles.get(tilingGroups.head(next.right()));
+                if (downstream != null && !next.transposeLeft() && !next.transposeRight()) {
+                    adopt(
+                            product.right(),
+                            downstream.stream()
+                                    .filter(tile -> tile.rect().cols().to()
+                                            == next.shape().cols())
+                                    .map(tile -> new Tile(
+                                            new Rect(
+                                                    Span.of(weight.rows()),
+                                                    tile.rect().rows()),
+                                            tile.node()))
+                                    .toList());
+                }
+                return;
+            }
+            if (!(operators.get(consumer) instanceof Operator.Apply)
+                    || !shape(consumer).equals(product.shape())) {
+                return;
+            }
+            value = consumer;
+        }
+    }
+
+    private List<WorkBox> reduceBoxes(int id, Operator.Reduce reduce) {
+        Shape input = shape(reduce.input());
+        boolean overRows = reduce.over() == Operator.Axis.ROWS;
+        if (overRows && input.batched() && kinTiles.containsKey(tilingGroups.head(id))) {
+            return kinTiles(id).stream()
+                    .flatMap(tile -> splitInner(new WorkBox(tile.rect(), Span.of(input.rows()), tile.node())).stream())
+                    .toList();
+        }
+        return tiles(reduce.input()).stream()
+                .map(tile -> overRows
+                        ? new WorkBox(
+                                new Rect(ONE, tile.rect().cols()), tile.rect().rows(), tile.node())
+                        : new WorkBox(
+                                new Rect(tile.rect().rows(), ONE), tile.rect().cols(), tile.node()))
+                .toList();
+    }
+
+    private List<WorkBox> splitRows(WorkBox box) {
+        List<WorkBox> parts = new ArrayList<>();
+        for (int replica = 0; replica < layout.replicas(); replica++) {
+            Span rows = layout.rowsOf(replica, box.result().rows().length());
+            parts.add(new WorkBox(new Rect(rows, box.result().cols()), box.inner(), layout.twin(box.node(), replica)));
+        }
+        return parts;
+    }
+
+    private List<WorkBox> splitInner(WorkBox box) {
+        List<WorkBox> parts = new ArrayList<>();
+        for (int replica = 0; replica < layout.replicas(); replica++) {
+            parts.add(new WorkBox(
+                    box.result(), layout.rowsOf(replica, box.inner().length()), layout.twin(box.node(), replica)));
+        }
+        return parts;
+    }
+
+    private void adopt(int id, List<Tile> tiles) {
+        kinTiles.putIfAbsent(tilingGroups.head(id), tiles);
+    }
+
+    private List<Tile> kinTiles(int id) {
+        return kinTiles.computeIfAbsent(tilingGroups.head(id), _ -> slotLocations.anywhere(shape(id)));
+    }
+
+    private Shape shape(int id) {
+        return operators.get(id).shape();
+    }
+
+    /** The tiles along the bottom edge: for a batch, those of the last replica, where the model's homes are. */
+    private static List<Tile> lastRows(List<Tile> tiles, Shape shape) {
+        return tiles.stream()
+                .filter(tile -> tile.rect().rows().to() == shape.rows())
+                .toList();
+    }
+
+    private static List<WorkBox> wholeBoxes(List<Tile> tiles) {
+        return tiles.stream()
+                .map(tile -> WorkBox.whole(tile.rect(), tile.node()))
+                .toList();
+    }
+}

@@ -1,0 +1,43 @@
+package dev.weft.planner.schedule;
+
+import dev.weft.language.Operator;
+import dev.weft.language.Shape;
+import dev.weft.planner.place.WorkBox;
+import dev.weft.tensor.Rect;
+import dev.weft.tensor.Span;
+import java.util.List;
+
+/** The parts of its inputs that a box of an operator reads. */
+final class Operands {
+    private Operands() {}
+
+    /** One rectangle for each of the operator's inputs, in their order. */
+    static List<Rect> of(Operator operator, WorkBox box, List<Operator> operators) {
+        Rect result = box.result();
+        return switch (operator) {
+            case Operator.Read _, Operator.Batch _ -> List.of();
+            case Operator.Product product ->
+                List.of(
+                        oriented(new Rect(result.rows(), box.inner()), product.transposeLeft()),
+                        oriented(new Rect(box.inner(), result.cols()), product.transposeRight()));
+            case Operator.Apply apply ->
+                apply.inputs().stream()
+                        .map(input -> repeated(result, operators.get(input).shape()))
+                        .toList();
+            case Operator.Reduce reduce ->
+                List.of(
+                        reduce.over() == Operator.Axis.ROWS
+                                ? new Rect(box.inner(), result.cols())
+                                : new Rect(result.rows(), box.inner()));
+            case Operator.Transpose _ -> List.of(result.transpose());
+        };
+    }
+
+    private static Rect oriented(Rect rect, boolean transpose) {
+        return transpose ? rect.transpose() : rect;
+    }
+
+    private static Rect repeated(Rect result, Shape input) {
+        return new Rect(input.rows() == 1 ? Span.of(1) : result.rows(), input.cols() == 1 ? Span.of(1) : result.cols());
+    }
+}

@@ -1,0 +1,280 @@
+package dev.weft.planner.schedule;
+
+import dev.weft.language.Cancellation;
+import dev.weft.language.Operator;
+import dev.weft.language.Shape;
+import dev.weft.language.Slot;
+import dev.weft.planner.frame.Frame;
+import dev.weft.planner.layout.Layout;
+import dev.weft.planner.layout.Rects;
+import dev.weft.planner.layout.Tile;
+import dev.weft.planner.place.OperatorPlacement;
+import dev.weft.planner.place.WorkBox;
+import dev.weft.planner.task.Granularity;
+import dev.weft.planner.task.View;
+import dev.weft.planner.task.Work;
+import dev.weft.tensor.Formula;
+import dev.weft.tensor.Rect;
+import dev.weft.tensor.Span;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/** Turns a placed frame into tasks: the boxes' arithmetic in short pieces, and the transfers between them. */
+final class TaskGenerator {
+    /** Element-wise work on a whole tile is cut to about this size, so that threads can share it. */
+    private static final int ELEMENTS_PER_TASK = 1 << 20;
+
+    /** A micro-batch that arrives must wait for the piece of a gradient that is under way, at every node on its way. */
+    private static final int PIECE_HEIGHT_MAX = 256;
+
+    /** What leaves the frame: an operator's values, handed to a task on each of the given tiles. */
+    record Outlet(Work work, int operator, int iteration, List<Tile> tiles) {}
+
+    /** A box's result in the making: the operator's own value at the end of a chain, a scratch value before. */
+    private record Link(WorkBox box, int value, List<Rect> pieces) {}
+
+    private final Frame frame;
+    private final List<Operator> operators;
+    private final Layout layout;
+    private final OperatorPlacement placement;
+    private final List<Outlet> outlets;
+    private final Set<Integer> leaving = new HashSet<>();
+    private final ResultDemands demands = new ResultDemands();
+    private final Map<Integer, List<WorkBox>> boxes = new HashMap<>();
+    private final int[] values;
+    private final TaskPositions taskPositions;
+    private final TaskList tasks;
+
+    private TaskGenerator(
+            Frame frame, Layout layout, OperatorPlacement placement, List<Outlet> outlets, IntPredicate nodes) {
+        this.frame = frame;
+        this.operators = frame.operators();
+        this.layout = layout;
+        this.placement = placement;
+        this.outlets = outlets;
+        this.values = IntStream.range(0, operators.size()).toArray();
+        this.taskPositions = new TaskPositions(frame);
+        this.tasks = new TaskList(nodes, operators.size());
+    }
+
+    static Schedule lower(
+            Frame frame, Layout layout, OperatorPlacement placement, List<Outlet> outlets, IntPredicate nodes) {
+        TaskGenerator taskGenerator = new TaskGenerator(frame, layout, placement, outlets, nodes);
+        taskGenerator.collectDemands();
+        for (int id = 0; id < frame.operators().size(); id++) {
+            taskGenerator.lower(id);
+        }
+        outlets.forEach(taskGenerator::lower);
+        return Recomputation.apply(
+                new Schedule(frame, taskGenerator.tasks.tasks()),
+                layout.thrift().recomputed());
+    }
+
+    private void collectDemands() {
+        for (Outlet outlet : outlets) {
+            leaving.add(outlet.operator());
+            outlet.tiles().forEach(tile -> demands.add(outlet.operator(), tile.rect(), tile.node()));
+        }
+        for (int id = operators.size() - 1; id >= 0; id--) {
+            Cancellation.pass();
+            Operator operator = operators.get(id);
+            boxes.put(id, placement.isFree(id) ? demands.asBoxes(id) : placement.boxes(id));
+            List<Integer> inputs = operator.inputs();
+            for (WorkBox box : boxes.get(id)) {
+                List<Rect> operands = Operands.of(operator, box, operators);
+                for (int input = 0; input < operands.size(); input++) {
+                    demands.add(inputs.get(input), operands.get(input), box.node());
+                }
+            }
+        }
+    }
+
+    private void lower(Outlet outlet) {
+        tasks.enter(taskPositions.after(outlet.operator(), outlet.iteration()));
+        for (Tile tile : outlet.tiles()) {
+            tasks.addReader(outlet.work(), tile.node(), new View(values[outlet.operator()], tile.rect(), false));
+        }
+    }
+
+    private void lower(int id) {
+        Cancellation.pass();
+        tasks.enter(taskPositions.of(id));
+        overwritable(id).ifPresent(input -> values[id] = values[input]);
+        if (!concerns(id)) {
+            return;
+        }
+        List<WorkBox> chained = boxes.get(id).stream()
+                .sorted(Comparator.comparingInt(box -> box.inner().from()))
+                .toList();
+        int end = chained.stream().mapToInt(box -> box.inner().to()).max().orElse(0);
+        Map<Integer, List<Link>> linksByEnd = new HashMap<>();
+        for (WorkBox box : chained) {
+            Cancellation.pass();
+            Link link = new Link(box, box.inner().to() == end ? values[id] : tasks.newValue(), pieces(id, box));
+            linksByEnd.getOrDefault(box.inner().from(), List.of()).forEach(before -> passOn(id, before, link));
+            linksByEnd.computeIfAbsent(box.inner().to(), _ -> new ArrayList<>()).add(link);
+            if (tasks.wants(box.node())) {
+                link.pieces().forEach(piece -> compute(id, new WorkBox(piece, box.inner(), box.node()), link.value()));
+            }
+        }
+        if (!shape(id).batched()) {
+            tasks.enter(taskPositions.after(id, frame.iterations().get(id)));
+        }
+        if (!placement.isFree(id)) {
+            for (Link link : linksByEnd.get(end)) {
+                View view =
+                        new View(link.value(), link.box().result(), shape(id).batched());
+                tasks.deliver(view, link.pieces(), link.box().node(), demands.of(id), isSparse(id));
+            }
+        }
+    }
+
+    /** Most operators are other nodes' business. */
+    private boolean concerns(int id) {
+        for (WorkBox box : boxes.get(id)) {
+            if (tasks.wants(box.node())) {
+                return true;
+            }
+        }
+        return demands.of(id).stream().anyMatch(tile -> tasks.wants(tile.node()));
+    }
+
+    /** Short pieces let the next node of a chain start early, and keep urgent tasks from waiting behind long ones. */
+    private List<Rect> pieces(int id, WorkBox box) {
+        Rect result = box.result();
+        List<Span> rows = List.of(result.rows());
+        List<Span> cols = List.of(result.cols());
+        switch (operators.get(id)) {
+            case Operator.Read _, Operator.Batch _, Operator.Reduce _, Operator.Transpose _ -> {}
+            case Operator.Apply apply
+            when !apply.shape().batched() ->
+                rows = Rects.pieces(
+                        result.rows(),
+                        Math.max(1, ELEMENTS_PER_TASK / result.cols().length()));
+            case Operator.Apply _ -> cols = Rects.pieces(result.cols(), layout.pieceWidth());
+            case Operator.Product product -> {
+                cols = Rects.pieces(result.cols(), layout.pieceWidth());
+                // A sum passes from replica to replica, and they can all be busy only if it has more pieces than that.
+                int height = Math.clamp(result.rows().length() / (2 * layout.replicas() - 1), 1, PIECE_HEIGHT_MAX);
+                rows = product.shape().batched() ? rows : Rects.pieces(result.rows(), height);
+            }
+        }
+        List<Rect> pieces = new ArrayList<>();
+        for (Span row : rows) {
+            for (Span col : cols) {
+                Cancellation.pass();
+                pieces.add(new Rect(row, col));
+            }
+        }
+        return pieces;
+    }
+
+    private void passOn(int id, Link from, Link to) {
+        if (!from.box().result().overlaps(to.box().result())) {
+            return;
+        }
+        int sender = from.box().node();
+        Optional<Integer> gate = gateOf(id)
+                .filter(operator -> demands.covers(operator, from.box().result(), sender))
+                .map(operator -> values[operator]);
+        for (Rect piece : from.pieces()) {
+            if (piece.overlaps(to.box().result())) {
+                View sums = new View(
+                        from.value(),
+                        piece.intersect(to.box().result()),
+                        shape(id).batched());
+                tasks.pass(sums, sender, to.value(), to.box().node(), gate);
+            }
+        }
+    }
+
+    private void compute(int id, WorkBox piece, int value) {
+        Operator operator = operators.get(id);
+        Granularity granularity = taskPositions.pace(id);
+        int node = piece.node();
+        boolean continues = piece.inner().from() > 0;
+        View write = new View(
+                value,
+                piece.result(),
+                granularity != Granularity.ONCE && operator.shape().batched());
+        List<Rect> operands = Operands.of(operator, piece, operators);
+        List<View> reads = new ArrayList<>();
+        List<Integer> inputs = operator.inputs();
+        for (int index = 0; index < operands.size(); index++) {
+            int input = inputs.get(index);
+            reads.add(new View(values[input], operands.get(index), taskPositions.slices(id, index, input)));
+        }
+        Work work = switch (operator) {
+            case Operator.Read(var _, Slot slot) -> new Work.Import(slot);
+            case Operator.Batch(var _, var part) -> new Work.Fetch(part);
+            case Operator.Apply apply -> new Work.Compute(apply);
+            case Operator.Reduce reduce -> new Work.Aggregate(reduce, continues);
+            case Operator.Transpose _ -> new Work.Transpose();
+            case Operator.Product product
+            when layout.thrift().repacks() ->
+                new Work.MultiplyUnpacked(product, piece.inner().length(), continues);
+            case Operator.Product product -> {
+                reads.set(
+                        0, tasks.packed(node, reads.get(0), new Work.Pack(true, product.transposeLeft()), granularity));
+                reads.set(
+                        1,
+                        tasks.packed(node, reads.get(1), new Work.Pack(false, product.transposeRight()), granularity));
+                yield new Work.Multiply(piece.inner().length(), continues);
+            }
+        };
+        tasks.add(work, node, granularity, reads, write);
+    }
+
+    /** Update in place: an input that is needed for nothing else, and lies where the result will, lends its memory. */
+    private Optional<Integer> overwritable(int id) {
+        if (!(operators.get(id) instanceof Operator.Apply apply) || placement.isFree(id)) {
+            return Optional.empty();
+        }
+        return apply.inputs().stream()
+                .filter(input -> !placement.isFree(input)
+                        && !(operators.get(input) instanceof Operator.Read)
+                        && !leaving.contains(input)
+                        && shape(input).equals(apply.shape())
+                        && placement.consumers(input).size() == 1
+                        && new HashSet<>(placement.tiles(input)).containsAll(placement.tiles(id)))
+                .findFirst();
+    }
+
+    /** If a sum is only ever seen through a gate that is known before it, its closed elements need not travel. */
+    private Optional<Integer> gateOf(int id) {
+        List<Integer> consumers = placement.consumers(id);
+        if (consumers.size() == 1
+                && !leaving.contains(id)
+                && operators.get(consumers.getFirst()) instanceof Operator.Apply apply
+                && apply.formula() instanceof Formula.Binary(var function, Formula.Input left, Formula.Input right)
+                && function == Formula.BinaryFunction.GATE
+                && apply.inputs().get(left.index()) == id) {
+            int gate = apply.inputs().get(right.index());
+            boolean known = gate < id
+                    && taskPositions.of(gate).phase() <= taskPositions.of(id).phase();
+            return known && shape(gate).equals(shape(id)) ? Optional.of(gate) : Optional.empty();
+        }
+        return Optional.empty();
+    }
+
+    private boolean isSparse(int id) {
+        return operators.get(id) instanceof Operator.Apply apply
+                && switch (apply.formula()) {
+                    case Formula.Unary(var function, var _) -> function == Formula.UnaryFunction.RELU;
+                    case Formula.Binary(var function, var _, var _) -> function == Formula.BinaryFunction.GATE;
+                    case Formula.Input _, Formula.Constant _, Formula.Parameter _, Formula.Random _ -> false;
+                };
+    }
+
+    private Shape shape(int id) {
+        return operators.get(id).shape();
+    }
+}

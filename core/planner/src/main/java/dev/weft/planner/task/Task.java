@@ -1,0 +1,71 @@
+package dev.weft.planner.task;
+
+import dev.weft.language.Cancellation;
+import dev.weft.planner.layout.Layout;
+import dev.weft.tensor.Span;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A block operation on one node, repeated for each slice of the batch. It waits only for the earlier tasks of its node
+ * that touch the same memory, and for its message or import.
+ */
+public record Task(Work work, int node, TaskPosition origin, Granularity pace, List<View> reads, Optional<View> write) {
+    /** Counted from the frame's first. */
+    public int iteration() {
+        return origin.iteration();
+    }
+
+    /** Its floating-point operations, if those of an element-wise formula count as one. */
+    public double flops() {
+        double written = write.isPresent() ? write.get().rect().elements() : 0;
+        return switch (work) {
+            case Work.Multiply multiply -> 2 * written * multiply.innerLength();
+            case Work.MultiplyUnpacked multiply -> 2 * written * multiply.innerLength();
+            case Work.Compute _, Work.Aggregate _ -> written;
+            default -> 0;
+        };
+    }
+
+    public List<View> views() {
+        List<View> views = new ArrayList<>(reads);
+        write.ifPresent(views::add);
+        return views;
+    }
+
+    /** The rows of the batch that this task covers. */
+    public Span rows() {
+        if (pace != Granularity.ONCE) {
+            for (int index = 0; index < reads.size(); index++) {
+                if (reads.get(index).sliced()) {
+                    return reads.get(index).rect().rows();
+                }
+            }
+            if (write.isPresent() && write.get().sliced()) {
+                return write.get().rect().rows();
+            }
+        }
+        return Span.of(1);
+    }
+
+    public int sliceCount(Layout layout) {
+        if (pace == Granularity.ONCE) {
+            return 1;
+        }
+        Span rows = rows();
+        int size = pace.rows(layout);
+        return (rows.to() - 1) / size - rows.from() / size + 1;
+    }
+
+    public List<Span> slices(Layout layout) {
+        Span rows = rows();
+        long size = pace.rows(layout);
+        List<Span> slices = new ArrayList<>();
+        for (int from = rows.from(); from < rows.to(); from = slices.getLast().to()) {
+            Cancellation.pass();
+            slices.add(new Span(from, (int) Math.min(rows.to(), (from / size + 1) * size)));
+        }
+        return slices;
+    }
+}

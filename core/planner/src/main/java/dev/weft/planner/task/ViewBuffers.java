@@ -1,0 +1,51 @@
+package dev.weft.planner.task;
+
+import dev.weft.planner.layout.Rects;
+import dev.weft.tensor.Rect;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The memory behind one node's views: views of a value that overlap share a buffer. */
+public final class ViewBuffers {
+    /**
+     * @param pace that of the slowest task that touches the buffer. It is allocated and freed in chunks of that many
+     *     rows, so that a micro-batch's memory is used again while it is still in the cache.
+     */
+    public record Buffer(int value, Rect rect, Granularity pace) {}
+
+    private final Map<Integer, List<Buffer>> byValue = new HashMap<>();
+
+    public ViewBuffers(List<Task> tasksOfOneNode) {
+        Map<Integer, List<Rect>> rects = new HashMap<>();
+        Map<Integer, Granularity> paces = new HashMap<>();
+        for (Task task : tasksOfOneNode) {
+            for (View view : task.views()) {
+                Rects.merge(rects.computeIfAbsent(view.value(), _ -> new ArrayList<>()), view.rect());
+                paces.merge(view.value(), view.sliced() ? task.pace() : Granularity.ONCE, ViewBuffers::slower);
+            }
+        }
+        rects.forEach((value, disjoint) -> byValue.put(
+                value,
+                disjoint.stream()
+                        .map(rect -> new Buffer(value, rect, paces.get(value)))
+                        .toList()));
+    }
+
+    public Buffer of(View view) {
+        for (Buffer buffer : byValue.get(view.value())) {
+            if (buffer.rect().contains(view.rect())) {
+                return buffer;
+            }
+        }
+        throw new IllegalArgumentException("no buffer holds " + view);
+    }
+
+    private static Granularity slower(Granularity one, Granularity other) {
+        if (one == Granularity.ONCE || other == Granularity.ONCE) {
+            return Granularity.ONCE;
+        }
+        return one == Granularity.GROUP ? one : other;
+    }
+}

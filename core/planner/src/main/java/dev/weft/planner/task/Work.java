@@ -1,0 +1,54 @@
+package dev.weft.planner.task;
+
+import dev.weft.language.Operator;
+import dev.weft.language.Slot;
+import java.util.List;
+
+/** What a task does with the views that it reads and writes. */
+public sealed interface Work {
+    /** Whether the written view already holds partial sums, which it adds to. */
+    default boolean continues() {
+        return false;
+    }
+
+    /** Reorders an operand for the product kernel. */
+    record Pack(boolean left, boolean transpose) implements Work {}
+
+    record Multiply(int innerLength, boolean continues) implements Work {}
+
+    /** A product that packs its own operands, bit by bit, and keeps nothing. */
+    record MultiplyUnpacked(Operator.Product product, int innerLength, boolean continues) implements Work {}
+
+    record Compute(Operator.Apply apply) implements Work {}
+
+    record Aggregate(Operator.Reduce reduce, boolean continues) implements Work {}
+
+    record Transpose() implements Work {}
+
+    record Copy() implements Work {}
+
+    /** Touches nothing. It keeps the next task that writes its view from starting before the view that it reads is made. */
+    record Await() implements Work {}
+
+    record Fetch(Operator.BatchPart part) implements Work {}
+
+    /**
+     * Sends one copy, which the nodes of the route pass on among themselves. A second view that is read is a gate: the
+     * elements that it closes are not sent.
+     *
+     * @param sparse whether about half of the elements are expected to be zero or gated
+     */
+    record Send(int transfer, List<Integer> route, boolean sparse) implements Work {}
+
+    record Receive(int transfer, List<Integer> route) implements Work {}
+
+    /** Takes over a tile that an earlier frame exported. */
+    record Import(Slot slot) implements Work {}
+
+    record Export(Slot slot) implements Work {}
+
+    /** Offers a tile of the iteration's version to be saved. */
+    record Keep(Slot slot) implements Work {}
+
+    record ReportLoss() implements Work {}
+}

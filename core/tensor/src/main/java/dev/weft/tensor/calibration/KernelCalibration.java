@@ -1,0 +1,172 @@
+package dev.weft.tensor.calibration;
+
+import com.sun.management.ThreadMXBean;
+import dev.weft.tensor.Fold;
+import dev.weft.tensor.Formula;
+import dev.weft.tensor.Formula.BinaryFunction;
+import dev.weft.tensor.Formula.UnaryFunction;
+import dev.weft.tensor.Matrix;
+import dev.weft.tensor.Span;
+import dev.weft.tensor.elementwise.Elementwise;
+import dev.weft.tensor.fold.Fingerprint;
+import dev.weft.tensor.fold.Folds;
+import dev.weft.tensor.product.Packed;
+import dev.weft.tensor.product.Products;
+import dev.weft.tensor.wire.MatrixCodec;
+import java.lang.System.Logger.Level;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Gets the kernels compiled, and times them. */
+public final class KernelCalibration {
+    private static final long WARM_UP_LIMIT_NANOS = Duration.ofSeconds(60).toNanos();
+    private static final long MEASURE_NANOS = Duration.ofMillis(50).toNanos();
+
+    /** Until C2 has compiled a loop, each vector in it is an object. So no garbage means compiled, on any machine. */
+    private static final int GARBAGE_BYTES_MAX = 1024;
+
+    private static final Formula NORMAL = new Formula.Random(Formula.Distribution.NORMAL, 0);
+    private static final double[] KEY = {1};
+
+    private static CompletableFuture<Void> warmUp;
+
+    private KernelCalibration() {}
+
+    /** Returns once the JIT has compiled the kernels that training uses most, or after a minute. Later calls return at once. */
+    public static void warmUp() {
+        Products.requireFma();
+        synchronized (KernelCalibration.class) {
+            if (warmUp == null) {
+                // Allocation is not counted for virtual threads.
+                warmUp = CompletableFuture.runAsync(
+                        KernelCalibration::exerciseUntilCompiled,
+                        Thread.ofPlatform().name("kernel-warm-up").daemon()::start);
+            }
+        }
+        warmUp.join();
+    }
+
+    /**
+     * The floating-point operations a second of this core in a product that fits its cache. It is the median of 50 ms of
+     * short products, so that it matters little what else runs on the core.
+     */
+    public static double measureFlops() {
+        warmUp();
+        int m = 96;
+        int k = 512;
+        int n = 192;
+        Runnable product = product(m, k, n, false);
+        long[] nanos = new long[1000];
+        int runs = 0;
+        for (long end = System.nanoTime() + MEASURE_NANOS;
+                runs < 3 || runs < nanos.length && System.nanoTime() < end; ) {
+            long start = System.nanoTime();
+            product.run();
+            nanos[runs++] = System.nanoTime() - start;
+        }
+        Arrays.sort(nanos, 0, runs);
+        return 2e9 * m * k * n / nanos[runs / 2];
+    }
+
+    private static void exerciseUntilCompiled() {
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long start = System.nanoTime();
+        List<Runnable> waiting = exercises();
+        while (!waiting.isEmpty() && System.nanoTime() - start < WARM_UP_LIMIT_NANOS) {
+            waiting.removeIf(exercise -> {
+                long before = threads.getCurrentThreadAllocatedBytes();
+                exercise.run();
+                return threads.getCurrentThreadAllocatedBytes() - before < GARBAGE_BYTES_MAX;
+            });
+        }
+        long millis = Duration.ofNanos(System.nanoTime() - start).toMillis();
+        System.getLogger(KernelCalibration.class.getName())
+                .log(
+                        Level.INFO,
+                        "Warmed up the kernels for %d ms; %d are still slow".formatted(millis, waiting.size()));
+    }
+
+    /** The shapes are ragged, because a branch that was never taken is left out of compiled code, and undoes it later. */
+    private static List<Runnable> exercises() {
+        Matrix x = apply(NORMAL, 17, 150);
+        Matrix out = Matrix.zeros(17, 150);
+        MemorySegment buffer = bytes(Products.leftBytes(150, 150));
+        // 23 rows take tiles of every height, and each must go round its loop.
+        Runnable deep = product(23, 25, 80, false);
+        Runnable shallow = product(15, 1, 120, true);
+        List<Runnable> exercises = new ArrayList<>();
+        exercises.add(() -> {
+            deep.run();
+            shallow.run();
+        });
+        exercises.add(() -> Products.packLeft(x, false, buffer));
+        exercises.add(() -> Products.packRight(x, false, buffer));
+        exercises.add(() -> Products.packRight(x, true, buffer));
+        exercises.add(() -> Fingerprint.of(x, 0, 0, 0));
+        Matrix line = Matrix.zeros(1, 150);
+        exercises.add(() -> Folds.rows(Fold.SUM, x, line, false));
+        // Rows of whole vectors, and rows that end in a few vectors and a few values.
+        List<Runnable> messages = List.of(messages(128), messages(150), messages(188));
+        exercises.add(() -> messages.forEach(Runnable::run));
+        Formula formula = NORMAL;
+        for (BinaryFunction function : List.of(
+                BinaryFunction.MULTIPLY,
+                BinaryFunction.ADD,
+                BinaryFunction.SUBTRACT,
+                BinaryFunction.DIVIDE,
+                BinaryFunction.GATE)) {
+            formula = new Formula.Binary(function, formula, new Formula.Input(0));
+        }
+        Elementwise layer = Elementwise.compile(
+                new Formula.Unary(UnaryFunction.EXP, new Formula.Unary(UnaryFunction.RELU, formula)));
+        exercises.add(() -> layer.apply(new Matrix[] {x}, KEY, out, 0, 0));
+        exercises.add(() -> Folds.allFinite(x));
+        return exercises;
+    }
+
+    private static Runnable messages(int cols) {
+        Matrix dense = apply(NORMAL, 5, cols);
+        Matrix sparse = apply(new Formula.Unary(UnaryFunction.RELU, NORMAL), 5, cols);
+        Matrix out = Matrix.zeros(5, cols);
+        MemorySegment buffer = bytes(MatrixCodec.maxBytes(5, cols));
+        return () -> {
+            for (MatrixCodec.Effort effort : List.of(MatrixCodec.Effort.SPARSE, MatrixCodec.Effort.TIGHT)) {
+                MatrixCodec.encode(dense, sparse, effort, buffer);
+                MatrixCodec.decode(buffer, out);
+                for (Matrix values : List.of(dense, sparse)) {
+                    MatrixCodec.encode(values, null, effort, buffer);
+                    MatrixCodec.decode(buffer, out);
+                }
+            }
+        };
+    }
+
+    private static Runnable product(int m, int k, int n, boolean accumulate) {
+        Packed left = Products.packLeft(filled(m, k), false, bytes(Products.leftBytes(m, k)));
+        Packed right = Products.packRight(filled(k, n), false, bytes(Products.rightBytes(k, n)));
+        Matrix c = Matrix.zeros(m, n);
+        return () -> Products.multiply(left, Span.of(m), right, Span.of(n), c, accumulate);
+    }
+
+    private static Matrix apply(Formula formula, int rows, int cols) {
+        Matrix matrix = Matrix.zeros(rows, cols);
+        Elementwise.compile(formula).apply(new Matrix[0], KEY, matrix, 0, 0);
+        return matrix;
+    }
+
+    private static Matrix filled(int rows, int cols) {
+        Matrix matrix = Matrix.zeros(rows, cols);
+        matrix.data().fill((byte) 0x3e);
+        return matrix;
+    }
+
+    private static MemorySegment bytes(long size) {
+        return Arena.ofAuto().allocate(size, Matrix.ALIGNMENT);
+    }
+}

@@ -1,0 +1,155 @@
+package dev.weft.tensor.elementwise;
+
+import dev.weft.tensor.Formula;
+import dev.weft.tensor.Formula.BinaryFunction;
+import dev.weft.tensor.Formula.UnaryFunction;
+import dev.weft.tensor.Matrix;
+import dev.weft.tensor.raw.HashCounters;
+import dev.weft.tensor.raw.Raw;
+import dev.weft.tensor.raw.Scratch;
+import java.lang.ref.Reference;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A formula, ready to be applied to matrices by any number of threads.
+ *
+ * <p>It is evaluated node by node over strips of a row that stay in the first-level cache, and equal nodes only once.
+ * A node that rounds writes +0 for a result below 2^-126. NaN propagates, except that STEP and GATE treat it as not
+ * above zero, and is stored as {@link Float#NaN}.
+ */
+public final class Elementwise {
+    private static final int STRIP = 512;
+    private static final int STRIP_BYTES = STRIP * Float.BYTES;
+    /** Keeps the strips from falling on the same cache sets. */
+    private static final int SLOT_BYTES = STRIP_BYTES + Matrix.ALIGNMENT;
+
+    private static final Scratch SLOTS = new Scratch();
+
+    /** A node whose operands are earlier steps, named by their positions. */
+    private sealed interface Step {}
+
+    private record Leaf(Formula formula) implements Step {}
+
+    private record Unary(UnaryFunction function, int operand) implements Step {}
+
+    private record Binary(BinaryFunction function, int left, int right) implements Step {}
+
+    private final Step[] steps;
+
+    private Elementwise(List<Step> steps) {
+        this.steps = steps.toArray(Step[]::new);
+    }
+
+    public static Elementwise compile(Formula formula) {
+        Numbering numbering = new Numbering();
+        numbering.number(formula);
+        return new Elementwise(numbering.steps);
+    }
+
+    /**
+     * Computes every element of {@code out}, which may be the very same window as an input.
+     *
+     * @param inputs each has the shape of {@code out}, or one row or column that is repeated
+     * @param rowOrigin where {@code out} lies in the whole matrix, for random numbers
+     */
+    public void apply(Matrix[] inputs, double[] parameters, Matrix out, int rowOrigin, int colOrigin) {
+        long to = Raw.address(out);
+        // Each step has a slot for its strip. After them come a spare strip and the address of each step's values.
+        long slots = SLOTS.take((steps.length + 1L) * (SLOT_BYTES + Long.BYTES)).address();
+        long spare = slots + (long) steps.length * SLOT_BYTES;
+        long addresses = spare + SLOT_BYTES;
+        prepare(inputs, parameters, out, slots);
+        for (int row = 0; row < out.rows(); row++) {
+            for (int col = 0; col < out.cols(); col += STRIP) {
+                int bytes = Math.min(STRIP, out.cols() - col) * Float.BYTES;
+                long values = 0;
+                for (int i = 0; i < steps.length; i++) {
+                    values = slots + (long) i * SLOT_BYTES;
+                    Step step = steps[i];
+                    if (step instanceof Binary(var function, int left, int right)) {
+                        Strips.apply(function, valuesOf(addresses, left), valuesOf(addresses, right), values, bytes);
+                    } else if (step instanceof Unary(var function, int operand)) {
+                        Strips.apply(function, valuesOf(addresses, operand), values, bytes);
+                    } else if (step instanceof Leaf(Formula.Input(int index))) {
+                        values = read(inputs[index], row, col, values, bytes);
+                    } else if (step instanceof Leaf(Formula.Random(var distribution, int key))) {
+                        long counter = HashCounters.counter(
+                                (long) parameters[key], (long) rowOrigin + row, (long) colOrigin + col);
+                        RandomStrips.fill(distribution, counter, values, spare, bytes);
+                    }
+                    Raw.ALL.set(Raw.LONG, addresses + (long) i * Long.BYTES, values);
+                }
+                Strips.store(values, to + out.byteOffset(row, col), bytes);
+            }
+        }
+        Reference.reachabilityFence(inputs);
+        Reference.reachabilityFence(out);
+    }
+
+    /** Checks the inputs, and fills the strips that never change. */
+    private void prepare(Matrix[] inputs, double[] parameters, Matrix out, long slots) {
+        int bytes = Math.min(STRIP, out.cols()) * Float.BYTES;
+        for (int i = 0; i < steps.length; i++) {
+            long slot = slots + (long) i * SLOT_BYTES;
+            if (steps[i] instanceof Leaf(Formula.Constant(float value))) {
+                Raw.fillVectors(slot, bytes, value);
+            } else if (steps[i] instanceof Leaf(Formula.Parameter(int index))) {
+                Raw.fillVectors(slot, bytes, (float) parameters[index]);
+            } else if (steps[i] instanceof Leaf(Formula.Input(int index))) {
+                Matrix input = inputs[index];
+                Raw.requireShape(input, input.rows() == 1 ? 1 : out.rows(), input.cols() == 1 ? 1 : out.cols());
+                Raw.address(input);
+            }
+        }
+    }
+
+    private static long valuesOf(long addresses, int step) {
+        return Raw.ALL.get(Raw.LONG, addresses + (long) step * Long.BYTES);
+    }
+
+    /** The address of whole vectors that hold a strip of the input: in place if possible, or else in the slot. */
+    private static long read(Matrix input, int row, int col, long slot, int bytes) {
+        long from = input.data().address() + input.byteOffset(input.rows() == 1 ? 0 : row, 0);
+        if (input.cols() == 1) {
+            Raw.fillVectors(slot, bytes, Raw.getFloat(from));
+            return slot;
+        }
+        from += (long) col * Float.BYTES;
+        if (bytes % Raw.VECTOR_BYTES == 0) {
+            return from;
+        }
+        Raw.fillVectors(slot + bytes / Raw.VECTOR_BYTES * Raw.VECTOR_BYTES, 1, 0);
+        Raw.copy(from, slot, bytes);
+        return slot;
+    }
+
+    /** Gives equal sub-formulas one number, without hashing them whole, which is exponential where they are shared. */
+    private static final class Numbering {
+        private final List<Step> steps = new ArrayList<>();
+        private final Map<Step, Integer> numbers = new HashMap<>();
+        private final Map<Formula, Integer> seen = new IdentityHashMap<>();
+
+        int number(Formula formula) {
+            Integer known = seen.get(formula);
+            if (known != null) {
+                return known;
+            }
+            Step step = switch (formula) {
+                case Formula.Unary(var function, var operand) -> new Unary(function, number(operand));
+                case Formula.Binary(var function, var left, var right) ->
+                    new Binary(function, number(left), number(right));
+                case Formula.Input _, Formula.Constant _, Formula.Parameter _, Formula.Random _ -> new Leaf(formula);
+            };
+            int number = numbers.computeIfAbsent(step, _ -> {
+                steps.add(step);
+                return steps.size() - 1;
+            });
+            seen.put(formula, number);
+            return number;
+        }
+    }
+}

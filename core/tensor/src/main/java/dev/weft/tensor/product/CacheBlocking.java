@@ -1,0 +1,213 @@
+package dev.weft.tensor.product;
+
+import static dev.weft.tensor.product.Packing.DEPTH;
+import static dev.weft.tensor.product.Packing.LEFT_ROW_BYTES;
+import static dev.weft.tensor.product.Packing.PANEL;
+import static dev.weft.tensor.product.Packing.PANEL_ROW_BYTES;
+import static dev.weft.tensor.raw.Raw.LANES;
+import static dev.weft.tensor.raw.Raw.VECTOR_BYTES;
+
+import dev.weft.tensor.Matrix;
+import dev.weft.tensor.Span;
+import dev.weft.tensor.raw.Raw;
+import dev.weft.tensor.raw.Scratch;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+
+/**
+ * Cuts a product into register tiles, in an order that suits the caches. A slab of a block of left rows stays in the
+ * second-level cache while the right operand streams past it from memory, one panel at a time.
+ */
+final class CacheBlocking {
+    /** Six rows of sums and their operands fill the registers: 32 with a panel of four vectors, 16 with two. */
+    private static final int TALL_ROWS = 6;
+
+    /** A core that is shared with another thread is short of instructions, so the loop's own are spread over several steps. */
+    private static final int TALL_STEPS = 4;
+
+    private static final int MIDDLE_ROWS = 4;
+    private static final int SHORT_ROWS = 2;
+    private static final int NARROW_ROWS = Products.ROW_ALIGN;
+    private static final int BLOCK_ROWS = 528 / TALL_ROWS * TALL_ROWS;
+    private static final int BLOCK_COLS = 1024;
+
+    private static final int LINE_BYTES = 64;
+
+    /**
+     * Java cannot prefetch, but a slow trickle of reads sets off the processor's own prefetcher. The fewer rows a block
+     * has, the faster it must trickle, and on AMD's processors with AVX-512 that stalls the kernel.
+     */
+    private static final int READING_AHEAD_ROWS_MIN = LANES < 16 || isIntel() ? 0 : 192;
+
+    /** The sums of this many rows are fetched at once, so that their cache misses overlap. */
+    private static final int FETCH_ROWS = 8 * TALL_ROWS;
+
+    private static final ProductKernel TALL = ProductKernel.of(TALL_ROWS, PANEL / LANES, TALL_STEPS, true);
+    private static final ProductKernel MIDDLE = ProductKernel.of(MIDDLE_ROWS, PANEL / LANES, 1, false);
+    private static final ProductKernel SHORT = ProductKernel.of(SHORT_ROWS, PANEL / LANES, 1, false);
+    private static final ProductKernel NARROW = ProductKernel.of(NARROW_ROWS, 1, 1, false);
+
+    private static final long ZEROS = Arena.global()
+            .allocate(Math.max(PANEL_ROW_BYTES, 2 * LINE_BYTES), Matrix.ALIGNMENT)
+            .address();
+    private static final long SINK =
+            Arena.global().allocate(LINE_BYTES, LINE_BYTES).address();
+    private static final Scratch EDGE = new Scratch();
+
+    private final Packed left;
+    private final Packed right;
+    private final boolean accumulate;
+
+    CacheBlocking(Packed left, Packed right, boolean accumulate) {
+        this.left = left;
+        this.right = right;
+        this.accumulate = accumulate;
+    }
+
+    void multiply(Span rows, Span cols, long out, long stride) {
+        int blocks = Math.ceilDiv(rows.length(), BLOCK_ROWS);
+        int height = Math.ceilDiv(rows.length(), Math.max(1, blocks) * TALL_ROWS) * TALL_ROWS;
+        for (int top = rows.from(); top < rows.to(); top += height) {
+            for (int first = cols.from(); first < cols.to(); first += BLOCK_COLS) {
+                long corner = out + (top - rows.from()) * stride + (long) (first - cols.from()) * Float.BYTES;
+                block(
+                        top,
+                        Math.min(height, rows.to() - top),
+                        first,
+                        Math.min(cols.to(), first + BLOCK_COLS),
+                        corner,
+                        stride);
+            }
+        }
+    }
+
+    private void block(int top, int height, int first, int last, long out, long stride) {
+        for (int k = 0; k < left.inner(); k += DEPTH) {
+            long a = left.data().address() + Packing.leftOffset(left.outer(), k, top);
+            int depth = Math.min(DEPTH, left.inner() - k);
+            boolean resume = accumulate || k > 0;
+            for (int col = first; col < last; col += PANEL) {
+                long b = panelAt(k, col);
+                long next = col + PANEL < last
+                        ? panelAt(k, col + PANEL)
+                        : k + DEPTH < left.inner() ? panelAt(k + DEPTH, first) : panelAt(0, col + PANEL);
+                long c = out + (long) (col - first) * Float.BYTES;
+                if (last - col >= PANEL) {
+                    panel(a, height, b, depth, next, c, stride, resume);
+                } else {
+                    edge(a, height, b, depth, next, c, stride, resume, (last - col) * Float.BYTES);
+                }
+            }
+        }
+    }
+
+    private long panelAt(int k, int col) {
+        return right.data().address() + Packing.rightOffset(right.inner(), right.outer(), k, col);
+    }
+
+    private void panel(long a, int height, long b, int depth, long next, long c, long stride, boolean resume) {
+        int whole = depth / TALL_STEPS * TALL_STEPS;
+        if (whole > 0) {
+            tiles(a, height, b, whole, next, c, stride, resume);
+        }
+        if (whole < depth) {
+            long rest = b + (long) whole * PANEL_ROW_BYTES;
+            lowTiles(a + (long) whole * Float.BYTES, height, rest, depth - whole, c, stride, resume || whole > 0);
+        }
+    }
+
+    private void tiles(long a, int height, long b, int depth, long next, long c, long stride, boolean resume) {
+        long bytes = (long) depth * PANEL_ROW_BYTES;
+        // Two middle tiles are faster than a tall and a short one.
+        int tall = Math.max(0, height / TALL_ROWS - (height % TALL_ROWS == SHORT_ROWS ? 1 : 0));
+        // The tall tiles share the reading of the next panel. If they must not, they read zeros instead.
+        long end = right.data().address() + Packing.rightBytes(right.inner(), right.outer());
+        boolean readsAhead = height >= READING_AHEAD_ROWS_MIN && next + bytes + 2 * LINE_BYTES <= end;
+        long ahead = readsAhead ? next : ZEROS;
+        long step = readsAhead ? TALL_STEPS * PANEL_ROW_BYTES / Math.max(1, tall) : 0;
+        int rubbish = 0;
+        for (int row = 0; row < tall * TALL_ROWS; row += TALL_ROWS) {
+            long to = c + row * stride;
+            if (resume && row % FETCH_ROWS == 0) {
+                rubbish ^= fetch(to, stride, Math.min(FETCH_ROWS, height - row));
+            }
+            long rows = a + (long) row * LEFT_ROW_BYTES;
+            rubbish ^= TALL.run(rows, b, b + bytes, resume ? to : ZEROS, resume ? stride : 0, to, stride, ahead, step);
+            ahead += step * (depth / TALL_STEPS);
+        }
+        // The JIT would drop reads that seem to be of no use.
+        Raw.ALL.set(Raw.INT, SINK, rubbish);
+        long done = (long) tall * TALL_ROWS;
+        lowTiles(a + done * LEFT_ROW_BYTES, (int) (height - done), b, depth, c + done * stride, stride, resume);
+    }
+
+    /** For the rows and steps that the tall tiles leave over. */
+    private static void lowTiles(long a, int height, long b, int depth, long c, long stride, boolean resume) {
+        long end = b + (long) depth * PANEL_ROW_BYTES;
+        for (int row = 0; row < height; ) {
+            long rows = a + (long) row * LEFT_ROW_BYTES;
+            long to = c + row * stride;
+            long from = resume ? to : ZEROS;
+            if (height - row >= MIDDLE_ROWS) {
+                MIDDLE.run(rows, b, end, from, resume ? stride : 0, to, stride, 0, 0);
+                row += MIDDLE_ROWS;
+            } else {
+                long toStride = height - row >= SHORT_ROWS ? stride : 0;
+                SHORT.run(rows, b, end, from, resume ? toStride : 0, to, toStride, 0, 0);
+                row += SHORT_ROWS;
+            }
+        }
+    }
+
+    /** Computes the last columns, which do not fill a panel, in a copy that does. */
+    private void edge(
+            long a, int height, long b, int depth, long next, long c, long stride, boolean resume, int rowBytes) {
+        long copy =
+                EDGE.take((long) (BLOCK_ROWS + NARROW_ROWS) * PANEL_ROW_BYTES).address();
+        Raw.fillVectors(copy, (long) (height + NARROW_ROWS) * PANEL_ROW_BYTES, 0);
+        for (int row = 0; resume && row < height; row++) {
+            Raw.copy(c + row * stride, copy + (long) row * PANEL_ROW_BYTES, rowBytes);
+        }
+        if (rowBytes > PANEL_ROW_BYTES / 2) {
+            panel(a, height, b, depth, next, copy, PANEL_ROW_BYTES, true);
+        } else {
+            for (int at = 0; at < rowBytes; at += VECTOR_BYTES) {
+                narrow(a, height, b + at, depth, copy + at);
+            }
+        }
+        for (int row = 0; row < height; row++) {
+            Raw.copy(copy + (long) row * PANEL_ROW_BYTES, c + row * stride, rowBytes);
+        }
+    }
+
+    private static void narrow(long a, int height, long b, int depth, long copy) {
+        long end = b + (long) depth * PANEL_ROW_BYTES;
+        for (long row = 0; row < height; row += NARROW_ROWS) {
+            long tile = copy + row * PANEL_ROW_BYTES;
+            NARROW.run(a + row * LEFT_ROW_BYTES, b, end, tile, PANEL_ROW_BYTES, tile, PANEL_ROW_BYTES, 0, 0);
+        }
+    }
+
+    private static int fetch(long from, long stride, int rows) {
+        int seen = 0;
+        for (int row = 0; row < rows; row++) {
+            long start = (from + row * stride) & Raw.ADDRESS_MASK;
+            for (int at = 0; at < PANEL_ROW_BYTES; at += LINE_BYTES) {
+                seen ^= Raw.ALL.get(Raw.INT, start + at);
+            }
+            seen ^= Raw.ALL.get(Raw.INT, start + PANEL_ROW_BYTES - Float.BYTES);
+        }
+        return seen;
+    }
+
+    private static boolean isIntel() {
+        try (Stream<String> lines = Files.lines(Path.of("/proc/cpuinfo"))) {
+            return lines.limit(5).anyMatch(line -> line.endsWith("GenuineIntel"));
+        } catch (IOException _) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,67 @@
+package dev.weft.tensor.raw;
+
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import javax.management.JMException;
+import javax.management.ObjectName;
+
+/**
+ * Steers HotSpot's two compilers around three traps, with compiler directives (JEP 165).
+ *
+ * <p>While C2 is busy, C1 compiles a hot method without profiling, and later once more with it. A large vector kernel
+ * fits C1's limits the first time but not the second, and then never reaches C2: it runs a hundred times slower for the
+ * life of the process. Without C1, the interpreter gathers the profile and the kernel goes straight to C2.
+ *
+ * <p>Until a kernel is compiled, the hundreds of Vector API methods that it calls are hotter than it is, and C2 would
+ * spend seconds on them first. They are only ever of use inlined, which they still are.
+ *
+ * <p>A kernel that is inlined into its callers is compiled over and over, and may exceed C2's limits on inlining there.
+ */
+final class JitDirectives {
+    private static final String NEVER_INLINED = """
+            ["-dev/weft/tensor/product/Generated*.*",
+             "-dev/weft/tensor/elementwise/Strips.*",
+             "-dev/weft/tensor/elementwise/Transcendentals.*",
+             "-dev/weft/tensor/elementwise/RandomStrips.*",
+             "-dev/weft/tensor/wire/Bitmaps.*Row",
+             "-dev/weft/tensor/wire/Exponents.*",
+             "-dev/weft/tensor/wire/TightRows.*",
+             "-dev/weft/tensor/product/Packing.copy*",
+             "-dev/weft/tensor/fold/Folds.*Row",
+             "-dev/weft/tensor/raw/Raw.fillVectors"]""";
+    private static final String DIRECTIVE = """
+            [{match: ["dev/weft/tensor/product/Generated*.*",
+                      "dev/weft/tensor/elementwise/Transcendentals.*",
+                      "dev/weft/tensor/elementwise/RandomStrips.*",
+                      "dev/weft/tensor/fold/Fingerprint.ofRow",
+                      "dev/weft/tensor/wire/TightRows.gatherTopBytes"],
+              c1: {Exclude: true}, c2: {inline: %1$s}},
+             {match: ["dev/weft/*.*"], c2: {inline: %1$s}},
+             {match: ["jdk/incubator/vector/*.*", "jdk/internal/vm/vector/*.*"], c2: {Exclude: true}}]
+            """.formatted(NEVER_INLINED);
+
+    private JitDirectives() {}
+
+    static void direct() {
+        try {
+            Path file = Files.createTempFile("weft-jit", ".json");
+            try {
+                Files.writeString(file, DIRECTIVE);
+                ManagementFactory.getPlatformMBeanServer()
+                        .invoke(
+                                new ObjectName("com.sun.management:type=DiagnosticCommand"),
+                                "compilerDirectivesAdd",
+                                new Object[] {new String[] {file.toString()}},
+                                new String[] {String[].class.getName()});
+            } finally {
+                Files.delete(file);
+            }
+        } catch (IOException | JMException e) {
+            System.getLogger(JitDirectives.class.getName())
+                    .log(Level.WARNING, "Cannot direct the JIT, so kernels may stay slow", e);
+        }
+    }
+}

@@ -1,0 +1,108 @@
+package dev.weft.tensor.wire;
+
+import static dev.weft.tensor.raw.Raw.INT;
+
+import dev.weft.tensor.Matrix;
+import dev.weft.tensor.raw.Raw;
+import java.lang.foreign.MemorySegment;
+import java.lang.ref.Reference;
+
+/**
+ * A lossless code for matrices in flight.
+ *
+ * <p>A message has a header of four little-endian integers: version and form, rows, columns, and its own length. The
+ * plain form goes on with all elements; the sparse form with a bitmap of those that are not +0, and their values; the
+ * tight form with {@link TightRows}. No form depends on the width of the machine's vectors.
+ */
+public final class MatrixCodec {
+    /** How much processor time to spend on saving bytes. The order is part of the format. */
+    public enum Effort {
+        /** A copy, unless there is a gate. */
+        PLAIN,
+        /** Leaves out zeros. */
+        SPARSE,
+        /** Also shortens signs and exponents. */
+        TIGHT
+    }
+
+    private static final int VERSION = 1;
+    private static final int FORM_SHIFT = 16;
+    private static final int HEADER_BYTES = 16;
+    /** Encoders write whole vectors, and so a little past the end of the message. */
+    private static final int SLACK_BYTES = 256;
+
+    private static final Effort[] FORMS = Effort.values();
+
+    private MatrixCodec() {}
+
+    /** The room that {@link #encode} needs. The tight form has the longest worst case. */
+    public static long maxBytes(int rows, int cols) {
+        return HEADER_BYTES + TightRows.maxBytes(rows, cols) + SLACK_BYTES;
+    }
+
+    /**
+     * Writes a message of less than 2 GiB and returns its length.
+     *
+     * @param gate if not null, the elements whose gate is not above zero will decode as +0
+     */
+    public static long encode(Matrix in, Matrix gate, Effort effort, MemorySegment out) {
+        long start = Raw.address(out, Math.toIntExact(maxBytes(in.rows(), in.cols())));
+        if (gate != null) {
+            Raw.requireShape(gate, in.rows(), in.cols());
+        }
+        Effort form = effort == Effort.PLAIN && gate != null ? Effort.SPARSE : effort;
+        long body = start + HEADER_BYTES;
+        long end = switch (form) {
+            case PLAIN -> {
+                in.copyTo(plain(out, in));
+                yield body + (long) in.rows() * in.cols() * Float.BYTES;
+            }
+            case SPARSE -> Bitmaps.encode(in, gate, body);
+            case TIGHT -> TightRows.encode(in, gate, body);
+        };
+        out.set(INT, 0, VERSION | form.ordinal() << FORM_SHIFT);
+        out.set(INT, 4, in.rows());
+        out.set(INT, 8, in.cols());
+        out.set(INT, 12, (int) (end - start));
+        return end - start;
+    }
+
+    /**
+     * Reads the message at the start of {@code in}. It has no checksum, so damaged values go unnoticed.
+     *
+     * @throws IllegalArgumentException if it is malformed, or not of the shape of {@code out}
+     */
+    public static void decode(MemorySegment in, Matrix out) {
+        requireRoom(HEADER_BYTES, in.byteSize());
+        require((short) in.get(INT, 0) == VERSION, "its version is unknown");
+        int form = in.get(INT, 0) >>> FORM_SHIFT;
+        require(form < FORMS.length, "its form is unknown");
+        require(in.get(INT, 4) == out.rows() && in.get(INT, 8) == out.cols(), "it has another shape");
+        long length = Integer.toUnsignedLong(in.get(INT, 12));
+        requireRoom(length, in.byteSize());
+        long start = Raw.address(in, length);
+        switch (FORMS[form]) {
+            case PLAIN -> {
+                requireRoom(HEADER_BYTES + (long) out.rows() * out.cols() * Float.BYTES, length);
+                plain(in, out).copyTo(out);
+            }
+            case SPARSE -> Bitmaps.decode(start + HEADER_BYTES, start + length, out);
+            case TIGHT -> TightRows.decode(start + HEADER_BYTES, start + length, out);
+        }
+        Reference.reachabilityFence(in);
+    }
+
+    private static Matrix plain(MemorySegment message, Matrix shape) {
+        return new Matrix(message.asSlice(HEADER_BYTES), shape.rows(), shape.cols(), shape.cols());
+    }
+
+    static void requireRoom(long needed, long end) {
+        require(needed <= end, "it is cut short");
+    }
+
+    static void require(boolean condition, String problem) {
+        if (!condition) {
+            throw new IllegalArgumentException("cannot decode a matrix: " + problem);
+        }
+    }
+}

@@ -1,0 +1,101 @@
+package dev.weft.tensor;
+
+import static dev.weft.tensor.Samples.assertBits;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.tensor.calibration.KernelCalibration;
+import dev.weft.tensor.product.Packed;
+import dev.weft.tensor.product.Products;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class ProductsTest {
+    @BeforeAll
+    static void warmUp() {
+        assertThat(KernelCalibration.measureFlops()).isPositive();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "1,1,1",
+        "7,5,3",
+        "128,256,16",
+        "128,16,200",
+        "67,531,601",
+        "277,130,97",
+        "13,513,150",
+        "531,1,64",
+        "5,1100,1030",
+        "1031,33,17",
+        "3,0,2"
+    })
+    void equalsOneChainOfFusedMultiplyAdds(int m, int k, int n) {
+        Matrix a = Samples.normal(m, k, 1);
+        Matrix b = Samples.normal(k, n, 2);
+        Matrix start = Samples.normal(m, n, 3);
+        Matrix fresh = Samples.of(m, n, (row, col) -> chain(a, row, b, col, 0));
+        Matrix continued = Samples.of(m, n, (row, col) -> chain(a, row, b, col, start.get(row, col)));
+        for (int variant = 0; variant < 8; variant++) {
+            boolean ta = (variant & 1) != 0;
+            boolean tb = (variant & 2) != 0;
+            boolean accumulate = (variant & 4) != 0;
+            Matrix c = accumulate ? Samples.of(m, n, start::get) : Samples.rubbish(m, n);
+            Products.multiply(ta ? Samples.transpose(a) : a, ta, tb ? Samples.transpose(b) : b, tb, c, accumulate);
+            assertBits(c, (accumulate ? continued : fresh)::get);
+        }
+    }
+
+    @Test
+    void partsOfPackedOperandsGiveTheSameBits() {
+        Matrix a = Samples.normal(45, 1300, 1);
+        Matrix b = Samples.normal(1300, 300, 2);
+        Packed left = Products.packLeft(a, false, Samples.dirty(Products.leftBytes(45, 1300)));
+        Packed right = Products.packRight(b, false, Samples.dirty(Products.rightBytes(1300, 300)));
+        Matrix c = Samples.rubbish(45, 300);
+        for (int row = 0; row < 45; row += Products.ROW_ALIGN) {
+            for (int col = 0; col < 300; col += Products.COL_ALIGN) {
+                Span rows = new Span(row, Math.min(45, row + Products.ROW_ALIGN));
+                Span cols = new Span(col, Math.min(300, col + Products.COL_ALIGN));
+                Products.multiply(left, rows, right, cols, c.window(new Rect(rows, cols)), false);
+            }
+        }
+        assertBits(c, (row, col) -> chain(a, row, b, col, 0));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void tinyValuesCountAsZeroAndNaNSpreads(boolean transpose) {
+        Matrix tiny = Samples.of(37, 37, (_, _) -> Math.nextDown(0x1p-50f));
+        Matrix least = Samples.of(37, 37, (_, _) -> 0x1p-50f);
+        Matrix c = Samples.rubbish(37, 37);
+        Products.multiply(tiny, transpose, least, transpose, c, false);
+        assertBits(c, (_, _) -> 0);
+        Products.multiply(least, transpose, tiny, transpose, c, false);
+        assertBits(c, (_, _) -> 0);
+        Products.multiply(least, transpose, least, transpose, c, false);
+        assertBits(c, (_, _) -> 37 * 0x1p-100f);
+        least.set(2, 2, Float.NaN);
+        Products.multiply(tiny, transpose, least, transpose, c, false);
+        assertThat(c.get(30, 2)).isNaN();
+    }
+
+    @Test
+    void refusesMemoryThatIsTooSmall() {
+        Matrix a = Samples.normal(8, 8, 1);
+        Matrix overlong = new Matrix(a.data(), 80, 8, 8);
+        assertThatThrownBy(() -> Products.packRight(a, false, Samples.dirty(64)))
+                .isInstanceOf(IndexOutOfBoundsException.class);
+        assertThatThrownBy(() -> Products.multiply(Samples.normal(80, 8, 1), false, a, false, overlong, false))
+                .isInstanceOf(IndexOutOfBoundsException.class);
+    }
+
+    private static float chain(Matrix a, int row, Matrix b, int col, float sum) {
+        for (int k = 0; k < a.cols(); k++) {
+            sum = Math.fma(a.get(row, k), b.get(k, col), sum);
+        }
+        return sum;
+    }
+}

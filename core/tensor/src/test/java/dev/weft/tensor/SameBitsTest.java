@@ -1,0 +1,92 @@
+package dev.weft.tensor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.tensor.Formula.Distribution;
+import dev.weft.tensor.Formula.UnaryFunction;
+import dev.weft.tensor.calibration.KernelCalibration;
+import dev.weft.tensor.elementwise.Elementwise;
+import dev.weft.tensor.fold.Fingerprint;
+import dev.weft.tensor.product.Products;
+import dev.weft.tensor.wire.MatrixCodec;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Set;
+import java.util.TreeSet;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Pins the bits of every kernel, and of the wire formats. If this number changes, so do everyone's models. */
+final class SameBitsTest {
+    private static final String DIGEST = "ddf39b28f46f888d";
+
+    /** The flags are ignored where they do not apply. Warm, because the JIT has miscompiled a kernel before. */
+    @ParameterizedTest
+    @CsvSource({"-Xint, cold", "-XX:MaxVectorSize=16, cold", "-XX:UseAVX=2, warm", "-XX:+UseSerialGC, warm"})
+    void onEveryKindOfMachine(String flag, String state) throws IOException {
+        Process process = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-XX:+IgnoreUnrecognizedVMOptions",
+                        flag,
+                        "--add-modules=jdk.incubator.vector",
+                        "--class-path=" + System.getProperty("java.class.path"),
+                        Digest.class.getName(),
+                        state)
+                .redirectErrorStream(true)
+                .start();
+        assertThat(new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+                .contains("digests [" + DIGEST + "]");
+    }
+
+    static final class Digest {
+        private static final int ROWS = 23;
+        private static final int COLS = 150;
+
+        private Digest() {}
+
+        static void main(String[] arguments) {
+            Set<String> digests = new TreeSet<>(Set.of(compute()));
+            if (arguments[0].equals("warm")) {
+                KernelCalibration.warmUp();
+                // Enough for the kernels that the warm-up leaves out to be compiled too.
+                for (int run = 0; run < 1000; run++) {
+                    digests.add(compute());
+                }
+            }
+            System.out.println("digests " + digests);
+        }
+
+        private static String compute() {
+            Matrix x = apply(new Formula.Random(Distribution.NORMAL, 0));
+            Matrix y = apply(new Formula.Random(Distribution.UNIFORM, 0));
+            Matrix square = Matrix.zeros(COLS, COLS);
+            Products.multiply(x, true, y, false, square, false);
+            Matrix z = Matrix.zeros(ROWS, COLS);
+            Products.multiply(x, false, square, true, z, false);
+            long digest = Fingerprint.of(z, 0, 0, 0);
+            for (UnaryFunction function : UnaryFunction.values()) {
+                digest = Fingerprint.of(apply(new Formula.Unary(function, new Formula.Input(0)), x), digest, 0, 0);
+            }
+            MemorySegment buffer = Samples.dirty(MatrixCodec.maxBytes(ROWS, COLS));
+            for (MatrixCodec.Effort effort : MatrixCodec.Effort.values()) {
+                for (Matrix gate : Arrays.asList(null, x)) {
+                    long length = MatrixCodec.encode(z, gate, effort, buffer);
+                    MatrixCodec.decode(buffer, y);
+                    int message = Arrays.hashCode(buffer.asSlice(0, length).toArray(ValueLayout.JAVA_BYTE));
+                    digest = Fingerprint.of(y, digest + message, 0, 0);
+                }
+            }
+            return Long.toHexString(digest);
+        }
+
+        private static Matrix apply(Formula formula, Matrix... inputs) {
+            Matrix out = Matrix.zeros(ROWS, COLS);
+            Elementwise.compile(formula).apply(inputs, new double[] {7}, out, 0, 0);
+            return out;
+        }
+    }
+}

@@ -1,2 +1,0 @@
-/** {@code weft export} and {@code weft import}. */
-package dev.weft.server.exchange;

@@ -1,0 +1,2 @@
+/** {@code weft export} and {@code weft import}. */
+package dev.weft.server.modelfile;

@@ -1,0 +1,36 @@
+package dev.weft.server.node;
+
+import dev.weft.server.cli.ByteSize;
+import dev.weft.server.cli.CommandException;
+
+/**
+ * What a node may use of its machine. SQL lives on the heap, which the launcher has sized, and training off it.
+ *
+ * @param memoryBytes for the whole process
+ */
+record NodeResources(int threads, long memoryBytes, long heapBytes) {
+    /** Classes, compiled code, thread stacks and socket buffers. */
+    private static final long JVM_BYTES = 400L << 20;
+
+    private static final long MEMORY_BYTES_MIN = 1L << 30;
+
+    NodeResources {
+        if (threads < 1) {
+            throw new CommandException("--threads must be at least 1");
+        }
+        if (memoryBytes < MEMORY_BYTES_MIN) {
+            throw new CommandException("a node needs at least 1G of memory, and this one has "
+                    + new ByteSize(memoryBytes) + " (--memory)");
+        }
+    }
+
+    /** For the weights that {@code predict} keeps at hand. */
+    long scoringBytes() {
+        return memoryBytes / 32;
+    }
+
+    /** The most that model blocks, activations and batches may take. */
+    long trainingBytes() {
+        return Math.max(0, memoryBytes - heapBytes - JVM_BYTES - scoringBytes());
+    }
+}

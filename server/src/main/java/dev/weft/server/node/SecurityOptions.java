@@ -1,0 +1,40 @@
+package dev.weft.server.node;
+
+import dev.weft.server.cli.CommandException;
+import dev.weft.sql.trino.guard.ListenerSettings;
+import java.net.InetAddress;
+import java.nio.file.Path;
+import java.util.Optional;
+import picocli.CommandLine.Option;
+
+/** The options that say whom a node lets in, and what it encrypts. Give every node the same. */
+final class SecurityOptions {
+    @Option(names = "--encrypt", description = "Encrypts all that the nodes send each other.")
+    private boolean encrypt;
+
+    @Option(
+            names = "--trust-clients",
+            description = "No TLS, no passwords, and all rights for everyone, as on loopback. For closed networks.")
+    private boolean trustClients;
+
+    @Option(
+            names = "--tls-certificate",
+            paramLabel = "FILE",
+            description = "What gateways show clients, as PEM. Default: one that follows from the secret.")
+    private Path certificate;
+
+    @Option(names = "--tls-key", paramLabel = "FILE", description = "Its private key, unless that is in the same file.")
+    private Path key;
+
+    boolean encrypt() {
+        return encrypt;
+    }
+
+    ListenerSettings at(InetAddress listeningOn) {
+        if (key != null && certificate == null) {
+            throw new CommandException("--tls-key needs --tls-certificate");
+        }
+        boolean passwords = !trustClients && !listeningOn.isLoopbackAddress();
+        return new ListenerSettings(passwords, encrypt, Optional.ofNullable(certificate), Optional.ofNullable(key));
+    }
+}

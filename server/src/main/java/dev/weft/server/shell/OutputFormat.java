@@ -1,0 +1,91 @@
+package dev.weft.server.shell;
+
+import static java.util.stream.Collectors.joining;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.StreamWriteFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** How rows are printed. Every format streams, so a result may be of any size. */
+public enum OutputFormat {
+    ALIGNED,
+    /** With a header. NULL is an empty field and the empty string is {@code ""}, as {@code weft load} reads them. */
+    CSV,
+    /** One object a line. */
+    JSON;
+
+    private static final int ALIGNED_ROWS_MAX = 1000;
+    private static final ObjectMapper MAPPER = new ObjectMapper(JsonFactory.builder()
+            .enable(StreamWriteFeature.WRITE_BIGDECIMAL_AS_PLAIN)
+            .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
+            .disable(StreamWriteFeature.FLUSH_PASSED_TO_STREAM)
+            .build());
+
+    /** Returns the number of rows. {@code beforeOutput} runs when the server has begun to answer. */
+    long print(ResultSet results, PrintWriter out, Runnable beforeOutput) throws SQLException, IOException {
+        List<String> names = new ArrayList<>();
+        for (int column = 1; column <= results.getMetaData().getColumnCount(); column++) {
+            names.add(results.getMetaData().getColumnLabel(column));
+        }
+        long count = 0;
+        boolean more = results.next();
+        beforeOutput.run();
+        do {
+            List<List<Object>> rows = new ArrayList<>();
+            for (; more && rows.size() < ALIGNED_ROWS_MAX; more = results.next()) {
+                rows.add(ClientValues.row(results));
+            }
+            print(names, rows, count == 0, out);
+            count += rows.size();
+        } while (more && !out.checkError());
+        return count;
+    }
+
+    private void print(List<String> names, List<List<Object>> rows, boolean first, PrintWriter out) throws IOException {
+        switch (this) {
+            case ALIGNED -> new AlignedTable(names, rows).print(out);
+            case CSV -> {
+                if (first) {
+                    out.println(csvLine(names));
+                }
+                rows.forEach(row -> out.println(csvLine(row)));
+            }
+            case JSON -> {
+                for (List<Object> row : rows) {
+                    printJson(names, row, out);
+                }
+            }
+        }
+    }
+
+    private static String csvLine(List<?> values) {
+        return values.stream().map(OutputFormat::csvField).collect(joining(","));
+    }
+
+    private static String csvField(Object value) {
+        if (value == null) {
+            return "";
+        }
+        String text = value instanceof List<?> ? MAPPER.valueToTree(value).toString() : ClientValues.text(value);
+        boolean needsQuotes = text.isEmpty() || text.chars().anyMatch(c -> ",\"\r\n".indexOf(c) >= 0);
+        return needsQuotes ? '"' + text.replace("\"", "\"\"") + '"' : text;
+    }
+
+    private static void printJson(List<String> names, List<Object> row, PrintWriter out) throws IOException {
+        try (JsonGenerator json = MAPPER.createGenerator(out)) {
+            json.writeStartObject();
+            for (int column = 0; column < names.size(); column++) {
+                json.writeObjectField(names.get(column), row.get(column));
+            }
+            json.writeEndObject();
+        }
+        out.println();
+    }
+}

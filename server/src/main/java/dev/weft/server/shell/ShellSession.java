@@ -1,0 +1,120 @@
+package dev.weft.server.shell;
+
+import dev.weft.server.cli.Canceller;
+import dev.weft.server.cli.Gateway;
+import dev.weft.server.cli.GatewayLost;
+import dev.weft.server.cli.GatewayWatchdog;
+import dev.weft.server.shell.StatementSplitter.Piece;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Locale;
+import java.util.Optional;
+
+/** Runs statements on one connection. Rows go to standard output, and everything else to standard error. */
+public final class ShellSession implements AutoCloseable {
+    private final Gateway gateway;
+    private final Connection connection;
+    private final RowOutput out = new RowOutput();
+    private final Canceller canceller = new Canceller();
+    private OutputFormat format;
+
+    public ShellSession(Gateway gateway, OutputFormat format) throws SQLException {
+        this.gateway = gateway;
+        this.connection = gateway.connect();
+        this.format = format;
+    }
+
+    /**
+     * Stops at the first statement that fails, and says whether none did.
+     *
+     * @param source the script's name for error messages, or empty
+     */
+    public boolean run(String script, String source) throws IOException {
+        try (var gatewayWatchdog = new GatewayWatchdog(gateway)) {
+            for (Piece statement : StatementSplitter.split(script).all()) {
+                if (!run(statement, source, gatewayWatchdog)) {
+                    return false;
+                }
+            }
+            return true;
+        } catch (GatewayLost e) {
+            System.err.println("Error: " + e.getMessage());
+            return false;
+        }
+    }
+
+    /** May be called from any thread. */
+    void cancel() {
+        canceller.cancel();
+    }
+
+    void format(OutputFormat format) {
+        this.format = format;
+    }
+
+    Gateway gateway() {
+        return gateway;
+    }
+
+    String schema() throws SQLException {
+        return connection.getSchema();
+    }
+
+    private boolean run(Piece piece, String source, GatewayWatchdog gatewayWatchdog) throws IOException {
+        Optional<TrainingWatch> watch = TrainingWatch.of(piece.sql(), gateway);
+        Runnable endWatch = () -> watch.ifPresent(TrainingWatch::close);
+        String problem;
+        try {
+            long startNanos = System.nanoTime();
+            String outcome = gatewayWatchdog.guard(_ -> execute(piece.sql(), endWatch));
+            endWatch.run();
+            if (canceller.wasCancelled()) {
+                throw new SQLException("cancelled");
+            }
+            if (format == OutputFormat.ALIGNED) {
+                System.err.printf(Locale.ROOT, "(%s, %.2f s)%n%n", outcome, (System.nanoTime() - startNanos) / 1e9);
+            }
+            return true;
+        } catch (SQLException e) {
+            problem =
+                    canceller.wasCancelled() ? cancellation(watch) : ErrorReport.of(Gateway.describe(e), piece, source);
+        } catch (GatewayLost e) {
+            problem =
+                    ErrorReport.of(e.getMessage() + ". The statement may or may not have taken effect", piece, source);
+        } finally {
+            endWatch.run();
+        }
+        out.flush();
+        System.err.println(problem);
+        return false;
+    }
+
+    private String execute(String sql, Runnable endWatch) throws SQLException, IOException {
+        try (Statement statement = canceller.follow(connection.createStatement())) {
+            if (statement.execute(sql)) {
+                long rows = format.print(statement.getResultSet(), out.writer(), endWatch);
+                out.flush();
+                return rows(rows);
+            }
+            long changed = statement.getLargeUpdateCount();
+            return changed > 0 ? rows(changed) + " changed" : "done";
+        }
+    }
+
+    private static String rows(long count) {
+        return String.format(Locale.ROOT, count == 1 ? "%d row" : "%,d rows", count);
+    }
+
+    private static String cancellation(Optional<TrainingWatch> watch) {
+        return watch.map(training ->
+                        "No longer waiting. The job goes on; STOP TRAINING " + training.model() + " ends it.")
+                .orElse("Cancelled.");
+    }
+
+    @Override
+    public void close() throws SQLException {
+        connection.close();
+    }
+}

@@ -1,0 +1,69 @@
+package dev.weft.sql.io.backup;
+
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.catalog.Transaction.Put;
+import dev.weft.store.FileRef;
+import dev.weft.store.group.CopyGroup;
+import dev.weft.training.model.Models;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/**
+ * What the catalog held at one moment, but for what describes the cluster itself. The records' roots lead to every file.
+ *
+ * @param copies how many copies the files of each copy group had
+ */
+public record BackupListing(
+        String cluster, long revision, Instant takenAt, List<Put> records, Map<Integer, Integer> copies) {
+    /** Anything else is backed up, so that a new kind of record is never forgotten. */
+    private static final List<String> OF_THE_CLUSTER =
+            List.of("cluster/", "seat/", "member/", "store/", "job/", "hold/", "costs", "restore/");
+
+    static BackupListing of(String cluster, Snapshot snapshot, Instant now) {
+        List<Put> records = snapshot.scan("").stream()
+                .filter(entry -> !isOfTheCluster(entry.key()))
+                .map(entry -> new Put(entry.key(), entry.json(), entry.roots()))
+                .toList();
+        Map<Integer, Integer> copies = snapshot.scan(CopyGroup.PREFIX, CopyGroup.class).stream()
+                .collect(Collectors.toMap(CopyGroup::id, CopyGroup::copies));
+        return new BackupListing(cluster, snapshot.revision(), now, records, copies);
+    }
+
+    static boolean isOfTheCluster(String key) {
+        return OF_THE_CLUSTER.stream().anyMatch(key::startsWith);
+    }
+
+    /** Tells one backup from another. */
+    public String origin() {
+        return cluster + "@" + revision;
+    }
+
+    public List<FileRef> roots() {
+        return records.stream()
+                .flatMap(record -> record.roots().stream())
+                .distinct()
+                .map(FileRef::parse)
+                .toList();
+    }
+
+    public BackupListing renamed(FileRefRewriter fileRefRewriter) {
+        return new BackupListing(
+                cluster,
+                revision,
+                takenAt,
+                records.stream().map(fileRefRewriter::of).toList(),
+                copies);
+    }
+
+    public String summary() {
+        return "tables and views: %d; models: %d".formatted(count("table/"), count(Models.PREFIX));
+    }
+
+    private long count(String prefix) {
+        return records.stream()
+                .filter(record -> record.key().startsWith(prefix))
+                .count();
+    }
+}

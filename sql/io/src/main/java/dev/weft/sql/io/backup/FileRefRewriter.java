@@ -1,0 +1,65 @@
+package dev.weft.sql.io.backup;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.util.RawValue;
+import dev.weft.cluster.base.Json;
+import dev.weft.cluster.catalog.Transaction.Put;
+import dev.weft.store.FileRef;
+import dev.weft.store.Manifest;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
+
+/**
+ * Puts new file references in the place of old ones. A reference holds its file's lease and copy group, which mean
+ * nothing in another cluster. It is spelt alike wherever it stands, even in JSON within JSON, and has 96 random bits; so
+ * it can be replaced as text, with no knowledge of the record around it.
+ */
+public final class FileRefRewriter {
+    private static final Pattern REFERENCE = Pattern.compile("[fm](-[0-9a-z]{1,13}){5}");
+
+    private final Map<String, String> names = new ConcurrentHashMap<>();
+
+    public void add(FileRef old, FileRef fresh) {
+        names.put(old.toString(), fresh.toString());
+    }
+
+    public boolean has(FileRef old) {
+        return names.containsKey(old.toString());
+    }
+
+    /** Its children must all have been renamed.  */
+    public Manifest of(Manifest manifest) {
+        return new Manifest(
+                manifest.children().stream()
+                        .map(child -> FileRef.parse(required(child.toString())))
+                        .toList(),
+                within(manifest.payload()));
+    }
+
+    /** Latin-1 leaves every other byte of a binary payload as it is. */
+    private byte[] within(byte[] payload) {
+        return Json.isPacked(payload)
+                ? Json.pack(
+                        new RawValue(within(Json.unpack(payload, JsonNode.class).toString())))
+                : within(new String(payload, ISO_8859_1)).getBytes(ISO_8859_1);
+    }
+
+    Put of(Put record) {
+        return new Put(
+                record.key(),
+                within(record.json()),
+                record.roots().stream().map(this::required).toList());
+    }
+
+    private String required(String old) {
+        return Objects.requireNonNull(names.get(old), () -> "The backup lacks file " + old);
+    }
+
+    private String within(String text) {
+        return REFERENCE.matcher(text).replaceAll(found -> names.getOrDefault(found.group(), found.group()));
+    }
+}

@@ -1,0 +1,139 @@
+package dev.weft.sql.io.load;
+
+import static io.trino.spi.StandardErrorCode.NOT_FOUND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.io.ByteStreams;
+import dev.weft.sql.spi.web.WebService;
+import dev.weft.sql.tables.access.Access;
+import dev.weft.sql.tables.access.Permissions;
+import dev.weft.store.CopyPlacement;
+import dev.weft.store.FileWriter;
+import dev.weft.store.OpenLease;
+import dev.weft.store.Store;
+import io.trino.spi.TrinoException;
+import jakarta.ws.rs.core.Response;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * The uploads under way on this gateway, version 1 of their protocol.
+ *
+ * <pre>
+ * POST   /weft/uploads/v1                          begins one, and returns its id
+ * PUT    /weft/uploads/v1/ID?file=N&name=&start=   stages a piece of the Nth file
+ * GET    /weft/uploads/v1/ID                       keeps it from expiring
+ * DELETE /weft/uploads/v1/ID                       frees its pieces
+ * </pre>
+ */
+public final class Uploads implements WebService {
+    public static final String PATH = "/weft/uploads/v1";
+    public static final int PIECE_BYTES_MAX = 8 << 20;
+    public static final Duration IDLE_MAX = Duration.ofMinutes(2);
+
+    private static final int UPLOADS_MAX = 1000;
+
+    /** One worker's death should not cost the whole upload. */
+    private static final CopyPlacement STAGING = CopyPlacement.upTo(2);
+
+    private record Upload(
+            String user, OpenLease lease, Map<Long, String> names, Map<Long, Map<Long, StagedFile.Piece>> pieces) {}
+
+    private final Store store;
+    private final Access access;
+    private final Cache<String, Upload> uploads = CacheBuilder.newBuilder()
+            .expireAfterAccess(IDLE_MAX)
+            .<String, Upload>removalListener(
+                    removed -> removed.getValue().lease().close())
+            .build();
+
+    Uploads(Store store, Access access) {
+        this.access = access;
+        this.store = store;
+    }
+
+    @Override
+    public String name() {
+        return "uploads";
+    }
+
+    @Override
+    public Response answer(Request request) throws IOException {
+        List<String> path = request.path();
+        if (path.isEmpty() || !path.getFirst().equals("v1")) {
+            throw new IllegalArgumentException(
+                    "This gateway speaks version 1 of the upload protocol; use its version of weft");
+        }
+        if (path.size() == 1 && request.method().equals("POST")) {
+            return text(begin(request.user()));
+        }
+        Upload upload = find(path.getLast(), request.user());
+        switch (request.method()) {
+            case "PUT" -> stage(upload, request);
+            case "DELETE" -> uploads.invalidate(path.getLast());
+            default -> {}
+        }
+        return text("");
+    }
+
+    List<StagedFile> files(String id, String user) {
+        Upload upload = find(id, user);
+        List<StagedFile> files = new ArrayList<>();
+        synchronized (upload) {
+            upload.pieces()
+                    .forEach((file, pieces) ->
+                            files.add(new StagedFile(upload.names().get(file), List.copyOf(pieces.values()))));
+        }
+        return files;
+    }
+
+    void dropAbandoned() {
+        uploads.cleanUp();
+    }
+
+    private String begin(String user) {
+        Permissions.require(access.viewer(user).mayLoad(), "upload files without the right to create or fill a table");
+        if (uploads.size() >= UPLOADS_MAX) {
+            throw new IllegalStateException("This gateway has too many loads under way; try again later");
+        }
+        String id = UUID.randomUUID().toString();
+        uploads.put(id, new Upload(user, store.openLease("load by " + user), new TreeMap<>(), new TreeMap<>()));
+        return id;
+    }
+
+    private void stage(Upload upload, Request request) throws IOException {
+        long file = Long.parseLong(request.parameters().get("file"));
+        long start = Long.parseLong(request.parameters().get("start"));
+        CopyPlacement anywhere = STAGING.byKey(ThreadLocalRandom.current().nextLong());
+        try (FileWriter writer = store.create(upload.lease().lease(), anywhere)) {
+            if (ByteStreams.copy(ByteStreams.limit(request.body(), PIECE_BYTES_MAX + 1), writer) > PIECE_BYTES_MAX) {
+                throw new IllegalArgumentException("A piece may have at most " + PIECE_BYTES_MAX + " bytes");
+            }
+            var piece = new StagedFile.Piece(start, writer.finish().ref());
+            synchronized (upload) {
+                upload.names().put(file, request.parameters().get("name"));
+                upload.pieces().computeIfAbsent(file, _ -> new TreeMap<>()).put(start, piece);
+            }
+        }
+    }
+
+    private Upload find(String id, String user) {
+        Upload upload = uploads.getIfPresent(id);
+        if (upload == null || !upload.user().equals(user)) {
+            throw new TrinoException(NOT_FOUND, "You have no such upload on this gateway");
+        }
+        return upload;
+    }
+
+    private static Response text(String text) {
+        return new Response("text/plain", text.getBytes(UTF_8));
+    }
+}

@@ -1,0 +1,83 @@
+package dev.weft.sql.io.load.csv;
+
+import io.airlift.slice.Slice;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+
+/** Cuts a stream into its header and pieces of whole records, holding one piece at a time. */
+public final class CsvCutter {
+    private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
+
+    public record Cut(long firstLine, byte[] bytes) {}
+
+    private final String file;
+    private final InputStream input;
+    private final CsvDialect dialect;
+    private final byte[] buffer;
+    private final List<String> header = new ArrayList<>();
+    private int filled;
+    private long line = 1;
+
+    /** @param pieceBytes also the size of the largest record */
+    public CsvCutter(String file, InputStream input, CsvDialect dialect, int pieceBytes) throws IOException {
+        this.file = file;
+        this.input = input;
+        this.dialect = dialect;
+        buffer = new byte[pieceBytes];
+        filled = input.readNBytes(buffer, 0, BYTE_ORDER_MARK.length);
+        if (Arrays.equals(buffer, 0, filled, BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK.length)) {
+            filled = 0;
+        }
+        CsvRecords records = fillAndFindFirst();
+        if (records == null) {
+            throw new CsvException(file, 1, "1", "the file is empty, but its first line must name the columns");
+        }
+        for (int field = 0; field < records.fields(); field++) {
+            Slice name = records.field(field);
+            header.add(name == null ? "" : name.toStringUtf8());
+        }
+        consume(records);
+    }
+
+    public List<String> header() {
+        return List.copyOf(header);
+    }
+
+    public Optional<Cut> next() throws IOException {
+        CsvRecords records = fillAndFindFirst();
+        if (records == null) {
+            return Optional.empty();
+        }
+        while (records.next()) {
+            // Only the end of the last whole record matters here.
+        }
+        var cut = new Cut(line, Arrays.copyOf(buffer, records.position()));
+        consume(records);
+        return Optional.of(cut);
+    }
+
+    /** Null at the end of the file. */
+    private CsvRecords fillAndFindFirst() throws IOException {
+        filled += input.readNBytes(buffer, filled, buffer.length - filled);
+        if (filled == 0) {
+            return null;
+        }
+        var records = new CsvRecords(file, line, buffer, filled, filled < buffer.length, dialect);
+        if (!records.next()) {
+            throw records.fault(
+                    String.valueOf(records.fields() + 1),
+                    "the record is longer than " + (buffer.length >> 20) + " MB; is a quote left open?");
+        }
+        return records;
+    }
+
+    private void consume(CsvRecords records) {
+        filled -= records.position();
+        System.arraycopy(buffer, records.position(), buffer, 0, filled);
+        line = records.nextLine();
+    }
+}

@@ -1,0 +1,82 @@
+package dev.weft.sql.io.load.csv;
+
+import com.google.common.base.Ascii;
+import io.airlift.slice.Slice;
+import io.trino.spi.Page;
+import io.trino.spi.PageBuilder;
+import io.trino.spi.type.Type;
+import java.util.Arrays;
+import java.util.List;
+
+/** Reads the records of one piece as rows. Every fault is a {@link CsvException}. */
+public final class CsvReader {
+    private static final int QUOTED_CHARACTERS_MAX = 60;
+
+    private final CsvRecords records;
+    private final List<String> names;
+
+    public CsvReader(CsvRecords records, List<String> names) {
+        this.records = records;
+        this.names = names;
+    }
+
+    /** Null when no rows are left. */
+    public Page nextPage(List<Type> types) {
+        List<FieldParser> parsers = types.stream().map(FieldParser::of).toList();
+        var page = new PageBuilder(types);
+        while (!page.isFull() && nextRow()) {
+            for (int column = 0; column < names.size(); column++) {
+                Slice text = records.field(column);
+                try {
+                    if (text == null) {
+                        page.getBlockBuilder(column).appendNull();
+                    } else {
+                        parsers.get(column).parse(text, page.getBlockBuilder(column));
+                    }
+                } catch (RuntimeException _) {
+                    String shown = Ascii.truncate(text.toStringUtf8(), QUOTED_CHARACTERS_MAX, "...");
+                    throw fault(
+                            column,
+                            "'" + shown + "' is not a valid "
+                                    + types.get(column).getDisplayName());
+                }
+            }
+            page.declarePosition();
+        }
+        return page.isEmpty() ? null : page.build();
+    }
+
+    /** Reads all rows, and returns each column's set of {@link TypeGuess}es. */
+    public long[] guessTypes() {
+        var guesses = new long[names.size()];
+        Arrays.fill(guesses, TypeGuess.ALL);
+        while (nextRow()) {
+            for (int column = 0; column < guesses.length; column++) {
+                Slice text = records.field(column);
+                if (text != null) {
+                    guesses[column] = TypeGuess.narrow(guesses[column], text);
+                }
+            }
+        }
+        return guesses;
+    }
+
+    /** Skips blank lines, except where one column makes them NULLs. */
+    private boolean nextRow() {
+        while (records.next()) {
+            if (records.fields() == names.size()) {
+                return true;
+            }
+            if (!records.isBlank()) {
+                throw fault(
+                        Math.min(records.fields(), names.size()),
+                        "the header has " + names.size() + " fields, but this record has " + records.fields());
+            }
+        }
+        return false;
+    }
+
+    private CsvException fault(int column, String problem) {
+        return records.fault((column + 1) + (column < names.size() ? " (" + names.get(column) + ")" : ""), problem);
+    }
+}

@@ -1,0 +1,166 @@
+package dev.weft.sql.io.load.csv;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.time.format.DateTimeFormatter.ISO_LOCAL_DATE;
+import static java.time.format.DateTimeFormatter.ISO_LOCAL_TIME;
+
+import com.fasterxml.jackson.core.io.NumberInput;
+import io.airlift.slice.Slice;
+import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.ResolverStyle;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/** How values are spelled. Each method throws some unchecked exception for text that is no such value. */
+final class ValueSyntax {
+    private static final int DATE_LENGTH = "2026-01-01".length();
+    private static final int DIGITS_MAX = 1000;
+
+    /** Two bytes of text make an element, and each is an object of 32. */
+    private static final int ELEMENTS_MAX = 1 << 20;
+
+    private static final DateTimeFormatter ZONED = new DateTimeFormatterBuilder()
+            .append(ISO_LOCAL_DATE)
+            .appendLiteral('T')
+            .append(ISO_LOCAL_TIME)
+            .appendPattern("[ ][XXX][XX][X][VV]")
+            .toFormatter(Locale.ROOT)
+            .withResolverStyle(ResolverStyle.STRICT);
+
+    private ValueSyntax() {}
+
+    static boolean bool(String text) {
+        return switch (text.toLowerCase(Locale.ROOT)) {
+            case "true", "t", "yes", "1" -> true;
+            case "false", "f", "no", "0" -> false;
+            default -> throw new IllegalArgumentException();
+        };
+    }
+
+    static double doubleValue(String text) {
+        return isNumeral(text) ? finite(NumberInput.parseDouble(text, true)) : named(text);
+    }
+
+    static float floatValue(String text) {
+        return (float) (isNumeral(text) ? finite(NumberInput.parseFloat(text, true)) : named(text));
+    }
+
+    /** Reading digits takes quadratic time, and rounding 1e999999999 would take for ever. */
+    static BigDecimal decimal(String text) {
+        checkArgument(text.length() <= DIGITS_MAX);
+        BigDecimal exact = new BigDecimal(text);
+        checkArgument(Math.abs((long) exact.scale()) <= DIGITS_MAX);
+        return exact;
+    }
+
+    static LocalDate date(String text) {
+        if (text.length() != DATE_LENGTH || text.charAt(4) != '-' || text.charAt(7) != '-') {
+            throw new IllegalArgumentException();
+        }
+        return LocalDate.of(digits(text, 0, 4), digits(text, 5, 7), digits(text, 8, 10));
+    }
+
+    static LocalDateTime timestamp(String text) {
+        return text.length() == DATE_LENGTH ? date(text).atStartOfDay() : LocalDateTime.parse(iso(text));
+    }
+
+    static ZonedDateTime zonedTimestamp(String text) {
+        return ZonedDateTime.parse(iso(text), ZONED);
+    }
+
+    /** The elements of {@code [1, 2]} or {@code {1, 2}}, which may be arrays or quoted strings themselves. */
+    static List<Slice> elements(Slice array) {
+        int last = array.length() - 1;
+        if (last < 1 || !opens(array.getByte(0)) || !closes(array.getByte(last))) {
+            throw new IllegalArgumentException();
+        }
+        List<Slice> elements = new ArrayList<>();
+        int start = 1;
+        int depth = 0;
+        boolean quoted = false;
+        for (int at = 1; at < last; at++) {
+            byte c = array.getByte(at);
+            if (quoted && c == '\\') {
+                at++;
+            } else if (c == '"') {
+                quoted = !quoted;
+            } else if (!quoted && (opens(c) || closes(c))) {
+                depth += opens(c) ? 1 : -1;
+            } else if (!quoted && depth == 0 && c == ',') {
+                checkArgument(elements.size() < ELEMENTS_MAX);
+                elements.add(trim(array.slice(start, at - start)));
+                start = at + 1;
+            }
+        }
+        if (quoted || depth != 0) {
+            throw new IllegalArgumentException();
+        }
+        Slice rest = trim(array.slice(start, last - start));
+        if (rest.length() > 0 || !elements.isEmpty()) {
+            elements.add(rest);
+        }
+        return elements;
+    }
+
+    static boolean isNullElement(Slice element) {
+        return element.length() == 4 && element.toStringAscii().equalsIgnoreCase("null");
+    }
+
+    static Slice trim(Slice text) {
+        int start = 0;
+        int end = text.length();
+        while (start < end && text.getByte(start) == ' ') {
+            start++;
+        }
+        while (end > start && text.getByte(end - 1) == ' ') {
+            end--;
+        }
+        return text.slice(start, end - start);
+    }
+
+    /** Java alone would also take "1f" and "0x1p3". */
+    private static boolean isNumeral(String text) {
+        char last = text.charAt(text.length() - 1);
+        return (last == '.' || last >= '0' && last <= '9') && text.indexOf('x') < 0 && text.indexOf('X') < 0;
+    }
+
+    private static double finite(double value) {
+        if (Double.isInfinite(value)) {
+            throw new ArithmeticException();
+        }
+        return value;
+    }
+
+    private static double named(String text) {
+        return switch (text.toLowerCase(Locale.ROOT)) {
+            case "nan" -> Double.NaN;
+            case "inf", "infinity", "+inf", "+infinity" -> Double.POSITIVE_INFINITY;
+            case "-inf", "-infinity" -> Double.NEGATIVE_INFINITY;
+            default -> throw new IllegalArgumentException();
+        };
+    }
+
+    private static int digits(String text, int from, int to) {
+        return Integer.parseUnsignedInt(text, from, to, 10);
+    }
+
+    private static String iso(String text) {
+        return text.charAt(DATE_LENGTH) == ' '
+                ? text.substring(0, DATE_LENGTH) + 'T' + text.substring(DATE_LENGTH + 1)
+                : text;
+    }
+
+    private static boolean opens(byte c) {
+        return c == '[' || c == '{';
+    }
+
+    private static boolean closes(byte c) {
+        return c == ']' || c == '}';
+    }
+}

@@ -1,0 +1,264 @@
+package dev.weft.sql.io.load.parquet;
+
+import static dev.weft.sql.io.load.parquet.SizeInspection.damaged;
+import static dev.weft.sql.io.load.parquet.SizeInspection.require;
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import io.airlift.slice.Slice;
+import io.airlift.slice.Slices;
+import io.trino.parquet.ParquetCompressionUtils;
+import io.trino.parquet.metadata.ColumnChunkMetadata;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.util.LongSummaryStatistics;
+import org.apache.parquet.bytes.ByteBufferInputStream;
+import org.apache.parquet.column.ColumnDescriptor;
+import org.apache.parquet.column.values.delta.DeltaBinaryPackingValuesReader;
+import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.PageType;
+import org.apache.parquet.format.Util;
+import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
+
+/** Walks over the pages of one column of one row group, to find what reading them can take at worst. */
+final class ChunkInspection {
+    private static final int USUAL_HEADER_BYTES = 4 << 10;
+    private static final int HEADER_BYTES_MAX = 16 << 20;
+    private static final int DELTA_BLOCK_MAX = 1 << 16;
+
+    /** An offset, a flag for NULL, and in a list two levels. */
+    private static final int BYTES_BESIDE_VALUE = 16;
+
+    /** @param pageBytes for a page and the dictionary */
+    record Demand(long pageBytes, long rowBytes) {}
+
+    private record Page(PageHeader header, long start, int count, Encoding encoding) {}
+
+    private final SizeInspection file;
+    private final ColumnChunkMetadata chunk;
+    private final ColumnDescriptor column;
+    private final LongestRow longestRow;
+    private final boolean text;
+    private long widestValue;
+    private long widestEntry;
+    private long allTextBytes;
+
+    private ChunkInspection(SizeInspection file, ColumnChunkMetadata chunk, ColumnDescriptor column) {
+        this.file = file;
+        this.chunk = chunk;
+        this.column = column;
+        longestRow = new LongestRow(column.getMaxRepetitionLevel());
+        text = column.getPrimitiveType().getPrimitiveTypeName() == PrimitiveTypeName.BINARY;
+    }
+
+    static Demand of(SizeInspection file, ColumnChunkMetadata chunk, ColumnDescriptor column) throws IOException {
+        try {
+            return new ChunkInspection(file, chunk, column).walk();
+        } catch (BufferUnderflowException _) {
+            throw damaged("a page of column " + chunk.getPath().toDotString() + " is cut short");
+        }
+    }
+
+    private Demand walk() throws IOException {
+        long at = chunk.getStartingPos();
+        require(
+                at >= 0 && at <= file.size() && chunk.getTotalSize() >= 0 && chunk.getTotalSize() <= file.size() - at,
+                "a column lies outside it");
+        long end = at + chunk.getTotalSize();
+        long dictionaries = 0;
+        long largest = 0;
+        while (at < end) {
+            ByteBuffer written = headerAt(at, end);
+            PageHeader header = Util.readPageHeader(new ByteArrayInputStream(written.array(), 0, written.position()));
+            at += written.position();
+            int stored = header.getCompressed_page_size();
+            int expanded = header.getUncompressed_page_size();
+            require(stored >= 0 && stored <= end - at && expanded >= 0, "a page lies outside its column");
+            requireFit(Math.max(stored, expanded));
+            long start = at;
+            long memory = ParquetLimits.holding(stored + 2L * expanded, () -> checkPage(header, start));
+            requireFit(memory);
+            if (header.isSetDictionary_page_header()) {
+                dictionaries += memory;
+            } else {
+                largest = Math.max(largest, memory);
+            }
+            at += stored;
+        }
+        return new Demand(dictionaries + largest, rowBytes());
+    }
+
+    /** A dictionary's entry may stand in every place of a list, but other text is used once. */
+    private long rowBytes() {
+        double values = longestRow.values();
+        return (long)
+                (values * (width() + BYTES_BESIDE_VALUE + widestEntry) + Math.min(values * widestValue, allTextBytes));
+    }
+
+    private int width() {
+        return Math.max(Long.BYTES, column.getPrimitiveType().getTypeLength());
+    }
+
+    private long checkPage(PageHeader header, long start) throws IOException {
+        return switch (header.getType()) {
+            case DICTIONARY_PAGE -> checkDictionary(header, start);
+            case DATA_PAGE -> {
+                var first = header.getData_page_header();
+                yield checkData(new Page(header, start, first.getNum_values(), first.getEncoding()));
+            }
+            case DATA_PAGE_V2 -> {
+                var second = header.getData_page_header_v2();
+                yield checkData(new Page(header, start, second.getNum_values(), second.getEncoding()));
+            }
+            default -> 0;
+        };
+    }
+
+    private long checkDictionary(PageHeader header, long start) throws IOException {
+        int count = header.getDictionary_page_header().getNum_values();
+        require(count >= 0 && count <= header.getUncompressed_page_size(), "a dictionary is cut short");
+        if (text) {
+            ByteBuffer entries = expand(header, file.read(start, header.getCompressed_page_size()));
+            widestEntry = Math.max(widestEntry, plainLengths(entries).getMax());
+        }
+        return Math.max(header.getUncompressed_page_size(), (long) count * width());
+    }
+
+    private long checkData(Page page) throws IOException {
+        require(page.count() >= 0, "a page has fewer than no values");
+        // Flat columns are read a batch at a time, but nested ones have a whole page's levels unpacked.
+        long levels = column.getPath().length > 1 || column.getMaxRepetitionLevel() > 0
+                ? 2L * Integer.BYTES * page.count()
+                : 0;
+        long size = Math.max(levels, page.header().getUncompressed_page_size());
+        requireFit(size);
+        boolean deltas = page.encoding().name().startsWith("DELTA");
+        boolean plainText = text && page.encoding() == Encoding.PLAIN;
+        if (!deltas && !plainText && column.getMaxRepetitionLevel() == 0) {
+            return size;
+        }
+        ByteBuffer values = passLevels(page);
+        long expanded = switch (page.encoding()) {
+            case PLAIN -> text ? noteText(plainLengths(values), new LongSummaryStatistics()) : 0;
+            case DELTA_BINARY_PACKED -> checkDeltaHeader(values, page.count());
+            case DELTA_LENGTH_BYTE_ARRAY -> noteText(suffixLengths(values, page.count()), new LongSummaryStatistics());
+            case DELTA_BYTE_ARRAY -> noteText(deltaLengths(values, page.count()), suffixLengths(values, page.count()));
+            default -> 0;
+        };
+        return Math.max(size, expanded);
+    }
+
+    /** Each value is a start and an end. Returns the bytes of all. */
+    private long noteText(LongSummaryStatistics starts, LongSummaryStatistics ends) {
+        long bytes = starts.getSum() + ends.getSum();
+        widestValue = Math.max(widestValue, Math.max(0, starts.getMax()) + Math.max(0, ends.getMax()));
+        allTextBytes += bytes;
+        return bytes;
+    }
+
+    private static LongSummaryStatistics plainLengths(ByteBuffer values) {
+        var lengths = new LongSummaryStatistics();
+        while (values.remaining() >= Integer.BYTES) {
+            int length = values.getInt();
+            ThriftSkipper.skipBytes(values, length);
+            lengths.accept(length);
+        }
+        return lengths;
+    }
+
+    private static LongSummaryStatistics suffixLengths(ByteBuffer values, int count) throws IOException {
+        LongSummaryStatistics lengths = deltaLengths(values, count);
+        ThriftSkipper.within(values, lengths.getSum());
+        return lengths;
+    }
+
+    /** Passes a run of lengths in the delta encoding. */
+    private static LongSummaryStatistics deltaLengths(ByteBuffer values, int countMax) throws IOException {
+        var lengths = new LongSummaryStatistics();
+        if (!values.hasRemaining()) {
+            return lengths;
+        }
+        long count = checkDeltaHeader(values.duplicate(), countMax);
+        requireFit(count * Long.BYTES);
+        var reader = new DeltaBinaryPackingValuesReader();
+        ByteBufferInputStream stream = ByteBufferInputStream.wrap(values.slice());
+        reader.initFromPage((int) count, stream);
+        ThriftSkipper.skipBytes(values, stream.position());
+        for (long left = count; left > 0; left--) {
+            lengths.accept(Integer.toUnsignedLong(reader.readInteger()));
+        }
+        return lengths;
+    }
+
+    /** Returns the number of values. */
+    private static long checkDeltaHeader(ByteBuffer values, int countMax) throws IOException {
+        if (!values.hasRemaining()) {
+            return 0;
+        }
+        long block = ThriftSkipper.varint(values);
+        long miniblocks = ThriftSkipper.varint(values);
+        long count = ThriftSkipper.varint(values);
+        require(
+                0 < miniblocks && miniblocks <= block && block <= DELTA_BLOCK_MAX && 0 <= count && count <= countMax,
+                "a page's deltas are damaged");
+        return count;
+    }
+
+    /** Returns what follows the page's levels. */
+    private ByteBuffer passLevels(Page page) throws IOException {
+        PageHeader header = page.header();
+        ByteBuffer stored = file.read(page.start(), header.getCompressed_page_size());
+        if (header.getType() == PageType.DATA_PAGE_V2) {
+            var second = header.getData_page_header_v2();
+            passRepetitions(stored, second.getRepetition_levels_byte_length(), page.count());
+            ThriftSkipper.skipBytes(stored, second.getDefinition_levels_byte_length());
+            return second.isIs_compressed() ? expand(header, stored) : stored;
+        }
+        ByteBuffer body = expand(header, stored);
+        if (column.getMaxRepetitionLevel() > 0) {
+            require(
+                    header.getData_page_header().getRepetition_level_encoding() == Encoding.RLE,
+                    "its lists have an obsolete encoding");
+            passRepetitions(body, body.getInt(), page.count());
+        }
+        ThriftSkipper.skipBytes(body, column.getMaxDefinitionLevel() > 0 ? body.getInt() : 0);
+        return body;
+    }
+
+    private void passRepetitions(ByteBuffer page, int length, int count) {
+        if (column.getMaxRepetitionLevel() > 0) {
+            longestRow.add(page.slice(page.position(), ThriftSkipper.within(page, length)), count);
+        }
+        ThriftSkipper.skipBytes(page, length);
+    }
+
+    private ByteBuffer expand(PageHeader header, ByteBuffer stored) throws IOException {
+        Slice compressed = Slices.wrappedBuffer(stored.array(), stored.position(), stored.remaining());
+        int length = header.getUncompressed_page_size() - stored.position();
+        return ParquetCompressionUtils.decompress(
+                        file.name(), chunk.getCodec().getParquetCompressionCodec(), compressed, length)
+                .toByteBuffer()
+                .order(LITTLE_ENDIAN);
+    }
+
+    /** The buffer's position is the header's end. */
+    private ByteBuffer headerAt(long at, long end) throws IOException {
+        for (int length = USUAL_HEADER_BYTES; ; length *= 16) {
+            ByteBuffer header = file.read(at, (int) Math.min(length, end - at));
+            try {
+                ThriftSkipper.skipStruct(header);
+                return header;
+            } catch (BufferUnderflowException e) {
+                if (length >= Math.min(HEADER_BYTES_MAX, end - at)) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private static void requireFit(long bytes) throws IOException {
+        ParquetLimits.requireFit(bytes, ParquetLimits.PAGE_BYTES, "its pages are");
+    }
+}

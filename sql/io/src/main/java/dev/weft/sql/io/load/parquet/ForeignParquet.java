@@ -1,0 +1,158 @@
+package dev.weft.sql.io.load.parquet;
+
+import static io.trino.memory.context.AggregatedMemoryContext.newSimpleAggregatedMemoryContext;
+
+import io.airlift.units.DataSize;
+import io.trino.parquet.AbstractParquetDataSource;
+import io.trino.parquet.Column;
+import io.trino.parquet.ParquetDataSource;
+import io.trino.parquet.ParquetDataSourceId;
+import io.trino.parquet.ParquetReaderOptions;
+import io.trino.parquet.ParquetTypeUtils;
+import io.trino.parquet.metadata.BlockMetadata;
+import io.trino.parquet.metadata.ColumnChunkMetadata;
+import io.trino.parquet.metadata.ParquetMetadata;
+import io.trino.parquet.metadata.PrunedBlockMetadata;
+import io.trino.parquet.reader.MetadataReader;
+import io.trino.parquet.reader.ParquetReader;
+import io.trino.parquet.reader.RowGroupInfo;
+import io.trino.spi.connector.ColumnMetadata;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.apache.parquet.io.MessageColumnIO;
+import org.apache.parquet.schema.MessageType;
+import org.joda.time.DateTimeZone;
+
+/** A Parquet file whose schema is whatever its footer says. */
+public final class ForeignParquet {
+    /** Everything that opening a file reads lies within so many bytes of its end. */
+    public static final long FOOTER_BYTES_MAX = 15 << 20;
+
+    private static final int BATCH_ROWS_MAX = 8192;
+    private static final int BUFFER_BYTES_MIN = 32 << 10;
+    private static final int BUFFER_BYTES_MAX = 2 << 20;
+    private static final int ALL_BUFFERS_BYTES = 16 << 20;
+
+    @FunctionalInterface
+    public interface Bytes {
+        /** Fills what remains of the buffer. */
+        void read(long position, ByteBuffer into) throws IOException;
+    }
+
+    /** Where a row group's bytes lie; {@code end} is exclusive. */
+    public record Extent(long start, long end) {}
+
+    /** @param bytes the most that its reader holds at once */
+    public record Inspected(long bytes, Callable<ParquetReader> open) {}
+
+    private final SizeInspection inspection;
+    private final ParquetMetadata footer;
+    private final MessageType schema;
+    private final MessageColumnIO root;
+
+    public ForeignParquet(String name, long size, Bytes bytes) throws IOException {
+        inspection = new SizeInspection(new ParquetDataSourceId(name), size, bytes);
+        ParquetReaderOptions options = options(BATCH_ROWS_MAX, BUFFER_BYTES_MAX);
+        footer = ParquetLimits.holding(
+                inspection.checkFooter(),
+                () -> MetadataReader.readFooter(
+                        source(inspection, options), options, Optional.empty(), Optional.empty()));
+        schema = footer.getFileMetaData().getSchema();
+        root = ParquetTypeUtils.getColumnIO(schema, schema);
+    }
+
+    public List<ColumnMetadata> columns() {
+        List<ColumnMetadata> columns = new ArrayList<>();
+        for (int index = 0; index < root.getChildrenCount(); index++) {
+            columns.add(new ColumnMetadata(root.getChild(index).getName(), ParquetTypes.of(root.getChild(index))));
+        }
+        return columns;
+    }
+
+    public List<Extent> rowGroups() throws IOException {
+        return footer.getBlocks().stream().map(ForeignParquet::extent).toList();
+    }
+
+    /** Prepares to read all of {@link #columns}, in batches that fit whichever rows come together. */
+    public Inspected inspect(int rowGroup) throws IOException {
+        BlockMetadata group = footer.getBlocks().get(rowGroup);
+        SizeInspection.require(!group.columns().isEmpty(), "it has no columns");
+        int bufferBytes = Math.clamp(ALL_BUFFERS_BYTES / group.columns().size(), BUFFER_BYTES_MIN, BUFFER_BYTES_MAX);
+        long openBytes = 0;
+        long rowBytes = 0;
+        for (ColumnChunkMetadata chunk : group.columns()) {
+            ChunkInspection.Demand demand = ChunkInspection.of(
+                    inspection,
+                    chunk,
+                    schema.getColumnDescription(chunk.getPath().toArray()));
+            openBytes += demand.pageBytes() + Math.min(bufferBytes, chunk.getTotalSize());
+            ParquetLimits.requireFit(openBytes, ParquetLimits.FILE_BYTES, "its pages are");
+            ParquetLimits.requireFit(demand.rowBytes(), ParquetLimits.PAGE_BYTES - rowBytes, "its rows may be");
+            rowBytes += demand.rowBytes();
+        }
+        int batchRows = Math.clamp(ParquetLimits.PAGE_BYTES / rowBytes, 1, BATCH_ROWS_MAX);
+        return new Inspected(openBytes + batchRows * rowBytes, opener(group, options(batchRows, bufferBytes)));
+    }
+
+    /** It does not keep the footer, which may be large, while it waits for its turn. */
+    private Callable<ParquetReader> opener(BlockMetadata group, ParquetReaderOptions options) throws IOException {
+        List<Column> fields = new ArrayList<>();
+        for (ColumnMetadata column : columns()) {
+            var field = ParquetTypeUtils.constructField(column.getType(), root.getChild(fields.size()));
+            fields.add(new Column(column.getName(), field.orElseThrow()));
+        }
+        ParquetDataSource source = source(inspection, options);
+        var chunks = PrunedBlockMetadata.createPrunedColumnsMetadata(
+                group, source.getId(), ParquetTypeUtils.getDescriptors(schema, schema));
+        Optional<String> writer = Optional.ofNullable(footer.getFileMetaData().getCreatedBy());
+        return () -> new ParquetReader(
+                writer,
+                fields,
+                false,
+                List.of(new RowGroupInfo(chunks, group.fileRowCountOffset(), Optional.empty())),
+                source,
+                DateTimeZone.UTC,
+                newSimpleAggregatedMemoryContext(),
+                options,
+                failure ->
+                        failure instanceof RuntimeException unchecked ? unchecked : new IllegalStateException(failure),
+                Optional.empty(),
+                Optional.empty(),
+                Optional.empty());
+    }
+
+    private static ParquetReaderOptions options(int batchRows, int bufferBytes) {
+        return ParquetReaderOptions.builder()
+                .withMaxReadBlockRowCount(batchRows)
+                .withSmallFileThreshold(DataSize.ofBytes(0))
+                .withMaxFooterReadSize(DataSize.ofBytes(FOOTER_BYTES_MAX))
+                .withMaxReadBlockSize(DataSize.valueOf("2MB"))
+                .withMaxBufferSize(DataSize.ofBytes(bufferBytes))
+                .build();
+    }
+
+    private static ParquetDataSource source(SizeInspection file, ParquetReaderOptions options) {
+        return new AbstractParquetDataSource(file.name(), file.size(), options) {
+            @Override
+            protected void readInternal(long position, byte[] buffer, int offset, int length) throws IOException {
+                file.bytes().read(position, ByteBuffer.wrap(buffer, offset, length));
+            }
+        };
+    }
+
+    private static Extent extent(BlockMetadata group) {
+        return new Extent(
+                group.columns().stream()
+                        .mapToLong(chunk -> chunk.getStartingPos())
+                        .min()
+                        .orElse(0),
+                group.columns().stream()
+                        .mapToLong(chunk -> chunk.getStartingPos() + chunk.getTotalSize())
+                        .max()
+                        .orElse(0));
+    }
+}

@@ -1,0 +1,85 @@
+package dev.weft.sql.io.load.parquet;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import io.trino.parquet.ParquetDataSourceId;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Util;
+
+/**
+ * Checks the sizes that a file claims, before Trino's reader allocates them. Otherwise a file of a few hundred bytes
+ * could ask for gigabytes. This checks the footer, and {@link ChunkInspection} the pages.
+ */
+record SizeInspection(ParquetDataSourceId name, long size, ForeignParquet.Bytes bytes) {
+    private static final int TRAILER_BYTES = 8;
+    private static final int DEPTH_MAX = 64;
+    private static final int FIELDS_MAX = 20_000;
+
+    /** Returns about how much memory the footer takes once it is parsed. */
+    long checkFooter() throws IOException {
+        require(size >= TRAILER_BYTES, "it is too short");
+        ByteBuffer trailer = read(size - TRAILER_BYTES, TRAILER_BYTES);
+        int length = trailer.getInt();
+        require(trailer.equals(StandardCharsets.US_ASCII.encode("PAR1")), "it does not end like one");
+        require(
+                length >= 0 && length <= Math.min(size - TRAILER_BYTES, ForeignParquet.FOOTER_BYTES_MAX),
+                "its footer is too long");
+        long start = size - TRAILER_BYTES - length;
+        long parsedBytes = length + ParquetLimits.holding(length, () -> weigh(read(start, length)));
+        ParquetLimits.requireFit(parsedBytes, ParquetLimits.FILE_BYTES, "its footer is");
+        checkSchema(ParquetLimits.holding(
+                parsedBytes,
+                () -> Util.readFileMetaData(
+                                new ByteArrayInputStream(read(start, length).array()), true)
+                        .getSchema()));
+        return parsedBytes;
+    }
+
+    private static long weigh(ByteBuffer footer) throws IOException {
+        try {
+            return ThriftSkipper.skipStruct(footer);
+        } catch (BufferUnderflowException _) {
+            throw damaged("its footer is cut short");
+        }
+    }
+
+    /** The footer lists the fields depth first. Readers recurse over them, and keep each one's whole path. */
+    private static void checkSchema(List<SchemaElement> fields) throws IOException {
+        require(fields.size() <= FIELDS_MAX, "it has over " + FIELDS_MAX + " fields");
+        Deque<Integer> childrenLeft = new ArrayDeque<>();
+        for (SchemaElement field : fields) {
+            if (!childrenLeft.isEmpty()) {
+                childrenLeft.push(childrenLeft.pop() - 1);
+            }
+            childrenLeft.push(Math.max(0, field.getNum_children()));
+            require(childrenLeft.size() <= DEPTH_MAX, "its fields are nested too deeply");
+            while (!childrenLeft.isEmpty() && childrenLeft.peek() == 0) {
+                childrenLeft.pop();
+            }
+        }
+    }
+
+    ByteBuffer read(long position, int length) throws IOException {
+        ByteBuffer buffer = ByteBuffer.allocate(length);
+        bytes.read(position, buffer);
+        return buffer.clear().order(LITTLE_ENDIAN);
+    }
+
+    static void require(boolean sound, String otherwise) throws IOException {
+        if (!sound) {
+            throw damaged(otherwise);
+        }
+    }
+
+    static IOException damaged(String how) {
+        return new IOException("not a sound Parquet file: " + how);
+    }
+}

@@ -1,0 +1,2 @@
+/** Parquet files that other programs wrote. */
+package dev.weft.sql.io.load.parquet;

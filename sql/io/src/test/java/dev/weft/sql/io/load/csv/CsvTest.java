@@ -1,0 +1,132 @@
+package dev.weft.sql.io.load.csv;
+
+import static io.trino.spi.type.BigintType.BIGINT;
+import static io.trino.spi.type.DateType.DATE;
+import static io.trino.spi.type.DecimalType.createDecimalType;
+import static io.trino.spi.type.DoubleType.DOUBLE;
+import static io.trino.spi.type.RealType.REAL;
+import static io.trino.spi.type.TimestampType.TIMESTAMP_MILLIS;
+import static io.trino.spi.type.TimestampWithTimeZoneType.TIMESTAMP_TZ_MICROS;
+import static io.trino.spi.type.TinyintType.TINYINT;
+import static io.trino.spi.type.VarcharType.VARCHAR;
+import static io.trino.spi.type.VarcharType.createVarcharType;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.airlift.slice.Slices;
+import io.trino.spi.Page;
+import io.trino.spi.type.ArrayType;
+import io.trino.spi.type.Type;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class CsvTest {
+    private static final CsvDialect DIALECT = new CsvDialect(',', "NA");
+    private static final String AWKWARD =
+            "\uFEFFid,note\r\n1,\"two\nlines\"\r\n2,\"say \"\"hi\"\", ok\"\n\n3,\n4,\"\"\n5,5\" nail\n6,NA\n7,\"NA\"\r\n8,é";
+
+    @Test
+    void readsTheSameWhereverTheFileIsCut() throws IOException {
+        for (int pieceBytes = 20; pieceBytes < 120; pieceBytes++) {
+            assertThat(read(AWKWARD, pieceBytes, BIGINT, VARCHAR))
+                    .containsExactly(
+                            "1|two\nlines", "2|say \"hi\", ok", "3|null", "4|", "5|5\" nail", "6|null", "7|NA", "8|é");
+            int bytes = pieceBytes;
+            assertThatThrownBy(() -> read(AWKWARD + "\nnine,x\n", bytes, BIGINT, VARCHAR))
+                    .hasMessage("f.csv, line 12, column 1 (id): 'nine' is not a valid bigint");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            1         | column 2 (b): the header has 2 fields, but this record has 1
+            1,2,3     | column 3: the header has 2 fields, but this record has 3
+            1,"2      | column 2: the quote is never closed
+            1,"2"3    | column 2: text follows the closing quote
+            """)
+    void refusesBrokenRecords(String record, String problem) {
+        assertThatThrownBy(() -> read("a,b\n" + record, 100, VARCHAR, VARCHAR)).hasMessage("f.csv, line 2, " + problem);
+    }
+
+    @Test
+    void readsValues() throws IOException {
+        assertThat(value("-1.5e3", DOUBLE)).isEqualTo("-1500.0");
+        assertThat(value("1.005", createDecimalType(5, 2))).isEqualTo("1.01");
+        assertThat(value("1969-12-31 23:59:59.9996", TIMESTAMP_MILLIS)).isEqualTo("1970-01-01 00:00:00.000");
+        assertThat(value("2026-03-01T10:00:00.000001+02:00", TIMESTAMP_TZ_MICROS))
+                .isEqualTo("2026-03-01 10:00:00.000001 +02:00");
+        assertThat(value("2026-03-01 10:00:00 Europe/Oslo", TIMESTAMP_TZ_MICROS))
+                .isEqualTo("2026-03-01 10:00:00.000000 Europe/Oslo");
+        assertThat(value("[[1, null],[]]", new ArrayType(new ArrayType(REAL)))).isEqualTo("[[1.0, null], []]");
+        assertThat(value("[\"a,]\\\"\", b]", new ArrayType(VARCHAR))).isEqualTo("[a,]\", b]");
+    }
+
+    @Test
+    void refusesWhatWouldNotSurvive() {
+        refuses("128", TINYINT);
+        refuses("1.5", BIGINT);
+        refuses("1d", DOUBLE);
+        refuses("1e39", REAL);
+        refuses("1000", createDecimalType(5, 2));
+        refuses("2026-02-30", DATE);
+        refuses("2026-03-01 10:00:00", TIMESTAMP_TZ_MICROS);
+        refuses("four", createVarcharType(3));
+        refuses("[1,,2]", new ArrayType(REAL));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            1;-2                           | bigint
+            1;2.5;NaN                      | double
+            1;01234                        | varchar
+            1;123456789012345678901        | varchar
+            TRUE;false                     | boolean
+            2026-01-01                     | date
+            2026-01-01;2026-01-01 10:00:00 | timestamp(6)
+            2026-01-01T10:00:00Z           | timestamp(6) with time zone
+            [1, 2];[0.5,null];[]           | array(real)
+            [1];[123456789]                | array(bigint)
+            ["a"]                          | array(varchar)
+            [draft]                        | varchar
+            """)
+    void guessesTheTypeThatFitsEveryValue(String values, String type) {
+        long guesses = TypeGuess.ALL;
+        for (String value : values.split(";")) {
+            guesses &= TypeGuess.narrow(TypeGuess.ALL, Slices.utf8Slice(value));
+        }
+        assertThat(TypeGuess.bestType(guesses)).isEqualTo(type);
+    }
+
+    private static void refuses(String text, Type type) {
+        assertThatThrownBy(() -> value(text, type)).hasMessageEndingWith("is not a valid " + type.getDisplayName());
+    }
+
+    private static String value(String text, Type type) throws IOException {
+        return read("a\n\"" + text.replace("\"", "\"\"") + "\"", 100, type).getFirst();
+    }
+
+    private static List<String> read(String csv, int pieceBytes, Type... types) throws IOException {
+        var cutter = new CsvCutter("f.csv", new ByteArrayInputStream(csv.getBytes(UTF_8)), DIALECT, pieceBytes);
+        List<String> rows = new ArrayList<>();
+        for (var cut = cutter.next(); cut.isPresent(); cut = cutter.next()) {
+            byte[] bytes = cut.get().bytes();
+            var records = new CsvRecords("f.csv", cut.get().firstLine(), bytes, bytes.length, true, DIALECT);
+            Page page = new CsvReader(records, cutter.header()).nextPage(Arrays.asList(types));
+            for (int row = 0; page != null && row < page.getPositionCount(); row++) {
+                List<String> values = new ArrayList<>();
+                for (int column = 0; column < types.length; column++) {
+                    values.add(String.valueOf(types[column].getObjectValue(page.getBlock(column), row)));
+                }
+                rows.add(String.join("|", values));
+            }
+        }
+        return rows;
+    }
+}

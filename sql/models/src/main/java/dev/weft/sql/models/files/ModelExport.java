@@ -1,0 +1,103 @@
+package dev.weft.sql.models.files;
+
+import dev.weft.cluster.base.Json;
+import dev.weft.language.Slot;
+import dev.weft.sql.models.files.onnx.Onnx;
+import dev.weft.sql.spi.web.WebService.Body;
+import dev.weft.store.Store;
+import dev.weft.tensor.Matrix;
+import dev.weft.tensor.Rect;
+import dev.weft.training.encoding.Encoding;
+import dev.weft.training.model.Model;
+import dev.weft.training.version.Version;
+import dev.weft.training.version.VersionManifest;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** One version as a file. Its length is known at once, and its weights are read a band at a time as it is written. */
+final class ModelExport {
+    static final String FORMAT_KEY = "weft.format";
+    static final String FORMAT = "1";
+    static final String ENCODING_KEY = "weft.encoding";
+
+    private final Store store;
+    private final Model model;
+    private final Version version;
+    private final VersionManifest versionManifest;
+    private final List<Parameter> parameters;
+
+    ModelExport(Store store, Model model, Version version) {
+        this.store = store;
+        this.model = model;
+        this.version = version;
+        this.versionManifest = VersionManifest.read(store, version.manifest());
+        this.parameters = Parameter.allOf(model, version.number());
+    }
+
+    Body safetensors(Optional<Encoding> encoding) {
+        Map<String, String> metadata = metadata();
+        encoding.ifPresent(known -> metadata.put(ENCODING_KEY, Json.write(known)));
+        List<Safetensors.Tensor> tensors = new ArrayList<>();
+        List<Body> pieces = new ArrayList<>();
+        long offset = 0;
+        for (Parameter parameter : parameters) {
+            if (!parameter.optimizers()) {
+                List<Long> shape = List.of((long) parameter.shape().rows(), (long)
+                        parameter.shape().cols());
+                tensors.add(new Safetensors.Tensor(parameter.name(), Safetensors.Element.F32, shape, offset));
+                pieces.add(elements(parameter));
+                offset += parameter.shape().bytes();
+            }
+        }
+        pieces.addFirst(Body.of(new Safetensors(tensors, metadata).toBytes()));
+        return Body.of(pieces);
+    }
+
+    Body onnx(Encoding encoding) {
+        return Onnx.of(model, version.number(), encoding, slot -> elements(parameterIn(slot)), metadata());
+    }
+
+    private Map<String, String> metadata() {
+        return new TreeMap<>(Map.of(
+                FORMAT_KEY,
+                FORMAT,
+                "weft.model",
+                model.name(),
+                "weft.version",
+                Long.toString(version.number()),
+                "weft.fingerprint",
+                version.fingerprint()));
+    }
+
+    private Parameter parameterIn(Slot slot) {
+        return parameters.stream()
+                .filter(parameter -> parameter.slot().equals(slot))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private Body elements(Parameter parameter) {
+        return new Body(parameter.shape().bytes(), out -> write(parameter, out));
+    }
+
+    private void write(Parameter parameter, OutputStream out) throws IOException {
+        int blockRows =
+                versionManifest.tilesOf(parameter.slot()).getFirst().block().rows();
+        for (Rect band : parameter.bands(blockRows)) {
+            byte[] bytes = new byte[Math.toIntExact(band.bytes())];
+            int cols = band.cols().length();
+            versionManifest.read(
+                    store,
+                    parameter.slot(),
+                    band,
+                    new Matrix(MemorySegment.ofArray(bytes), band.rows().length(), cols, cols));
+            out.write(bytes);
+        }
+    }
+}

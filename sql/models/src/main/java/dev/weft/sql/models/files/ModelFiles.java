@@ -1,0 +1,108 @@
+package dev.weft.sql.models.files;
+
+import static dev.weft.training.model.ModelException.invalid;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.weft.cluster.ClusterNode;
+import dev.weft.sql.spi.Extension;
+import dev.weft.sql.spi.web.WebService;
+import dev.weft.sql.tables.access.Access;
+import dev.weft.sql.tables.access.Permissions;
+import dev.weft.sql.tables.access.syntax.Securable;
+import dev.weft.sql.tables.accounts.Privilege;
+import dev.weft.store.PinnedSnapshot;
+import dev.weft.store.Store;
+import dev.weft.training.encoding.Encoding;
+import dev.weft.training.input.Feeds;
+import dev.weft.training.model.Model;
+import dev.weft.training.model.Models;
+import dev.weft.training.version.Version;
+import dev.weft.training.version.Versions;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/**
+ * The cluster's half of {@code weft export} and {@code weft import}, version 1 of their protocol.
+ *
+ * <pre>
+ * GET /weft/models/v1/safetensors?model=NAME[&version=N]
+ * GET /weft/models/v1/onnx?model=NAME[&version=N]
+ * PUT /weft/models/v1/safetensors?model=NAME
+ * </pre>
+ */
+public record ModelFiles(ClusterNode cluster, Store store, Feeds feeds, Access access)
+        implements Extension, WebService {
+    public static final String PATH = "/weft/models/v1";
+
+    @Override
+    public List<WebService> webServices() {
+        return List.of(this);
+    }
+
+    @Override
+    public String name() {
+        return "models";
+    }
+
+    @Override
+    public Response answer(Request request) throws IOException {
+        return switch (request.method() + " " + String.join("/", request.path())) {
+            case "GET v1/safetensors" -> download(request, false);
+            case "GET v1/onnx" -> download(request, true);
+            case "PUT v1/safetensors" -> upload(request);
+            default -> throw invalid("This gateway speaks version 1 of the export protocol; use its version of weft");
+        };
+    }
+
+    /** The pin keeps the version's files until the last byte is out, however far training moves on meanwhile. */
+    private Response download(Request request, boolean onnx) {
+        PinnedSnapshot pin = store.pin();
+        try {
+            Body file = export(request, access.viewer(request.user(), pin.snapshot()), onnx);
+            return new Response("application/octet-stream", new Body(file.length(), out -> {
+                try (pin) {
+                    file.writer().writeTo(out);
+                }
+            }));
+        } catch (RuntimeException e) {
+            pin.close();
+            throw e;
+        }
+    }
+
+    private Body export(Request request, Permissions permissions, boolean onnx) {
+        Model model = modelOf(request, permissions);
+        Securable object = new Securable.Model(model.name());
+        Permissions.require(permissions.may(Privilege.SELECT, object), "select from " + object);
+        String number = request.parameters().get("version");
+        Version version = Versions.get(
+                permissions.snapshot(),
+                model,
+                number == null ? OptionalLong.empty() : OptionalLong.of(Long.parseLong(number)));
+        Optional<Encoding> encoding =
+                permissions.seesSourceOf(model) ? Optional.of(model.encoding(store)) : Optional.empty();
+        Permissions.require(
+                !onnx || encoding.isPresent(),
+                "export the inputs of " + object + " without the right to read its source");
+        ModelExport export = new ModelExport(store, model, version);
+        return onnx ? export.onnx(encoding.orElseThrow()) : export.safetensors(encoding);
+    }
+
+    private Response upload(Request request) throws IOException {
+        try (PinnedSnapshot pin = store.pin()) {
+            Permissions permissions = access.viewer(request.user(), pin.snapshot());
+            Model model = modelOf(request, permissions);
+            Securable object = new Securable.Model(model.name());
+            Permissions.require(
+                    permissions.manages(object) && permissions.seesSourceOf(model), "import into " + object);
+            Version version = new ModelImport(cluster, store, feeds).run(pin, model, request.body());
+            return new Response("text/plain", version.fingerprint().getBytes(UTF_8));
+        }
+    }
+
+    private static Model modelOf(Request request, Permissions permissions) {
+        return Models.get(permissions.snapshot(), request.parameters().getOrDefault("model", ""));
+    }
+}

@@ -1,0 +1,108 @@
+package dev.weft.sql.models.files;
+
+import static dev.weft.training.model.ModelException.invalid;
+
+import com.google.common.collect.Maps;
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.Json;
+import dev.weft.store.Lease;
+import dev.weft.store.OpenLease;
+import dev.weft.store.PinnedSnapshot;
+import dev.weft.store.Store;
+import dev.weft.tensor.Matrix;
+import dev.weft.training.encoding.Encoding;
+import dev.weft.training.input.Feeds;
+import dev.weft.training.job.layout.ClusterPlanner;
+import dev.weft.training.job.records.ModelChanges;
+import dev.weft.training.model.Model;
+import dev.weft.training.source.FrozenQuery;
+import dev.weft.training.version.BlockShape;
+import dev.weft.training.version.TrainingRecipe;
+import dev.weft.training.version.Version;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Makes a safetensors file version 0 of a model that has no version yet. */
+record ModelImport(ClusterNode cluster, Store store, Feeds feeds) {
+    Version run(PinnedSnapshot pin, Model before, InputStream file) throws IOException {
+        ModelChanges.requireUntrained(pin.snapshot(), before);
+        Safetensors head = Safetensors.read(file);
+        FrozenQuery source = feeds.freeze(before.definition().source(), pin.snapshot());
+        try (OpenLease open = store.openLease("import into " + before.name())) {
+            Lease lease = open.lease();
+            Model model = encodingIn(head)
+                    .map(encoding -> withEncoding(before, encoding, lease))
+                    .orElse(before);
+            Version version = write(model, head, file, lease);
+            cluster.catalog().update(snapshot -> {
+                cluster.membership().probeMajority(snapshot);
+                var change = ModelChanges.startFrom(snapshot, before, new TrainingRecipe(-1, model, source), version);
+                return lease.guardAndEnd(pin.guard(change)).build();
+            });
+            return version;
+        }
+    }
+
+    private static Optional<Encoding> encodingIn(Safetensors head) {
+        String format = head.metadata().getOrDefault(ModelExport.FORMAT_KEY, ModelExport.FORMAT);
+        if (!format.equals(ModelExport.FORMAT)) {
+            throw invalid("This file is in Weft's format %s, which needs a newer Weft", format);
+        }
+        return Optional.ofNullable(head.metadata().get(ModelExport.ENCODING_KEY))
+                .map(json -> Json.read(json, Encoding.class));
+    }
+
+    /** Weights mean nothing under other means and categories than those that they were trained with. */
+    private Model withEncoding(Model model, Encoding theirs, Lease lease) {
+        Encoding encoding = model.encoding(store).withFeaturesOf(theirs);
+        Model.Inputs inputs = Model.Inputs.write(encoding, store, lease);
+        return new Model(model.name(), model.id(), model.createdAt(), model.definition(), inputs);
+    }
+
+    private Version write(Model model, Safetensors head, InputStream file, Lease lease) throws IOException {
+        List<Parameter> all = Parameter.allOf(model, 0);
+        Map<Safetensors.Tensor, Parameter> matched = match(head, all);
+        int block = ClusterPlanner.geometryOf(model, 0).block();
+        try (var writer = new VersionWriter(store, lease, new BlockShape(block, block))) {
+            for (var pair : matched.entrySet()) {
+                writer.add(pair.getValue(), band -> pair.getKey().element().read(file, band));
+            }
+            for (Parameter moment : all.stream().filter(Parameter::optimizers).toList()) {
+                writer.add(moment, Matrix::clear);
+            }
+            return writer.finish(model.program().step(0));
+        }
+    }
+
+    /** In the file's order. A matrix of one row may come as a vector, as PyTorch's biases do. */
+    private static Map<Safetensors.Tensor, Parameter> match(Safetensors head, List<Parameter> all) {
+        Map<String, Parameter> wanted = new LinkedHashMap<>(Maps.uniqueIndex(
+                all.stream().filter(parameter -> !parameter.optimizers()).toList(), Parameter::name));
+        String names = String.join(", ", wanted.keySet().stream().limit(12).toList());
+        Map<Safetensors.Tensor, Parameter> matched = new LinkedHashMap<>();
+        for (Safetensors.Tensor tensor : head.tensors()) {
+            Parameter parameter = wanted.remove(tensor.name());
+            if (parameter == null) {
+                throw invalid("The model has no matrix '%s'; it has %s", tensor.name(), names);
+            }
+            long rows = parameter.shape().rows();
+            long cols = parameter.shape().cols();
+            if (!tensor.shape().equals(List.of(rows, cols))
+                    && !(rows == 1 && tensor.shape().equals(List.of(cols)))) {
+                throw invalid(
+                        "The model needs '%s' to be %s, inputs by outputs, not %s",
+                        tensor.name(), List.of(rows, cols), tensor.shape());
+            }
+            matched.put(tensor, parameter);
+        }
+        if (!wanted.isEmpty()) {
+            throw invalid(
+                    "The file lacks the tensor '%s'", wanted.keySet().iterator().next());
+        }
+        return matched;
+    }
+}

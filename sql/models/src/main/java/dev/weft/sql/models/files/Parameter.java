@@ -1,0 +1,49 @@
+package dev.weft.sql.models.files;
+
+import dev.weft.language.Shape;
+import dev.weft.language.Slot;
+import dev.weft.language.network.StandardNetwork;
+import dev.weft.tensor.Rect;
+import dev.weft.tensor.Span;
+import dev.weft.training.model.Model;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * One matrix of a version.
+ *
+ * @param optimizers whether it is a moment of the standard network's optimizer, which files leave out
+ */
+record Parameter(Slot slot, Shape shape, boolean optimizers) {
+    private static final Set<String> OF_THE_NETWORK = Set.of(StandardNetwork.WEIGHTS, StandardNetwork.BIASES);
+    private static final long BAND_BYTES = 16 << 20;
+
+    static List<Parameter> allOf(Model model, long version) {
+        var step = model.program().step(version);
+        boolean standard = model.options().network().isPresent();
+        return step.state().entrySet().stream()
+                .map(entry -> new Parameter(
+                        entry.getKey(),
+                        step.operators().get(entry.getValue()).shape(),
+                        standard && !OF_THE_NETWORK.contains(entry.getKey().family())))
+                .toList();
+    }
+
+    /** In a safetensors file: {@code weights.2} for {@code weights[2]}. */
+    String name() {
+        return slot.family() + slot.indices().stream().map(index -> "." + index).collect(Collectors.joining());
+    }
+
+    /** The matrix from top to bottom, in pieces that are small enough for memory and made of whole blocks. */
+    List<Rect> bands(int blockRows) {
+        long blocks = Math.max(1, BAND_BYTES / ((long) blockRows * shape.cols() * Float.BYTES));
+        List<Rect> bands = new ArrayList<>();
+        for (long from = 0; from < shape.rows(); from += blocks * blockRows) {
+            Span rows = new Span((int) from, (int) Math.min(shape.rows(), from + blocks * blockRows));
+            bands.add(new Rect(rows, Span.of(shape.cols())));
+        }
+        return bands;
+    }
+}

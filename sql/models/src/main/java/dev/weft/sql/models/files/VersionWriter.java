@@ -1,0 +1,90 @@
+package dev.weft.sql.models.files;
+
+import dev.weft.language.Step;
+import dev.weft.store.CopyPlacement;
+import dev.weft.store.Lease;
+import dev.weft.store.Store;
+import dev.weft.store.StoredFile;
+import dev.weft.tensor.Matrix;
+import dev.weft.tensor.Rect;
+import dev.weft.training.version.BlockShape;
+import dev.weft.training.version.CoverageCheck;
+import dev.weft.training.version.LossHistory;
+import dev.weft.training.version.PartWriter;
+import dev.weft.training.version.StoredTile;
+import dev.weft.training.version.Version;
+import dev.weft.training.version.VersionManifest;
+import dev.weft.training.version.VersionPart;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Stores a version 0 from one node, in files that are spread over the cluster. */
+final class VersionWriter implements AutoCloseable {
+    private static final long FILE_BYTES = 128 << 20;
+
+    /** Yields a matrix's rows from top to bottom. */
+    interface Rows {
+        void fill(Matrix band) throws IOException;
+    }
+
+    private final Store store;
+    private final Lease lease;
+    private final BlockShape block;
+    private final MemorySegment stage;
+    private final List<VersionPart> parts = new ArrayList<>();
+    private PartWriter file;
+    private long fileBytes;
+
+    VersionWriter(Store store, Lease lease, BlockShape block) {
+        this.store = store;
+        this.lease = lease;
+        this.block = block;
+        this.stage = PartWriter.newStage(block);
+        startFile();
+    }
+
+    void add(Parameter parameter, Rows rows) throws IOException {
+        for (Rect band : parameter.bands(block.rows())) {
+            if (fileBytes >= FILE_BYTES) {
+                parts.add(file.finish());
+                startFile();
+            }
+            try (Arena arena = Arena.ofConfined()) {
+                Matrix values =
+                        Matrix.allocate(arena, band.rows().length(), band.cols().length());
+                rows.fill(values);
+                file.add(parameter.slot(), band, values);
+            }
+            fileBytes += band.bytes();
+        }
+    }
+
+    /** Returns once every copy is synced. */
+    Version finish(Step initial) {
+        parts.add(file.finish());
+        List<StoredTile> tiles = VersionPart.tilesOf(parts);
+        CoverageCheck.check(initial, tiles);
+        StoredFile manifest = store.writeManifest(
+                lease,
+                CopyPlacement.modelVersion(),
+                VersionManifest.of(tiles, LossHistory.EMPTY).toManifest());
+        return Version.of(0, parts, manifest, Optional.empty(), Version.NO_JOB);
+    }
+
+    @Override
+    public void close() {
+        file.close();
+    }
+
+    private void startFile() {
+        CopyPlacement anywhere =
+                CopyPlacement.modelVersion().byKey(ThreadLocalRandom.current().nextLong());
+        file = new PartWriter(store.create(lease, anywhere), block, stage);
+        fileBytes = 0;
+    }
+}

@@ -1,0 +1,130 @@
+package dev.weft.sql.models.files.onnx;
+
+import static dev.weft.sql.models.files.onnx.OnnxGraph.Type.FLOAT;
+import static dev.weft.sql.models.files.onnx.OnnxGraph.Type.STRING;
+import static dev.weft.sql.models.files.onnx.OnnxInputs.ROWS;
+
+import dev.weft.language.Operator;
+import dev.weft.language.Shape;
+import dev.weft.language.Slot;
+import dev.weft.language.Step;
+import dev.weft.sql.spi.web.WebService.Body;
+import dev.weft.tensor.Fold;
+import dev.weft.training.encoding.Encoding;
+import dev.weft.training.encoding.PredictionTarget;
+import dev.weft.training.model.Model;
+import dev.weft.training.model.ModelException;
+import dev.weft.training.scoring.metrics.Probabilities;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/** Translates the operators that {@code predict} runs, and so works for any recursive program. */
+public final class Onnx {
+    /** The graph takes any number of rows, but a step must be bound to one, and a single row would look repeated. */
+    private static final int SOME_ROWS = 2;
+
+    private final OnnxGraph graph = new OnnxGraph();
+    private final Map<Slot, String> slots = new HashMap<>();
+    private final List<String> values = new ArrayList<>();
+    private final Function<Slot, Body> weights;
+    private final Step step;
+    private final long iteration;
+    private final String features;
+
+    private Onnx(Step step, long iteration, Encoding encoding, Function<Slot, Body> weights) {
+        this.step = step;
+        this.iteration = iteration;
+        this.weights = weights;
+        this.features = new OnnxInputs(graph).encode(encoding);
+    }
+
+    /** @param weights a slot's rows, as little-endian floats */
+    public static Body of(
+            Model model, long version, Encoding encoding, Function<Slot, Body> weights, Map<String, String> metadata) {
+        Step step = model.program()
+                .scoring(version, SOME_ROWS)
+                .orElseThrow(() -> ModelException.invalid("Model '%s' has no PREDICT to export", model.name()));
+        Onnx onnx = new Onnx(step, version + 1, encoding, weights);
+        step.operators().forEach(operator -> onnx.values.add(onnx.translate(operator)));
+        onnx.addOutputs(encoding, model.options().network().isPresent());
+        Body file = onnx.graph.toModel(model.name(), metadata);
+        if (file.length() > Integer.MAX_VALUE) {
+            throw ModelException.invalid("An ONNX file holds at most 2 GB; export '%s' as safetensors", model.name());
+        }
+        return file;
+    }
+
+    private String translate(Operator operator) {
+        return switch (operator) {
+            case Operator.Read(var shape, var slot) ->
+                slots.computeIfAbsent(
+                        slot, _ -> graph.matrix(slot.toString(), shape.rows(), shape.cols(), weights.apply(slot)));
+            case Operator.Batch _ -> features;
+            case Operator.Product product ->
+                graph.apply(
+                        "Gemm",
+                        Map.of("transA", product.transposeLeft() ? 1 : 0, "transB", product.transposeRight() ? 1 : 0),
+                        values.get(product.left()),
+                        values.get(product.right()));
+            case Operator.Apply apply -> elementwise(apply);
+            case Operator.Reduce reduce ->
+                reduce(reduce.fold(), reduce.over() == Operator.Axis.ROWS ? 0 : 1, values.get(reduce.input()));
+            case Operator.Transpose transpose -> graph.apply("Transpose", values.get(transpose.input()));
+        };
+    }
+
+    private String elementwise(Operator.Apply apply) {
+        List<String> inputs = apply.inputs().stream().map(values::get).toList();
+        double[] parameters = apply.parameters().stream()
+                .mapToDouble(scalar -> scalar.at(iteration))
+                .toArray();
+        String result = new OnnxFormulas(graph, inputs, parameters).translate(apply.formula());
+        Shape shape = apply.shape();
+        if (apply.inputs().stream().anyMatch(input -> shapeOf(input).equals(shape))) {
+            return result;
+        }
+        return graph.apply(
+                "Expand",
+                result,
+                shape.batched() ? graph.shapeLike(features, shape.cols()) : graph.longs(shape.rows(), shape.cols()));
+    }
+
+    private String reduce(Fold fold, int axis, String value) {
+        return switch (fold) {
+            case SUM -> graph.apply("ReduceSum", value, graph.longs(axis));
+            case MAX -> graph.apply("ReduceMax", Map.of("axes", List.of(axis)), value);
+        };
+    }
+
+    private void addOutputs(Encoding encoding, boolean standardNetwork) {
+        String result = values.get(step.result().orElseThrow());
+        int width = shapeOf(step.result().orElseThrow()).cols();
+        if (encoding.target().orElse(null) instanceof PredictionTarget.Classes classes && classes.width() == width) {
+            String probabilities = standardNetwork ? result : normalized(result);
+            String likeliest = graph.apply("ArgMax", Map.of("axis", 1, "keepdims", 0), probabilities);
+            graph.output("prediction", graph.apply("Gather", graph.strings(classes.values()), likeliest), STRING, ROWS);
+            graph.output("probabilities", probabilities, FLOAT, ROWS, width);
+        } else if (width == 1) {
+            graph.output("prediction", graph.apply("Squeeze", result, graph.longs(1)), FLOAT, ROWS);
+        } else {
+            graph.output("prediction", result, FLOAT, ROWS, width);
+        }
+    }
+
+    /** As {@link Probabilities#normalize}. */
+    private String normalized(String rows) {
+        String least = graph.apply("ReduceMin", Map.of("axes", List.of(1)), rows);
+        String miss = graph.apply("Abs", graph.apply("Sub", reduce(Fold.SUM, 1, rows), graph.scalar(1)));
+        String areLogits = graph.apply(
+                "Or", graph.apply("Less", least, graph.scalar(0)), graph.apply("Greater", miss, graph.scalar((float)
+                        Probabilities.SUM_TOLERANCE)));
+        return graph.apply("Where", areLogits, graph.apply("Softmax", rows), rows);
+    }
+
+    private Shape shapeOf(int operator) {
+        return step.operators().get(operator).shape();
+    }
+}

@@ -1,0 +1,60 @@
+package dev.weft.sql.models.input;
+
+import dev.weft.cluster.ClusterNode;
+import dev.weft.sql.models.input.exact.DoubleAggregates;
+import dev.weft.sql.models.input.exact.RealAggregates;
+import dev.weft.sql.spi.Extension;
+import dev.weft.sql.spi.function.TableFunction;
+import dev.weft.sql.spi.query.InternalQueries;
+import dev.weft.store.Store;
+import dev.weft.training.input.Feeds;
+import dev.weft.training.input.spool.ClusterFeeds;
+import dev.weft.training.scoring.Scorers;
+import dev.weft.training.scoring.Validator;
+import io.trino.spi.Plugin;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+
+/** Makes a node's {@link Feeds}, and joins it to the SQL engine. */
+public final class FeedExtension implements Extension {
+    private final SourceDatabase database = new SourceDatabase();
+    private final ClusterFeeds feeds;
+    private final List<TableFunction> functions;
+
+    public FeedExtension(ClusterNode node, Store store, Scorers scorers, Path nodeDirectory) {
+        feeds = new ClusterFeeds(node, store, scorers, nodeDirectory.resolve("feed"), database);
+        functions = List.of(
+                new ScanFunction(node.self().id(), store, feeds.scanner(), database::runningScan),
+                new TrainingBatchFunction(
+                        store, feeds, name -> database.queries().type(name)));
+    }
+
+    public Feeds feeds() {
+        return feeds;
+    }
+
+    public Validator validator() {
+        return feeds;
+    }
+
+    @Override
+    public List<TableFunction> tableFunctions() {
+        return functions;
+    }
+
+    @Override
+    public List<Plugin> plugins() {
+        return List.of(new Plugin() {
+            @Override
+            public Set<Class<?>> getFunctions() {
+                return Set.of(DoubleAggregates.class, RealAggregates.class);
+            }
+        });
+    }
+
+    @Override
+    public void gatewayStarted(InternalQueries queries) {
+        database.connect(queries);
+    }
+}

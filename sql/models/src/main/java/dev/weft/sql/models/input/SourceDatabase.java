@@ -1,0 +1,191 @@
+package dev.weft.sql.models.input;
+
+import com.google.common.base.Throwables;
+import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.base.Json;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.sql.models.input.cells.InputColumns;
+import dev.weft.sql.spi.function.TableFunction;
+import dev.weft.sql.spi.query.FrozenTables;
+import dev.weft.sql.spi.query.InternalQueries;
+import dev.weft.sql.spi.query.InternalQuery;
+import dev.weft.training.encoding.SourceColumn;
+import dev.weft.training.encoding.fit.ColumnRoles;
+import dev.weft.training.input.FeedException;
+import dev.weft.training.input.UnexplainedFailure;
+import dev.weft.training.input.scan.SourceEngine;
+import dev.weft.training.input.scan.SourceScan;
+import dev.weft.training.source.FrozenQuery;
+import dev.weft.training.source.SourceQuery;
+import io.trino.spi.ErrorType;
+import io.trino.spi.StandardErrorCode;
+import io.trino.spi.TrinoException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Runs a model's query for the feed, always at its frozen tables and its recorded time. */
+final class SourceDatabase implements SourceEngine {
+    /** The feed repeats a failed scan itself, because a scan leaves things behind on the nodes. */
+    private static final Map<String, String> PROPERTIES =
+            Map.of("retry_policy", "NONE", InternalQuery.REPEATABLE, "true");
+
+    /** Their tables are generated, and the same every time. */
+    private static final List<String> GENERATED_CATALOGS = List.of("tpch", "tpcds");
+
+    /** Another node's exception arrives as a stand-in, whose text begins with the name of its class. */
+    private static final Pattern FAULTS_OF_THE_CLUSTER =
+            Pattern.compile("^dev\\.weft\\.|^java\\.(io|nio|net|util\\.concurrent)\\.|Interrupted|OutOfMemory");
+
+    private final Map<String, SourceScan> running = new ConcurrentHashMap<>();
+    private volatile InternalQueries queries;
+
+    void connect(InternalQueries queries) {
+        this.queries = queries;
+    }
+
+    Optional<SourceScan> runningScan(String id) {
+        return Optional.ofNullable(running.get(id));
+    }
+
+    @Override
+    public FrozenQuery freeze(SourceQuery query, Snapshot snapshot) {
+        Instant now = Instant.now();
+        InternalQueries.Description description =
+                queries().describe(statement(query, query.sql(), now).at(snapshot));
+        FrozenTables frozen = description.frozen();
+        for (InternalQueries.FunctionUse function : description.functions()) {
+            if (!function.deterministic()) {
+                throw new FeedException(
+                        "A model's query cannot call %s(): training must be able to read the same rows again"
+                                .formatted(function.name()));
+            }
+        }
+        for (String table : description.tables()) {
+            String catalog = table.substring(0, table.indexOf('.'));
+            boolean stored =
+                    catalog.equals("weft") && frozen.versions().containsKey(table.substring(catalog.length() + 1));
+            if (!stored && !GENERATED_CATALOGS.contains(catalog)) {
+                throw new FeedException(
+                        "A model's query cannot read %s, which has no snapshots; copy it into a table first"
+                                .formatted(table));
+            }
+        }
+        List<String> tables = frozen.versions().entrySet().stream()
+                .map(table -> table.getKey() + "@" + table.getValue())
+                .toList();
+        return new FrozenQuery(query, Json.write(frozen), frozen.roots(), tables, now.toEpochMilli());
+    }
+
+    @Override
+    public List<SourceColumn> columns(FrozenQuery source) {
+        return translated(() ->
+                        queries().describe(statement(source, source.query().sql())))
+                .columns()
+                .stream()
+                .map(column -> InputColumns.describe(column.getName(), column.getType()))
+                .toList();
+    }
+
+    @Override
+    public long storedRows(FrozenQuery source) {
+        return Json.read(source.snapshot(), FrozenTables.class).rows();
+    }
+
+    @Override
+    public Map<String, Long> scan(FrozenQuery source, SourceScan scan) {
+        String sql = "SELECT * FROM TABLE(weft.%s.%s('%s', TABLE(\n%s\n)))"
+                .formatted(
+                        TableFunction.SCHEMA,
+                        ScanFunction.NAME,
+                        scan.id(),
+                        source.query().sql());
+        running.put(scan.id(), scan);
+        try {
+            return counts(source, sql);
+        } finally {
+            running.remove(scan.id());
+        }
+    }
+
+    @Override
+    public Map<String, Long> commonValues(FrozenQuery source, ColumnRoles roles, SourceColumn column, int limit) {
+        String names = roles.columns().stream().map(each -> quoted(each.name())).collect(Collectors.joining(", "));
+        String value = "source." + quoted(column.name());
+        String terms = column.kind() != SourceColumn.Kind.BAG
+                ? "ARRAY[" + value + "]"
+                : column.type().startsWith("map") ? "map_keys(" + value + ")" : value;
+        // The feed sees a CHAR without its padding.
+        String text = column.type().matches("(\\w+\\()?char\\(.*")
+                ? "rtrim(CAST(bag.term AS varchar))"
+                : "CAST(bag.term AS varchar)";
+        String labelled = roles.label() < 0
+                ? "true"
+                : "source." + quoted(roles.columns().get(roles.label()).name()) + " IS NOT NULL";
+        return counts(source, """
+                SELECT %s, count(*) FROM (
+                %s
+                ) AS source(%s) CROSS JOIN UNNEST(%s) AS bag(term)
+                WHERE bag.term IS NOT NULL AND %s GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT %d
+                """.formatted(text, source.query().sql(), names, terms, labelled, limit));
+    }
+
+    private Map<String, Long> counts(FrozenQuery source, String sql) {
+        return translated(() -> queries().rows(statement(source, sql))).stream()
+                .collect(Collectors.toMap(row -> (String) row.get(0), row -> (Long) row.get(1), Long::sum));
+    }
+
+    InternalQueries queries() {
+        if (queries == null) {
+            throw new ClusterException("This node does not serve SQL yet");
+        }
+        return queries;
+    }
+
+    private static InternalQuery statement(FrozenQuery source, String sql) {
+        return statement(source.query(), sql, Instant.ofEpochMilli(source.timeMillis()))
+                .reading(Json.read(source.snapshot(), FrozenTables.class));
+    }
+
+    private static InternalQuery statement(SourceQuery query, String sql, Instant time) {
+        return InternalQuery.of(sql, query.user())
+                .in(query.catalog(), query.schema())
+                .startingAt(time, "UTC")
+                .with(PROPERTIES);
+    }
+
+    /** Tells the failures that another attempt may cure from those that it cannot. */
+    private static <T> T translated(Supplier<T> work) {
+        try {
+            return work.get();
+        } catch (TrinoException e) {
+            if (e.getErrorCode().equals(StandardErrorCode.GENERIC_USER_ERROR.toErrorCode())) {
+                throw new FeedException(e.getRawMessage(), e);
+            }
+            boolean cancelled = e.getErrorCode().equals(StandardErrorCode.USER_CANCELED.toErrorCode());
+            if (e.getErrorCode().getType() == ErrorType.USER_ERROR && !cancelled) {
+                throw new FeedException("The model's query failed: " + e.getRawMessage(), e);
+            }
+            String message = "Cannot read the model's source: " + e.getRawMessage();
+            throw isUnexplained(e) ? new UnexplainedFailure(message, e) : new ClusterException(message, e);
+        }
+    }
+
+    private static boolean isUnexplained(TrinoException failure) {
+        return Stream.of(StandardErrorCode.GENERIC_INTERNAL_ERROR, StandardErrorCode.COMPILER_ERROR)
+                        .anyMatch(code -> code.toErrorCode().equals(failure.getErrorCode()))
+                && Throwables.getCausalChain(failure).stream()
+                        .map(Throwable::toString)
+                        .noneMatch(FAULTS_OF_THE_CLUSTER.asPredicate());
+    }
+
+    private static String quoted(String name) {
+        return '"' + name.replace("\"", "\"\"") + '"';
+    }
+}

@@ -1,0 +1,191 @@
+package dev.weft.sql.models.input.cells;
+
+import dev.weft.sql.tables.parquet.VectorHash;
+import dev.weft.tensor.SplitMix;
+import dev.weft.training.encoding.Cells;
+import dev.weft.training.encoding.RowHashes;
+import io.airlift.slice.Slices;
+import io.airlift.slice.XxHash64;
+import io.trino.spi.block.ArrayBlock;
+import io.trino.spi.block.Block;
+import io.trino.spi.block.IntArrayBlock;
+import io.trino.spi.block.LongArrayBlock;
+import io.trino.spi.block.SqlMap;
+import io.trino.spi.type.ArrayType;
+import io.trino.spi.type.MapType;
+import io.trino.spi.type.Type;
+import java.util.function.ObjDoubleConsumer;
+
+/** Shows one of Trino's blocks to the encoding, without copying it. */
+final class BlockCells implements Cells {
+    private final Type type;
+    private final Block block;
+
+    /** The type of the values themselves, of an array's elements, or of a map's keys. */
+    private final Type scalar;
+
+    private final ScalarForm form;
+
+    /** The elements of an array of REAL that has no NULL among them: the bulk of most large sources. */
+    private final IntArrayBlock reals;
+
+    BlockCells(Type type, Block block) {
+        this.type = type;
+        this.block = block;
+        scalar = switch (type) {
+            case ArrayType array -> array.getElementType();
+            case MapType map -> map.getKeyType();
+            default -> type;
+        };
+        form = ScalarForm.of(scalar);
+        reals = form == ScalarForm.SINGLE
+                        && block.getUnderlyingValueBlock() instanceof ArrayBlock arrays
+                        && arrays.getRawElementBlock() instanceof IntArrayBlock elements
+                        && !elements.hasNull()
+                ? elements
+                : null;
+    }
+
+    @Override
+    public boolean isNull(int row) {
+        return block.isNull(row);
+    }
+
+    @Override
+    public double number(int row) {
+        return form.number(type, block, row);
+    }
+
+    @Override
+    public String text(int row) {
+        return form.text(type, block, row);
+    }
+
+    @Override
+    public int length(int row) {
+        return offset(row, 1) - offset(row, 0);
+    }
+
+    @Override
+    public void vector(int row, double[] into) {
+        int start = offset(row, 0);
+        if (reals != null) {
+            int[] bits = reals.getRawValues();
+            start += reals.getRawValuesOffset();
+            for (int element = 0; element < into.length; element++) {
+                into[element] = Float.intBitsToFloat(bits[start + element]);
+            }
+            return;
+        }
+        Block elements = arrays().getRawElementBlock();
+        for (int element = 0; element < into.length; element++) {
+            into[element] =
+                    elements.isNull(start + element) ? Double.NaN : form.number(scalar, elements, start + element);
+        }
+    }
+
+    @Override
+    public void terms(int row, ObjDoubleConsumer<String> consumer) {
+        if (type instanceof MapType mapType) {
+            SqlMap map = mapType.getObject(block, row);
+            Type weightType = mapType.getValueType();
+            Block weights = map.getRawValueBlock();
+            for (int entry = map.getRawOffset(); entry < map.getRawOffset() + map.getSize(); entry++) {
+                double weight = weights.isNull(entry)
+                        ? Double.NaN
+                        : ScalarForm.of(weightType).number(weightType, weights, entry);
+                if (Double.isFinite(weight)) {
+                    consumer.accept(form.text(scalar, map.getRawKeyBlock(), entry), weight);
+                }
+            }
+            return;
+        }
+        Block terms = arrays().getRawElementBlock();
+        for (int term = offset(row, 0); term < offset(row, 1); term++) {
+            if (!terms.isNull(term)) {
+                consumer.accept(form.text(scalar, terms, term), 1);
+            }
+        }
+    }
+
+    @Override
+    public long hash(int row) {
+        if (block.isNull(row)) {
+            return VectorHash.OF_NULL;
+        }
+        if (type == scalar) {
+            return form.hash(type, block, row);
+        }
+        return type instanceof MapType || form == ScalarForm.TEXT ? bagHash(row) : vectorHash(row);
+    }
+
+    @Override
+    public void hashes(long[] into) {
+        switch (block) {
+            case LongArrayBlock longs
+            when form == ScalarForm.INTEGRAL ->
+                System.arraycopy(longs.getRawValues(), longs.getRawValuesOffset(), into, 0, into.length);
+            case IntArrayBlock ints
+            when form == ScalarForm.INTEGRAL || form == ScalarForm.SINGLE -> {
+                int[] values = ints.getRawValues();
+                int offset = ints.getRawValuesOffset();
+                for (int row = 0; row < into.length; row++) {
+                    int value = values[offset + row];
+                    into[row] = form == ScalarForm.INTEGRAL ? value : ScalarForm.hash(Float.intBitsToFloat(value));
+                }
+            }
+            default -> {
+                Cells.super.hashes(into);
+                return;
+            }
+        }
+        if (block.mayHaveNull()) {
+            for (int row = 0; row < into.length; row++) {
+                into[row] = block.isNull(row) ? VectorHash.OF_NULL : into[row];
+            }
+        }
+    }
+
+    /** A sum, because the order of a bag's terms means nothing. */
+    private long bagHash(int row) {
+        long[] sum = {0};
+        terms(
+                row,
+                (term, weight) -> sum[0] += RowHashes.combine(
+                        XxHash64.hash(Slices.utf8Slice(term)), Double.doubleToLongBits(weight + 0.0)));
+        return sum[0];
+    }
+
+    private long vectorHash(int row) {
+        int length = length(row);
+        return reals != null
+                ? VectorHash.of(reals.getRawValues(), offset(row, 0) + reals.getRawValuesOffset(), length, true)
+                : VectorHash.of(floatBits(row, length), 0, length, form == ScalarForm.SINGLE);
+    }
+
+    private int[] floatBits(int row, int length) {
+        Block elements = arrays().getRawElementBlock();
+        int start = offset(row, 0);
+        int[] bits = new int[length];
+        for (int element = 0; element < length; element++) {
+            if (elements.isNull(start + element)) {
+                bits[element] = (int) VectorHash.OF_NULL;
+            } else if (form == ScalarForm.SINGLE) {
+                bits[element] = (int) scalar.getLong(elements, start + element);
+            } else {
+                bits[element] = (int) SplitMix.mix(form.hash(scalar, elements, start + element));
+            }
+        }
+        return bits;
+    }
+
+    private ArrayBlock arrays() {
+        return (ArrayBlock) block.getUnderlyingValueBlock();
+    }
+
+    /** Where a row's elements start, or with {@code next} 1, where they end. */
+    private int offset(int row, int next) {
+        ArrayBlock arrays = arrays();
+        return arrays.getRawOffsets()[arrays.getOffsetBase() + block.getUnderlyingValuePosition(row) + next];
+    }
+}

@@ -1,0 +1,87 @@
+package dev.weft.sql.models.input.cells;
+
+import dev.weft.sql.tables.parquet.read.VectorStubs;
+import dev.weft.training.encoding.Cells;
+import dev.weft.training.encoding.RowPage;
+import dev.weft.training.encoding.SourceColumn;
+import dev.weft.training.encoding.SourceColumn.Kind;
+import io.trino.spi.Page;
+import io.trino.spi.block.Block;
+import io.trino.spi.function.table.TableArgument;
+import io.trino.spi.type.ArrayType;
+import io.trino.spi.type.MapType;
+import io.trino.spi.type.RowType;
+import io.trino.spi.type.Type;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * The columns that a table function takes from its input. It travels in the function's handle.
+ *
+ * @param positions where each is among all of the input's columns
+ */
+public record InputColumns(List<String> names, List<Type> types, List<Integer> positions) {
+    /** Finds columns by name. One without a name goes by the name under which Trino shows it. */
+    public static InputColumns select(TableArgument input, List<String> wanted) {
+        List<RowType.Field> fields = input.getRowType().getFields();
+        List<SourceColumn> all = IntStream.range(0, fields.size())
+                .mapToObj(field -> describe(
+                        fields.get(field).getName().orElse("_col" + field),
+                        fields.get(field).getType()))
+                .toList();
+        List<Integer> positions =
+                wanted.stream().map(name -> SourceColumn.positionOf(name, all)).toList();
+        return new InputColumns(
+                wanted,
+                positions.stream()
+                        .map(position -> fields.get(position).getType())
+                        .toList(),
+                positions);
+    }
+
+    public static SourceColumn describe(String name, Type type) {
+        return new SourceColumn(name, type.getDisplayName(), kindOf(type));
+    }
+
+    public List<SourceColumn> columns() {
+        return IntStream.range(0, names.size())
+                .mapToObj(column -> describe(names.get(column), types.get(column)))
+                .toList();
+    }
+
+    public RowPage rows(Page page) {
+        return rows(page, Map.of());
+    }
+
+    /** @param fetchers for the columns that came as stubs, by position */
+    public RowPage rows(Page page, Map<Integer, VectorStubs.Fetcher> fetchers) {
+        List<Cells> cells = new ArrayList<>();
+        for (int column = 0; column < types.size(); column++) {
+            Block block = page.getBlock(column);
+            cells.add(
+                    fetchers.containsKey(column)
+                            ? new StubCells(block, fetchers.get(column))
+                            : new BlockCells(types.get(column), block));
+        }
+        return new RowPage(page.getPositionCount(), cells);
+    }
+
+    private static Kind kindOf(Type type) {
+        return switch (type) {
+            case ArrayType array when isNumber(array.getElementType()) -> Kind.VECTOR;
+            case ArrayType array when ScalarForm.of(array.getElementType()) == ScalarForm.TEXT -> Kind.BAG;
+            case MapType map when isTerm(map.getKeyType()) && isNumber(map.getValueType()) -> Kind.BAG;
+            default -> ScalarForm.of(type).kind();
+        };
+    }
+
+    private static boolean isNumber(Type type) {
+        return ScalarForm.of(type).kind() == Kind.NUMBER;
+    }
+
+    private static boolean isTerm(Type type) {
+        return ScalarForm.of(type) == ScalarForm.TEXT || ScalarForm.of(type) == ScalarForm.INTEGRAL;
+    }
+}

@@ -1,0 +1,2 @@
+/** Lets the feed read a model's query, and lets users list a batch. */
+package dev.weft.sql.models.input;

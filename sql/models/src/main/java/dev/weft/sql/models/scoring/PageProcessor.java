@@ -1,0 +1,120 @@
+package dev.weft.sql.models.scoring;
+
+import static io.trino.spi.function.table.TableFunctionProcessorState.Finished.FINISHED;
+import static io.trino.spi.function.table.TableFunctionProcessorState.Processed.produced;
+import static io.trino.spi.function.table.TableFunctionProcessorState.Processed.usedInput;
+import static io.trino.spi.function.table.TableFunctionProcessorState.Processed.usedInputAndProduced;
+
+import dev.weft.sql.models.input.BackgroundWork;
+import dev.weft.sql.spi.statement.CpuAccount;
+import dev.weft.training.scoring.Scorer;
+import dev.weft.training.scoring.Scorers;
+import dev.weft.training.scoring.Scorers.Subject;
+import io.trino.spi.Page;
+import io.trino.spi.function.table.TableFunctionDataProcessor;
+import io.trino.spi.function.table.TableFunctionProcessorState;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Does a scoring function's work on other threads than Trino's, a slice of a page at a time. Slices keep the results
+ * small, and let queries take turns. Those of a query that has much to do go to threads that keep to the node's ration.
+ */
+abstract class PageProcessor implements TableFunctionDataProcessor, AutoCloseable {
+    private record Outcome(int rows, Optional<Page> result) {}
+
+    private final Scorers scorers;
+    private final Subject subject;
+    private Scorer scorer;
+    private BackgroundWork<Scorer> loading;
+    private BackgroundWork<Outcome> work;
+    private long rowsDone;
+    private int rowsDoneOfPage;
+    private boolean finished;
+
+    PageProcessor(Scorers scorers, Subject subject) {
+        this.scorers = scorers;
+        this.subject = subject;
+    }
+
+    abstract Optional<Page> add(Page slice);
+
+    abstract Optional<Page> finish();
+
+    final Scorer scorer() {
+        return scorer;
+    }
+
+    @Override
+    public final TableFunctionProcessorState process(List<Optional<Page>> input) {
+        if (finished) {
+            return FINISHED;
+        }
+        if (scorer == null) {
+            if (loading == null) {
+                loading = new BackgroundWork<>(scorers.threads(), () -> scorers.of(subject));
+            }
+            if (!loading.isDone()) {
+                return loading.blocked();
+            }
+            scorer = loading.result();
+        }
+        if (input == null) {
+            return end();
+        }
+        return input.getFirst().map(this::advance).orElse(usedInput());
+    }
+
+    private TableFunctionProcessorState advance(Page page) {
+        if (work == null) {
+            work = start(page.getRegion(
+                    rowsDoneOfPage, Math.min(scorer.sliceRows(), page.getPositionCount() - rowsDoneOfPage)));
+        }
+        if (!work.isDone()) {
+            return work.blocked();
+        }
+        Outcome outcome = work.result();
+        work = null;
+        rowsDone += outcome.rows();
+        rowsDoneOfPage += outcome.rows();
+        if (rowsDoneOfPage < page.getPositionCount()) {
+            return outcome.result().isPresent() ? produced(outcome.result().get()) : advance(page);
+        }
+        rowsDoneOfPage = 0;
+        return outcome.result().isPresent()
+                ? usedInputAndProduced(outcome.result().get())
+                : usedInput();
+    }
+
+    /** Paced threads pay as they go, and must not be charged again. */
+    private BackgroundWork<Outcome> start(Page slice) {
+        int rows = slice.getPositionCount();
+        boolean brief = scorer.isBrief(rowsDone + rows);
+        return new BackgroundWork<>(
+                brief ? scorers.threads() : scorers.pacedThreads(),
+                brief ? CpuAccount.current() : _ -> {},
+                () -> new Outcome(rows, add(slice)));
+    }
+
+    private TableFunctionProcessorState end() {
+        if (work == null) {
+            work = new BackgroundWork<>(scorers.threads(), () -> new Outcome(0, finish()));
+        }
+        if (!work.isDone()) {
+            return work.blocked();
+        }
+        finished = true;
+        Optional<Page> result = work.result().result();
+        return result.isPresent() ? produced(result.get()) : FINISHED;
+    }
+
+    @Override
+    public final void close() {
+        if (loading != null) {
+            loading.close();
+        }
+        if (work != null) {
+            work.close();
+        }
+    }
+}

@@ -1,0 +1,136 @@
+package dev.weft.sql.models.scoring;
+
+import static io.trino.spi.type.BigintType.BIGINT;
+import static io.trino.spi.type.DoubleType.DOUBLE;
+
+import dev.weft.cluster.base.Json;
+import dev.weft.sql.models.input.cells.InputColumns;
+import dev.weft.sql.models.input.cells.ScalarForm;
+import dev.weft.training.encoding.Feature;
+import dev.weft.training.encoding.FeatureEncoder;
+import dev.weft.training.encoding.PredictionTarget;
+import dev.weft.training.scoring.Scorer;
+import dev.weft.training.scoring.Scorers;
+import dev.weft.training.scoring.Scorers.Subject;
+import dev.weft.training.scoring.metrics.Probabilities;
+import io.trino.spi.Page;
+import io.trino.spi.block.ArrayBlockBuilder;
+import io.trino.spi.block.BlockBuilder;
+import io.trino.spi.block.RunLengthEncodedBlock;
+import io.trino.spi.function.table.Descriptor;
+import io.trino.spi.function.table.TableArgument;
+import io.trino.spi.function.table.TableArgumentSpecification;
+import io.trino.spi.function.table.TableFunctionAnalysis;
+import io.trino.spi.type.ArrayType;
+import io.trino.spi.type.Type;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+
+/** {@code predict(model, input, version)}: each row of the input, with its prediction. It runs where the rows are. */
+public final class PredictFunction extends ScoringFunction<PredictFunction.Handle> {
+    private static final ArrayType NUMBERS = new ArrayType(DOUBLE);
+
+    public record Handle(String subject, InputColumns input, Type predictionType) implements ScoringHandle {}
+
+    PredictFunction(Scorers scorers, Function<String, Type> types) {
+        super(
+                "predict",
+                TableArgumentSpecification.builder().rowSemantics().passThroughColumns(),
+                "Scores rows with one version of a model",
+                Handle.class,
+                scorers,
+                types);
+    }
+
+    @Override
+    TableFunctionAnalysis analyze(Subject subject, TableArgument argument) {
+        Scorer scorer = scorers.of(subject);
+        InputColumns input = InputColumns.select(
+                argument,
+                scorer.encoding().features().stream().map(Feature::column).toList());
+        FeatureEncoder.check(scorer.encoding(), input.columns());
+        Type predictionType = scorer.target().orElse(null) instanceof PredictionTarget.Classes classes
+                ? types.apply(classes.type())
+                : scorer.width() == 1 ? DOUBLE : NUMBERS;
+        return TableFunctionAnalysis.builder()
+                .returnedType(Descriptor.descriptor(
+                        List.of("prediction", "probabilities", "model_version"),
+                        List.of(predictionType, NUMBERS, BIGINT)))
+                .requiredColumns(INPUT, input.positions())
+                .handle(new Handle(Json.write(subject), input, predictionType))
+                .build();
+    }
+
+    @Override
+    PageProcessor processor(Subject subject, Handle handle) {
+        return new Processor(subject, handle);
+    }
+
+    private final class Processor extends PageProcessor {
+        private final Subject subject;
+        private final InputColumns input;
+        private final Type predictionType;
+        private long rowsBefore;
+
+        Processor(Subject subject, Handle handle) {
+            super(scorers, subject);
+            this.subject = subject;
+            input = handle.input();
+            predictionType = handle.predictionType();
+        }
+
+        @Override
+        Optional<Page> add(Page page) {
+            Scorer scorer = scorer();
+            int rows = page.getPositionCount();
+            BlockBuilder predictions = predictionType.createBlockBuilder(null, rows);
+            BlockBuilder probabilities = NUMBERS.createBlockBuilder(null, rows);
+            BlockBuilder passThrough = BIGINT.createFixedSizeBlockBuilder(rows);
+            PredictionTarget target = scorer.target().orElse(null);
+            scorer.score(new FeatureEncoder(scorer.encoding(), input.columns()), input.rows(page), (row, values) -> {
+                if (target instanceof PredictionTarget.Classes classes) {
+                    writeLikeliest(classes, values, predictions);
+                    writeNumbers(values, probabilities);
+                } else {
+                    writeQuantities(values, predictions);
+                    probabilities.appendNull();
+                }
+                BIGINT.writeLong(passThrough, rowsBefore + row);
+            });
+            rowsBefore += rows;
+            var version = RunLengthEncodedBlock.create(BIGINT, subject.version().number(), rows);
+            return Optional.of(new Page(predictions.build(), probabilities.build(), version, passThrough.build()));
+        }
+
+        private void writeLikeliest(PredictionTarget.Classes classes, double[] probabilities, BlockBuilder out) {
+            if (Probabilities.areKnown(probabilities)) {
+                String likeliest = classes.values().get(Probabilities.likeliest(probabilities));
+                ScalarForm.of(predictionType).write(predictionType, likeliest, out);
+            } else {
+                out.appendNull();
+            }
+        }
+
+        @Override
+        Optional<Page> finish() {
+            return Optional.empty();
+        }
+    }
+
+    private static void writeQuantities(double[] values, BlockBuilder out) {
+        if (values.length == 1) {
+            DOUBLE.writeDouble(out, values[0]);
+        } else {
+            writeNumbers(values, out);
+        }
+    }
+
+    private static void writeNumbers(double[] values, BlockBuilder out) {
+        ((ArrayBlockBuilder) out).buildEntry(elements -> {
+            for (double value : values) {
+                DOUBLE.writeDouble(elements, value);
+            }
+        });
+    }
+}

@@ -1,0 +1,103 @@
+package dev.weft.sql.models.scoring;
+
+import static io.trino.spi.function.table.ReturnTypeSpecification.GenericTable.GENERIC_TABLE;
+import static io.trino.spi.type.BigintType.BIGINT;
+
+import dev.weft.cluster.base.Json;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.sql.models.input.ModelArgument;
+import dev.weft.sql.models.input.UserErrors;
+import dev.weft.sql.spi.function.Arguments;
+import dev.weft.sql.spi.function.Processors;
+import dev.weft.sql.spi.function.TableFunction;
+import dev.weft.sql.spi.statement.StatementScope;
+import dev.weft.sql.tables.access.TableGuard;
+import dev.weft.training.model.Model;
+import dev.weft.training.scoring.Scorers;
+import dev.weft.training.scoring.Scorers.Subject;
+import dev.weft.training.version.Versions;
+import io.trino.spi.connector.ConnectorAccessControl;
+import io.trino.spi.connector.ConnectorSession;
+import io.trino.spi.connector.ConnectorTransactionHandle;
+import io.trino.spi.function.table.AbstractConnectorTableFunction;
+import io.trino.spi.function.table.Argument;
+import io.trino.spi.function.table.ConnectorTableFunctionHandle;
+import io.trino.spi.function.table.TableArgument;
+import io.trino.spi.function.table.TableArgumentSpecification;
+import io.trino.spi.function.table.TableFunctionAnalysis;
+import io.trino.spi.function.table.TableFunctionProcessorProvider;
+import io.trino.spi.type.Type;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Function;
+
+/** A function of {@code (model, input, version)}. The version is fixed here, from the statement's one snapshot. */
+abstract class ScoringFunction<H extends ScoringFunction.ScoringHandle> extends AbstractConnectorTableFunction
+        implements TableFunction {
+    static final String INPUT = "INPUT";
+    private static final String VERSION = "VERSION";
+
+    interface ScoringHandle extends ConnectorTableFunctionHandle {
+        /** The model and its version, as JSON. */
+        String subject();
+    }
+
+    final Scorers scorers;
+    final Function<String, Type> types;
+    private final Class<H> handleType;
+
+    ScoringFunction(
+            String name,
+            TableArgumentSpecification.Builder input,
+            String description,
+            Class<H> handleType,
+            Scorers scorers,
+            Function<String, Type> types) {
+        super(
+                SCHEMA,
+                name,
+                List.of(
+                        ModelArgument.SPECIFICATION,
+                        input.name(INPUT).build(),
+                        Arguments.optional(VERSION, BIGINT, null)),
+                GENERIC_TABLE,
+                description);
+        this.handleType = handleType;
+        this.scorers = scorers;
+        this.types = types;
+    }
+
+    abstract TableFunctionAnalysis analyze(Subject subject, TableArgument input);
+
+    abstract PageProcessor processor(Subject subject, H handle);
+
+    @Override
+    public final Class<H> handleType() {
+        return handleType;
+    }
+
+    @Override
+    public final TableFunctionProcessorProvider processors(ConnectorTableFunctionHandle handle) {
+        H ours = handleType.cast(handle);
+        Subject subject = Json.read(ours.subject(), Subject.class);
+        return Processors.streaming(() -> processor(subject, ours));
+    }
+
+    @Override
+    public final TableFunctionAnalysis analyze(
+            ConnectorSession session,
+            ConnectorTransactionHandle transaction,
+            Map<String, Argument> arguments,
+            ConnectorAccessControl accessControl) {
+        return UserErrors.reported(() -> {
+            Snapshot snapshot = StatementScope.of(transaction).snapshot();
+            Model model = ModelArgument.resolve(arguments, snapshot, accessControl, TableGuard.SCORES);
+            OptionalLong version = Arguments.value(arguments, VERSION, Long.class)
+                    .map(OptionalLong::of)
+                    .orElse(OptionalLong.empty());
+            return analyze(
+                    new Subject(model, Versions.get(snapshot, model, version)), (TableArgument) arguments.get(INPUT));
+        });
+    }
+}

@@ -1,0 +1,236 @@
+package dev.weft.sql.models.statement;
+
+import static io.trino.spi.StandardErrorCode.GENERIC_USER_ERROR;
+import static io.trino.spi.type.BigintType.BIGINT;
+import static io.trino.spi.type.DoubleType.DOUBLE;
+import static io.trino.spi.type.TimestampWithTimeZoneType.TIMESTAMP_TZ_MILLIS;
+import static io.trino.spi.type.VarcharType.VARCHAR;
+
+import dev.weft.cluster.catalog.Catalog;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.catalog.Transaction;
+import dev.weft.language.Program;
+import dev.weft.language.ProgramException;
+import dev.weft.language.Step;
+import dev.weft.sql.models.syntax.ModelPrinter;
+import dev.weft.sql.models.syntax.ModelStatement;
+import dev.weft.sql.models.syntax.ModelStatement.IfExists;
+import dev.weft.sql.models.tables.ModelTables;
+import dev.weft.sql.spi.function.TableFunction;
+import dev.weft.sql.spi.statement.Command.Context;
+import dev.weft.sql.spi.syntax.Excerpt;
+import dev.weft.sql.tables.access.Access;
+import dev.weft.sql.tables.access.Permissions;
+import dev.weft.sql.tables.accounts.Rights;
+import dev.weft.sql.tables.catalog.Tables;
+import dev.weft.store.OpenLease;
+import dev.weft.store.Store;
+import dev.weft.training.encoding.Encoding;
+import dev.weft.training.input.Feeds;
+import dev.weft.training.job.records.Jobs;
+import dev.weft.training.job.records.ModelChanges;
+import dev.weft.training.model.Model;
+import dev.weft.training.model.ModelDefinition;
+import dev.weft.training.model.ModelException;
+import dev.weft.training.model.ModelRef;
+import dev.weft.training.model.Models;
+import dev.weft.training.source.FrozenQuery;
+import dev.weft.training.source.SourceQuery;
+import dev.weft.training.version.Version;
+import dev.weft.training.version.Versions;
+import io.trino.spi.Location;
+import io.trino.spi.TrinoException;
+import io.trino.spi.connector.ColumnMetadata;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+
+/** {@code CREATE}, {@code ALTER}, {@code DROP} and {@code SHOW}. */
+final class DefiningStatements {
+    static final List<ColumnMetadata> TEXT = List.of(new ColumnMetadata("create model", VARCHAR));
+    static final List<ColumnMetadata> MODELS = List.of(
+            new ColumnMetadata("model", VARCHAR),
+            new ColumnMetadata("state", VARCHAR),
+            new ColumnMetadata("version", BIGINT),
+            new ColumnMetadata("loss", DOUBLE),
+            new ColumnMetadata("label", VARCHAR),
+            new ColumnMetadata("inputs", BIGINT),
+            new ColumnMetadata("outputs", BIGINT),
+            new ColumnMetadata("rows_fitted", BIGINT),
+            new ColumnMetadata("rows_skipped", BIGINT),
+            new ColumnMetadata("created_at", TIMESTAMP_TZ_MILLIS));
+
+    private static final Set<String> BUILT_IN_SCHEMAS = Set.of(TableFunction.SCHEMA, "information_schema");
+
+    private final Catalog catalog;
+    private final Store store;
+    private final Feeds feeds;
+    private final Access access;
+    private final PlanningLimits limits;
+
+    DefiningStatements(Catalog catalog, Store store, Feeds feeds, Access access, PlanningLimits limits) {
+        this.limits = limits;
+        this.access = access;
+        this.catalog = catalog;
+        this.store = store;
+        this.feeds = feeds;
+    }
+
+    List<List<Object>> create(ModelStatement.CreateModel create, Context context) {
+        SourceQuery source = new SourceQuery(
+                create.query().text(),
+                context.catalog(),
+                context.schema(),
+                context.session().getUser());
+        ModelDefinition definition =
+                ModelDefinition.of(create.options(), source, create.program().map(Excerpt::text));
+        // Fitting reads the whole source, so first refuse what would be refused afterwards.
+        Snapshot before = context.scope().snapshot();
+        if (!isWanted(create, before)) {
+            return List.of();
+        }
+        Encoding encoding = feeds.fit(
+                        freeze(source, before, create.query()),
+                        definition.options().encoding())
+                .holdingOut(definition.options().holdout());
+        try (OpenLease open = store.openLease("CREATE MODEL " + create.model())) {
+            Model.Inputs inputs = Model.Inputs.write(encoding, store, open.lease());
+            Model model = new Model(create.model(), UUID.randomUUID().toString(), Instant.now(), definition, inputs);
+            limits.plan(source.user(), () -> check(model, create.program()));
+            catalog.update(snapshot -> isWanted(create, snapshot)
+                    ? open.lease()
+                            .guardAndEnd(owned(ModelChanges.create(snapshot, model), model, before))
+                            .requireAbsent(Tables.schemaKey(model.name()))
+                            .build()
+                    : Transaction.on(snapshot).build());
+        }
+        return List.of();
+    }
+
+    private static Transaction.Builder owned(Transaction.Builder change, Model model, Snapshot seen) {
+        Rights.claimAfresh(
+                change, Models.key(model.name()), model.definition().source().user(), seen);
+        return change;
+    }
+
+    private static boolean isWanted(ModelStatement.CreateModel create, Snapshot snapshot) {
+        String name = create.model();
+        if (BUILT_IN_SCHEMAS.contains(name) || Tables.schemaExists(snapshot, name)) {
+            throw new ModelException(
+                    ModelException.Reason.ALREADY_EXISTS,
+                    "A model is a schema of its own, and schema '%s' already exists".formatted(name));
+        }
+        Optional<Model> existing = Models.find(snapshot, name);
+        if (existing.isPresent() && create.ifExists() == IfExists.FAIL) {
+            throw new ModelException(ModelException.Reason.ALREADY_EXISTS, "Model '%s' already exists".formatted(name));
+        }
+        if (existing.isPresent() && create.ifExists() == IfExists.REPLACE) {
+            Jobs.requireIdle(Transaction.on(snapshot), existing.get());
+        }
+        return existing.isEmpty() || create.ifExists() == IfExists.REPLACE;
+    }
+
+    /** Reports a mistake at its place in the statement, rather than in the query. */
+    private FrozenQuery freeze(SourceQuery query, Snapshot snapshot, Excerpt written) {
+        try {
+            return feeds.freeze(query, snapshot);
+        } catch (TrinoException e) {
+            Optional<Location> location = e.getLocation().map(at -> written.locate(at.lineNumber(), at.columnNumber()));
+            throw new TrinoException(e::getErrorCode, location, e.getRawMessage(), e);
+        }
+    }
+
+    private static Model check(Model model, Optional<Excerpt> written) {
+        bind(model, written);
+        checkValidation(model);
+        ModelTables.checkNames(model);
+        return model;
+    }
+
+    /** Reports a mistake at its place in the statement, rather than in the program. */
+    private static void bind(Model model, Optional<Excerpt> written) {
+        try {
+            model.requireRoomForProgram();
+        } catch (ProgramException e) {
+            Optional<Location> location = written.map(program -> program.locate(e.line(), e.column()));
+            throw new TrinoException(GENERIC_USER_ERROR, location, e.problem(), e);
+        }
+    }
+
+    private static void checkValidation(Model model) {
+        if (model.options().validation().isEmpty()) {
+            return;
+        }
+        Program program = model.program();
+        boolean predictsLabel = program.scoring(0, 1)
+                .filter(step -> widthOf(step) == model.inputs().labelWidth())
+                .isPresent();
+        if (!predictsLabel || program.step(program.steadyFrom()).result().isEmpty()) {
+            throw ModelException.invalid("Option 'holdout' needs a label, a LOSS, and a PREDICT of the label's shape");
+        }
+    }
+
+    private static int widthOf(Step scoring) {
+        return scoring.operators().get(scoring.result().orElseThrow()).shape().cols();
+    }
+
+    List<List<Object>> alter(ModelStatement.AlterModel alter, Context context) {
+        ModelRef checked = ModelGuard.checked(alter.model(), context);
+        catalog.update(snapshot -> {
+            Model model = checked.get(snapshot);
+            Model altered = model.withDefinition(model.definition().altered(alter.options()));
+            bind(altered, Optional.empty());
+            return ModelChanges.alter(snapshot, altered).build();
+        });
+        return List.of();
+    }
+
+    List<List<Object>> drop(ModelStatement.DropModel drop, Context context) {
+        if (drop.ifExists()
+                && Models.find(context.scope().snapshot(), drop.model()).isEmpty()) {
+            return List.of();
+        }
+        ModelRef model = ModelGuard.checked(drop.model(), context);
+        catalog.update(snapshot -> {
+            if (drop.ifExists() && model.find(snapshot).isEmpty()) {
+                return Transaction.on(snapshot).build();
+            }
+            return Rights.end(ModelChanges.drop(snapshot, model.get(snapshot)), Models.key(model.name()))
+                    .build();
+        });
+        return List.of();
+    }
+
+    List<List<Object>> showCreate(ModelStatement.ShowCreateModel show, Context context) {
+        Model model = Models.get(context.scope().snapshot(), show.model());
+        return List.of(List.of(ModelPrinter.createModel(model.name(), model.definition())));
+    }
+
+    List<List<Object>> showModels(Context context) {
+        Snapshot snapshot = context.scope().snapshot();
+        Permissions permissions = access.viewer(context.scope());
+        return Models.all(snapshot).stream()
+                .filter(permissions::sees)
+                .map(model -> describe(snapshot, model, permissions.seesSourceOf(model)))
+                .toList();
+    }
+
+    private static List<Object> describe(Snapshot snapshot, Model model, boolean withSource) {
+        Optional<Version> latest = Versions.latest(snapshot, model);
+        String idle = latest.isPresent() ? "trained" : "untrained";
+        return Arrays.asList(
+                model.name(),
+                Jobs.activeOn(snapshot, model).isPresent() ? "training" : idle,
+                latest.map(Version::number).orElse(null),
+                latest.flatMap(Version::loss).map(Float::doubleValue).orElse(null),
+                model.options().label().filter(_ -> withSource).orElse(null),
+                (long) model.inputs().featureWidth(),
+                (long) model.inputs().labelWidth(),
+                withSource ? model.inputs().rows() : null,
+                withSource ? model.inputs().skippedRows() : null,
+                model.createdAt());
+    }
+}

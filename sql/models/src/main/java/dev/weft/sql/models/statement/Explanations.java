@@ -1,0 +1,92 @@
+package dev.weft.sql.models.statement;
+
+import static io.trino.spi.type.VarcharType.VARCHAR;
+
+import com.google.common.base.Stopwatch;
+import dev.weft.cluster.base.Json;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.planner.explain.Explanation;
+import dev.weft.sql.models.syntax.ModelPrinter;
+import dev.weft.sql.models.syntax.ModelStatement;
+import dev.weft.sql.spi.statement.Command.Context;
+import dev.weft.training.job.TrainingService;
+import dev.weft.training.job.layout.ClusterPlanner;
+import dev.weft.training.job.layout.NodeProfile;
+import dev.weft.training.job.records.TrainRequest;
+import dev.weft.training.model.Model;
+import dev.weft.training.model.ModelRef;
+import dev.weft.training.model.Models;
+import dev.weft.training.version.Versions;
+import io.trino.spi.connector.ColumnMetadata;
+import java.util.List;
+import java.util.Map;
+
+/** {@code EXPLAIN TRAIN}, which changes nothing, and {@code EXPLAIN ANALYZE TRAIN}, which trains. */
+final class Explanations {
+    static final List<ColumnMetadata> PLAN = List.of(new ColumnMetadata("query plan", VARCHAR));
+
+    /** How many iterations to plan for a run that is given a time instead. */
+    private static final long ITERATIONS_OF_A_TIMED_RUN = 1_000;
+
+    private final TrainingService trainingService;
+    private final TrainingStatements statements;
+    private final PlanningLimits limits;
+
+    Explanations(TrainingService trainingService, TrainingStatements statements, PlanningLimits limits) {
+        this.trainingService = trainingService;
+        this.statements = statements;
+        this.limits = limits;
+    }
+
+    List<List<Object>> explain(ModelStatement.Explain explain, Context context) throws InterruptedException {
+        Snapshot snapshot = context.scope().snapshot();
+        Model model = Models.get(snapshot, explain.train().model());
+        TrainRequest trainRequest = TrainingStatements.orderOf(explain.train(), context);
+        if (explain.logical()) {
+            return List.of(List.of(
+                    ModelPrinter.createModel(model.name(), model.definition().expanded())));
+        }
+        Stopwatch planning = Stopwatch.createStarted();
+        double flopsPerByte = trainingService.layouts().costs().flopsPerByte();
+        Explanation explanation = limits.plan(
+                trainRequest.user(),
+                () -> plan(model, Math.max(0, Versions.latestNumber(snapshot, model)), trainRequest, explain));
+        long planningMillis = planning.elapsed().toMillis();
+        List<NodeProfile> profiles = explain.analyze() ? run(model, trainRequest) : List.of();
+        if (explain.json()) {
+            Map<String, Object> figures = explanation.figures(planningMillis);
+            figures.put("flops_per_byte", flopsPerByte);
+            if (explain.analyze()) {
+                figures.put("measured_network_bytes_per_iteration", MeasuredRun.bytesPerIteration(profiles));
+                figures.put("measured_spilled_bytes_per_iteration", MeasuredRun.spilledBytesPerIteration(profiles));
+                figures.put(
+                        "measured_recomputed_flops_per_iteration", MeasuredRun.recomputedFlopsPerIteration(profiles));
+                figures.put("profiles", profiles);
+            }
+            return List.of(List.of(Json.write(figures)));
+        }
+        return List.of(List.of(explanation.text() + MeasuredRun.text(profiles, explanation.shortage())));
+    }
+
+    private Explanation plan(Model model, long latest, TrainRequest trainRequest, ModelStatement.Explain explain) {
+        long iterations = switch (trainRequest.extent()) {
+            case TrainRequest.Iterations(long count) -> count;
+            case TrainRequest.ToVersion(long version) -> Math.max(0, version - latest);
+            case TrainRequest.For _ -> ITERATIONS_OF_A_TIMED_RUN;
+        };
+        ClusterPlanner clusterPlanner = trainingService.layouts();
+        return Explanation.of(
+                model.program(),
+                latest + 1,
+                iterations,
+                ClusterPlanner.geometryOf(model, trainRequest.nodes()),
+                clusterPlanner.machines(explain.analyze() ? 0 : trainRequest.nodes()),
+                clusterPlanner.costs());
+    }
+
+    private List<NodeProfile> run(Model model, TrainRequest trainRequest) throws InterruptedException {
+        return statements.submit(ModelRef.to(model), trainRequest) instanceof TrainingService.Accepted(var job)
+                ? trainingService.profiles(statements.awaitSuccess(job).id())
+                : List.of();
+    }
+}

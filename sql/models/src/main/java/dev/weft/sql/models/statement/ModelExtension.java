@@ -1,0 +1,103 @@
+package dev.weft.sql.models.statement;
+
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.catalog.CatalogUnavailable;
+import dev.weft.sql.models.input.UserErrors;
+import dev.weft.sql.models.syntax.ModelParser;
+import dev.weft.sql.models.syntax.ModelStatement;
+import dev.weft.sql.models.tables.JobTables;
+import dev.weft.sql.models.tables.ModelTables;
+import dev.weft.sql.spi.Extension;
+import dev.weft.sql.spi.statement.Command;
+import dev.weft.sql.spi.table.TableProvider;
+import dev.weft.sql.tables.access.Access;
+import dev.weft.sql.tables.catalog.WeftError;
+import dev.weft.store.Store;
+import dev.weft.training.input.Feeds;
+import dev.weft.training.job.TrainingService;
+import io.trino.spi.connector.ColumnMetadata;
+import java.util.List;
+import java.util.Optional;
+
+/** Adds models to the engine. */
+public final class ModelExtension implements Extension {
+    private interface Body {
+        List<List<Object>> run(Command.Context context) throws InterruptedException;
+    }
+
+    private record ModelCommand(List<ColumnMetadata> columns, Body body) implements Command {
+        @Override
+        public List<List<Object>> run(Context context) throws InterruptedException {
+            try {
+                return body.run(context);
+            } catch (CatalogUnavailable e) {
+                throw WeftError.ofCommand(e);
+            } catch (RuntimeException e) {
+                throw UserErrors.forClient(e);
+            }
+        }
+    }
+
+    private final DefiningStatements defining;
+    private final TrainingStatements trainingService;
+    private final ScheduleStatements schedules;
+    private final Explanations explanations;
+    private final List<TableProvider> tables;
+    private final ModelGuard guard;
+
+    public ModelExtension(
+            ClusterNode cluster, Store store, Feeds feeds, TrainingService trainingService, Access access) {
+        this.guard = new ModelGuard(access);
+        PlanningLimits limits = new PlanningLimits();
+        this.defining = new DefiningStatements(cluster.catalog(), store, feeds, access, limits);
+        this.trainingService = new TrainingStatements(trainingService, limits);
+        this.schedules = new ScheduleStatements(cluster.catalog(), access);
+        this.explanations = new Explanations(trainingService, this.trainingService, limits);
+        this.tables = List.of(new ModelTables(store), new JobTables(cluster.catalog(), store, trainingService, access));
+    }
+
+    @Override
+    public Optional<Command> command(String sql) {
+        return ModelParser.parse(sql).map(this::guarded);
+    }
+
+    private Command guarded(ModelStatement statement) {
+        ModelCommand command = commandFor(statement);
+        return new ModelCommand(command.columns(), context -> {
+            guard.check(statement, context.scope());
+            try {
+                return command.body().run(context);
+            } catch (RuntimeException e) {
+                throw guard.censor(e, statement, context.scope());
+            }
+        });
+    }
+
+    private ModelCommand commandFor(ModelStatement statement) {
+        return switch (statement) {
+            case ModelStatement.CreateModel create ->
+                new ModelCommand(List.of(), context -> defining.create(create, context));
+            case ModelStatement.AlterModel alter ->
+                new ModelCommand(List.of(), context -> defining.alter(alter, context));
+            case ModelStatement.DropModel drop -> new ModelCommand(List.of(), context -> defining.drop(drop, context));
+            case ModelStatement.SetSchedule set -> new ModelCommand(List.of(), context -> schedules.set(set, context));
+            case ModelStatement.DropSchedule drop ->
+                new ModelCommand(List.of(), context -> schedules.drop(drop, context));
+            case ModelStatement.ShowSchedules _ -> new ModelCommand(ScheduleStatements.SCHEDULES, schedules::show);
+            case ModelStatement.ShowModels _ -> new ModelCommand(DefiningStatements.MODELS, defining::showModels);
+            case ModelStatement.ShowCreateModel show ->
+                new ModelCommand(DefiningStatements.TEXT, context -> defining.showCreate(show, context));
+            case ModelStatement.Train train ->
+                new ModelCommand(TrainingStatements.RESULT, context -> trainingService.train(train, context));
+            case ModelStatement.StopTraining stop ->
+                new ModelCommand(TrainingStatements.RESULT, context -> trainingService.stop(stop, context));
+            case ModelStatement.Explain explain ->
+                new ModelCommand(Explanations.PLAN, context -> explanations.explain(explain, context));
+        };
+    }
+
+    @Override
+    public List<TableProvider> tableProviders() {
+        return tables;
+    }
+}

@@ -1,0 +1,138 @@
+package dev.weft.sql.models.statement;
+
+import static io.trino.spi.StandardErrorCode.GENERIC_USER_ERROR;
+import static io.trino.spi.type.BigintType.BIGINT;
+import static io.trino.spi.type.DoubleType.DOUBLE;
+import static io.trino.spi.type.VarcharType.VARCHAR;
+
+import dev.weft.sql.models.syntax.ModelStatement;
+import dev.weft.sql.spi.statement.Command.Context;
+import dev.weft.training.job.TrainingService;
+import dev.weft.training.job.records.Job;
+import dev.weft.training.job.records.TrainRequest;
+import dev.weft.training.model.Model;
+import dev.weft.training.model.ModelRef;
+import dev.weft.training.model.Models;
+import dev.weft.training.model.OptionValues;
+import dev.weft.training.version.Version;
+import dev.weft.training.version.Versions;
+import io.trino.spi.TrinoException;
+import io.trino.spi.connector.ColumnMetadata;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+
+/** {@code TRAIN MODEL} and {@code STOP TRAINING}. */
+final class TrainingStatements {
+    static final List<ColumnMetadata> RESULT = List.of(
+            new ColumnMetadata("model", VARCHAR),
+            new ColumnMetadata("version", BIGINT),
+            new ColumnMetadata("iterations", BIGINT),
+            new ColumnMetadata("loss", DOUBLE),
+            new ColumnMetadata("seconds", DOUBLE),
+            new ColumnMetadata("samples_per_second", DOUBLE),
+            new ColumnMetadata("fingerprint", VARCHAR),
+            new ColumnMetadata("job_id", BIGINT));
+
+    private static final List<String> OPTIONS = List.of("commit_every", "nodes", "wait");
+    private static final int NODES_MAX = 10_000;
+
+    private final TrainingService trainingService;
+    private final PlanningLimits limits;
+
+    TrainingStatements(TrainingService trainingService, PlanningLimits limits) {
+        this.limits = limits;
+        this.trainingService = trainingService;
+    }
+
+    List<List<Object>> train(ModelStatement.Train train, Context context) throws InterruptedException {
+        boolean wait = new OptionValues(train.options(), OPTIONS).flag("wait").orElse(true);
+        return List.of(
+                switch (submit(ModelGuard.checked(train.model(), context), orderOf(train, context))) {
+                    case TrainingService.AlreadyThere(var latest) -> nothingDone(train.model(), Optional.of(latest));
+                    case TrainingService.Accepted(var job) -> wait ? outcomeOf(awaitSuccess(job)) : underWay(job);
+                });
+    }
+
+    TrainingService.Receipt submit(ModelRef model, TrainRequest trainRequest) {
+        try {
+            return limits.plan(trainRequest.user(), () -> trainingService.submit(model, trainRequest));
+        } catch (PlanningLimits.Exceeded e) {
+            throw e;
+        } catch (TrinoException e) {
+            // Its position, if it has one, is not in the statement that the user is looking at.
+            throw new TrinoException(
+                    e::getErrorCode, Optional.empty(), "Cannot run the model's query: " + e.getRawMessage(), e);
+        }
+    }
+
+    /** Stopping a model that is not being trained does nothing, since its job may have ended a moment ago. */
+    List<List<Object>> stop(ModelStatement.StopTraining stop, Context context) throws InterruptedException {
+        Model model = Models.get(context.scope().snapshot(), stop.model());
+        Optional<Job> job = trainingService.stop(ModelRef.to(model));
+        if (job.isPresent()) {
+            return List.of(outcomeOf(awaitSuccess(job.get())));
+        }
+        return List.of(nothingDone(model.name(), Versions.latest(context.scope().snapshot(), model)));
+    }
+
+    static TrainRequest orderOf(ModelStatement.Train train, Context context) {
+        OptionValues options = new OptionValues(train.options(), OPTIONS);
+        return new TrainRequest(
+                train.extent(),
+                options.count("commit_every", Integer.MAX_VALUE).orElse(0),
+                options.count("nodes", NODES_MAX).orElse(0),
+                context.session().getUser(),
+                context.session().getQueryId(),
+                context.session().getStart());
+    }
+
+    Job awaitSuccess(Job started) throws InterruptedException {
+        Job job = trainingService.awaitEnd(started);
+        Job.Ending ending = job.ending().orElseThrow();
+        if (ending.error().isPresent()) {
+            String left = ending.version()
+                    .map(version -> "stays at version " + version.number())
+                    .orElse("has no version");
+            throw new TrinoException(
+                    GENERIC_USER_ERROR,
+                    "%s. Model '%s' %s"
+                            .formatted(ending.error().get(), job.terms().model(), left));
+        }
+        return job;
+    }
+
+    private static List<Object> outcomeOf(Job job) {
+        Job.Ending ending = job.ending().orElseThrow();
+        long iterations =
+                job.iterationsUpTo(ending.version().map(Version::number).orElse(0L));
+        double seconds = Math.max(
+                        1,
+                        Duration.between(job.terms().startedAt(), ending.at()).toMillis())
+                / 1e3;
+        double rate = iterations * job.terms().batchSize() / seconds;
+        return row(job.terms().model(), ending.version(), iterations, seconds, rate, job.id());
+    }
+
+    private static List<Object> underWay(Job job) {
+        return row(job.terms().model(), Optional.empty(), null, null, null, job.id());
+    }
+
+    private static List<Object> nothingDone(String model, Optional<Version> latest) {
+        return row(model, latest, 0L, 0.0, null, null);
+    }
+
+    private static List<Object> row(
+            String model, Optional<Version> version, Long iterations, Double seconds, Double rate, Long job) {
+        return Arrays.asList(
+                model,
+                version.map(Version::number).orElse(null),
+                iterations,
+                version.flatMap(Version::loss).map(Float::doubleValue).orElse(null),
+                seconds,
+                rate,
+                version.map(Version::fingerprint).orElse(null),
+                job);
+    }
+}

@@ -1,0 +1,276 @@
+package dev.weft.sql.models.syntax;
+
+import dev.weft.sql.models.syntax.ModelStatement.IfExists;
+import dev.weft.sql.spi.syntax.Excerpt;
+import dev.weft.sql.spi.syntax.Tokens;
+import dev.weft.sql.spi.syntax.Tokens.Kind;
+import dev.weft.sql.spi.syntax.Tokens.Token;
+import dev.weft.training.job.records.CronTimetable;
+import dev.weft.training.job.records.TrainRequest;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Reads the statements about models. */
+public final class ModelParser {
+    /** Far beyond any run, and far from overflowing. */
+    private static final long COUNT_MAX = 1L << 48;
+
+    private static final int NESTING_MAX = 4;
+
+    private final Tokens tokens;
+
+    private ModelParser(String sql) {
+        this.tokens = new Tokens(sql);
+    }
+
+    /**
+     * Empty if the statement does not begin like one of ours.
+     *
+     * @throws io.trino.spi.TrinoException if it does, and then goes wrong
+     */
+    public static Optional<ModelStatement> parse(String sql) {
+        ModelParser parser = new ModelParser(sql);
+        Optional<ModelStatement> statement = parser.statement();
+        if (statement.isPresent()) {
+            parser.tokens.expectEnd();
+        }
+        return statement;
+    }
+
+    private Optional<ModelStatement> statement() {
+        if (tokens.accept("CREATE", "MODEL")) {
+            return Optional.of(create(tokens.accept("IF", "NOT", "EXISTS") ? IfExists.KEEP : IfExists.FAIL));
+        }
+        if (tokens.accept("CREATE", "OR", "REPLACE", "MODEL")) {
+            return Optional.of(create(IfExists.REPLACE));
+        }
+        if (tokens.accept("ALTER", "MODEL")) {
+            return Optional.of(alter(model()));
+        }
+        if (tokens.accept("DROP", "MODEL")) {
+            boolean ifExists = tokens.accept("IF", "EXISTS");
+            return Optional.of(new ModelStatement.DropModel(model(), ifExists));
+        }
+        if (tokens.accept("TRAIN")) {
+            return Optional.of(train(true));
+        }
+        if (tokens.accept("STOP")) {
+            tokens.expect("TRAINING");
+            return Optional.of(new ModelStatement.StopTraining(model()));
+        }
+        if (tokens.accept("SHOW", "SCHEDULES")) {
+            return Optional.of(new ModelStatement.ShowSchedules());
+        }
+        if (tokens.accept("SHOW", "MODELS")) {
+            return Optional.of(new ModelStatement.ShowModels());
+        }
+        if (tokens.accept("SHOW", "CREATE", "MODEL")) {
+            return Optional.of(new ModelStatement.ShowCreateModel(model()));
+        }
+        return tokens.accept("EXPLAIN") ? explain() : Optional.empty();
+    }
+
+    private ModelStatement create(IfExists ifExists) {
+        String model = model();
+        Map<String, Object> options = tokens.accept("WITH") ? options() : Map.of();
+        tokens.expect("AS");
+        Excerpt query = tokens.excerpt("a query", "USING", "RECURSIVE");
+        Optional<Excerpt> program =
+                tokens.accept("USING", "RECURSIVE") ? Optional.of(tokens.excerpt("a definition")) : Optional.empty();
+        return new ModelStatement.CreateModel(model, ifExists, options, query, program);
+    }
+
+    private ModelStatement alter(String model) {
+        if (tokens.accept("DROP", "SCHEDULE")) {
+            return new ModelStatement.DropSchedule(model);
+        }
+        tokens.expect("SET");
+        if (!tokens.accept("SCHEDULE")) {
+            return new ModelStatement.AlterModel(model, tokens.peek().is("(") ? options() : properties());
+        }
+        String cron = tokens.expect(Kind.STRING, "a schedule in quotes, such as '0 22 * * *'")
+                .text();
+        String zone = tokens.accept("AT", "TIME", "ZONE")
+                ? tokens.expect(Kind.STRING, "a time zone in quotes").text()
+                : "UTC";
+        return new ModelStatement.SetSchedule(new CronTimetable(cron, zone), run(model, true));
+    }
+
+    private Optional<ModelStatement> explain() {
+        boolean analyze = tokens.accept("ANALYZE");
+        tokens.accept("VERBOSE");
+        boolean logical = false;
+        boolean json = false;
+        Optional<Token> unknown = Optional.empty();
+        if (tokens.accept("(")) {
+            do {
+                if (tokens.accept("TYPE", "LOGICAL")) {
+                    logical = true;
+                } else if (tokens.accept("FORMAT", "JSON")) {
+                    json = true;
+                } else if (!tokens.accept("TYPE", "DISTRIBUTED") && !tokens.accept("FORMAT", "TEXT")) {
+                    tokens.next();
+                    unknown = Optional.of(tokens.next());
+                }
+            } while (tokens.accept(","));
+            if (!tokens.accept(")")) {
+                return Optional.empty();
+            }
+        }
+        Token train = tokens.peek();
+        if (!tokens.accept("TRAIN")) {
+            return Optional.empty();
+        }
+        if (unknown.isPresent() || (logical && (json || analyze))) {
+            throw tokens.error(
+                    unknown.orElse(train), "EXPLAIN TRAIN takes either (TYPE LOGICAL), or ANALYZE and (FORMAT JSON)");
+        }
+        return Optional.of(new ModelStatement.Explain(train(analyze), analyze, logical, json));
+    }
+
+    private ModelStatement.Train train(boolean needsExtent) {
+        tokens.expect("MODEL");
+        return run(model(), needsExtent);
+    }
+
+    private ModelStatement.Train run(String model, boolean needsExtent) {
+        TrainRequest.Extent extent;
+        if (tokens.accept("TO")) {
+            tokens.expect("VERSION");
+            extent = new TrainRequest.ToVersion(count("a version"));
+        } else if (tokens.accept("FOR", "INTERVAL")) {
+            extent = new TrainRequest.For(interval());
+        } else if (tokens.accept("FOR")) {
+            extent = new TrainRequest.Iterations(count("a number of iterations, or INTERVAL"));
+            if (!tokens.accept("ITERATION")) {
+                tokens.expect("ITERATIONS");
+            }
+        } else if (needsExtent) {
+            throw tokens.expected("FOR n ITERATIONS, FOR INTERVAL or TO VERSION n");
+        } else {
+            extent = new TrainRequest.Iterations(1);
+        }
+        return new ModelStatement.Train(model, extent, tokens.accept("WITH") ? options() : Map.of());
+    }
+
+    private Duration interval() {
+        Token amount = tokens.expect(Kind.STRING, "an amount in quotes, as in INTERVAL '8' HOUR");
+        if (!amount.text().matches("[0-9]{1,9}(\\.[0-9]{1,9})?") || Double.parseDouble(amount.text()) == 0) {
+            throw tokens.error(amount, "The interval must be a positive number, as in INTERVAL '8' HOUR");
+        }
+        for (ChronoUnit unit : List.of(ChronoUnit.SECONDS, ChronoUnit.MINUTES, ChronoUnit.HOURS, ChronoUnit.DAYS)) {
+            if (tokens.accept(unit.name())
+                    || tokens.accept(unit.name().substring(0, unit.name().length() - 1))) {
+                return Duration.ofMillis(Math.round(
+                        Double.parseDouble(amount.text()) * unit.getDuration().toMillis()));
+            }
+        }
+        throw tokens.expected("SECOND, MINUTE, HOUR or DAY");
+    }
+
+    private long count(String what) {
+        Token token = tokens.expect(Kind.NUMBER, what);
+        if (number(token, "") instanceof Long count && count <= COUNT_MAX) {
+            return count;
+        }
+        throw tokens.error(token, "'%s' is not a whole number from 0 to %d".formatted(token.text(), COUNT_MAX));
+    }
+
+    private String model() {
+        tokens.accept("weft", ".");
+        Token start = tokens.peek();
+        String name = tokens.name("the name of a model");
+        if (tokens.peek().is(".")) {
+            throw tokens.error(start, "A model is a schema of its own, so its name has no schema in front");
+        }
+        return name;
+    }
+
+    private Map<String, Object> options() {
+        tokens.expect("(");
+        Map<String, Object> options = assignments();
+        tokens.expect(")");
+        return options;
+    }
+
+    private Map<String, Object> properties() {
+        tokens.accept("PROPERTIES");
+        return assignments();
+    }
+
+    private Map<String, Object> assignments() {
+        Map<String, Object> options = new LinkedHashMap<>();
+        do {
+            Token at = tokens.peek();
+            String name = tokens.name("the name of an option");
+            tokens.expect("=");
+            if (options.put(name, value(0)) != null) {
+                throw tokens.error(at, "Option '%s' is given twice".formatted(name));
+            }
+        } while (tokens.accept(","));
+        return options;
+    }
+
+    private Object value(int depth) {
+        Token first = tokens.peek();
+        if (first.kind() == Kind.STRING) {
+            return tokens.next().text();
+        }
+        if (tokens.accept("TRUE") || tokens.accept("FALSE")) {
+            return first.is("TRUE");
+        }
+        if (depth < NESTING_MAX && first.is("ARRAY")) {
+            return array(depth);
+        }
+        if (depth < NESTING_MAX && tokens.accept("MAP", "(")) {
+            return map(first, depth);
+        }
+        String sign = tokens.accept("-") ? "-" : "";
+        return number(tokens.expect(Kind.NUMBER, "a number, 'text', true, false, ARRAY[...] or MAP(...)"), sign);
+    }
+
+    private List<Object> array(int depth) {
+        tokens.expect("ARRAY");
+        tokens.expect("[");
+        List<Object> items = new ArrayList<>();
+        while (!tokens.accept("]")) {
+            if (!items.isEmpty()) {
+                tokens.expect(",");
+            }
+            items.add(value(depth + 1));
+        }
+        return items;
+    }
+
+    private Map<Object, Object> map(Token start, int depth) {
+        List<Object> keys = array(depth);
+        tokens.expect(",");
+        List<Object> values = array(depth);
+        tokens.expect(")");
+        Map<Object, Object> map = new LinkedHashMap<>();
+        for (int index = 0; index < Math.min(keys.size(), values.size()); index++) {
+            map.put(keys.get(index), values.get(index));
+        }
+        if (map.size() != keys.size() || map.size() != values.size()) {
+            throw tokens.error(start, "MAP takes an array of distinct keys and an array of as many values");
+        }
+        return map;
+    }
+
+    private Object number(Token token, String sign) {
+        String digits = sign + token.text().replace("_", "");
+        if (!digits.matches("-?[0-9]+")) {
+            return Double.parseDouble(digits);
+        }
+        try {
+            return Long.parseLong(digits);
+        } catch (NumberFormatException _) {
+            throw tokens.error(token, "'%s' is too large".formatted(token.text()));
+        }
+    }
+}

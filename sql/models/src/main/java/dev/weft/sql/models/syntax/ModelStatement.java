@@ -1,0 +1,40 @@
+package dev.weft.sql.models.syntax;
+
+import dev.weft.sql.spi.syntax.Excerpt;
+import dev.weft.training.job.records.CronTimetable;
+import dev.weft.training.job.records.TrainRequest.Extent;
+import java.util.Map;
+import java.util.Optional;
+
+/** A statement about models. Names are in lower case, and options are as {@code OptionValues} takes them. */
+public sealed interface ModelStatement {
+    record CreateModel(
+            String model, IfExists ifExists, Map<String, Object> options, Excerpt query, Optional<Excerpt> program)
+            implements ModelStatement {}
+
+    record AlterModel(String model, Map<String, Object> options) implements ModelStatement {}
+
+    record DropModel(String model, boolean ifExists) implements ModelStatement {}
+
+    record Train(String model, Extent extent, Map<String, Object> options) implements ModelStatement {}
+
+    record Explain(Train train, boolean analyze, boolean logical, boolean json) implements ModelStatement {}
+
+    record StopTraining(String model) implements ModelStatement {}
+
+    record SetSchedule(CronTimetable timetable, Train train) implements ModelStatement {}
+
+    record DropSchedule(String model) implements ModelStatement {}
+
+    record ShowSchedules() implements ModelStatement {}
+
+    record ShowModels() implements ModelStatement {}
+
+    record ShowCreateModel(String model) implements ModelStatement {}
+
+    enum IfExists {
+        FAIL,
+        REPLACE,
+        KEEP
+    }
+}

@@ -1,0 +1,161 @@
+package dev.weft.sql.models.tables;
+
+import static io.trino.spi.type.BigintType.BIGINT;
+import static io.trino.spi.type.VarcharType.VARCHAR;
+
+import dev.weft.cluster.catalog.Catalog;
+import dev.weft.cluster.catalog.CatalogUnavailable;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.membership.Member;
+import dev.weft.sql.spi.statement.StatementScope;
+import dev.weft.sql.spi.table.ProvidedTable;
+import dev.weft.sql.spi.table.TableProvider;
+import dev.weft.sql.tables.access.Access;
+import dev.weft.sql.tables.access.Permissions;
+import dev.weft.store.FileRef;
+import dev.weft.store.Store;
+import dev.weft.training.job.TrainingService;
+import dev.weft.training.job.control.JobStatus;
+import dev.weft.training.job.records.Job;
+import dev.weft.training.job.records.Jobs;
+import dev.weft.training.model.Model;
+import dev.weft.training.model.Models;
+import dev.weft.training.version.StoredTile;
+import dev.weft.training.version.Version;
+import dev.weft.training.version.VersionManifest;
+import dev.weft.training.version.Versions;
+import io.trino.spi.TrinoException;
+import io.trino.spi.connector.ColumnMetadata;
+import io.trino.spi.connector.SchemaTableName;
+import io.trino.spi.predicate.TupleDomain;
+import io.trino.spi.type.ArrayType;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.LongFunction;
+
+/** The tables about training in the schema {@code system}: {@code jobs}, {@code placement}, {@code traffic} and {@code trace}. */
+public final class JobTables implements TableProvider {
+    private static final List<ColumnMetadata> PLACEMENT = List.of(
+            new ColumnMetadata("model", VARCHAR),
+            new ColumnMetadata("version", BIGINT),
+            new ColumnMetadata("family", VARCHAR),
+            new ColumnMetadata("layer", BIGINT),
+            new ColumnMetadata("row_offset", BIGINT),
+            new ColumnMetadata("col_offset", BIGINT),
+            new ColumnMetadata("rows", BIGINT),
+            new ColumnMetadata("cols", BIGINT),
+            new ColumnMetadata("bytes", BIGINT),
+            new ColumnMetadata("file", VARCHAR),
+            new ColumnMetadata("nodes", new ArrayType(VARCHAR)),
+            new ColumnMetadata("machines", new ArrayType(VARCHAR)));
+
+    private final Catalog catalog;
+    private final Store store;
+    private final TrainingService trainingService;
+    private final Access access;
+
+    public JobTables(Catalog catalog, Store store, TrainingService trainingService, Access access) {
+        this.access = access;
+        this.catalog = catalog;
+        this.store = store;
+        this.trainingService = trainingService;
+    }
+
+    @Override
+    public String name() {
+        return "jobs";
+    }
+
+    @Override
+    public List<String> schemas(StatementScope scope) {
+        return List.of("system");
+    }
+
+    @Override
+    public List<String> tables(StatementScope scope, String schema) {
+        return List.of("jobs", "placement", "traffic", "trace");
+    }
+
+    @Override
+    public Optional<ProvidedTable> table(StatementScope scope, SchemaTableName name, OptionalLong version) {
+        return switch (name.getTableName()) {
+            case "jobs" -> Optional.of(new ProvidedTable.Computed(JobRow.COLUMNS, _ -> jobs(scope)));
+            case "placement" ->
+                Optional.of(
+                        new ProvidedTable.Computed(PLACEMENT, predicate -> placement(access.viewer(scope), predicate)));
+            case "trace" ->
+                Optional.of(new ProvidedTable.Computed(
+                        TraceTable.COLUMNS,
+                        _ -> access.viewer(scope.user()).isAdministrator()
+                                ? TraceTable.rows(trainingService.timelines())
+                                : List.of()));
+            case "traffic" -> Optional.of(TrafficTable.of(trainingService, () -> access.viewer(scope)));
+            default -> Optional.empty();
+        };
+    }
+
+    /** This table must answer when nothing else does, so without a majority it shows what the gateway last knew. */
+    private List<List<Object>> jobs(StatementScope scope) {
+        Snapshot snapshot;
+        try {
+            snapshot = scope.snapshot();
+        } catch (TrinoException e) {
+            if (!(e.getCause() instanceof CatalogUnavailable unavailable)) {
+                throw e;
+            }
+            return rows(
+                    access.viewer(scope.user(), catalog.latest()), _ -> JobStatus.stalled(unavailable.getMessage()));
+        }
+        boolean active = Jobs.all(snapshot).stream().anyMatch(Job::isActive);
+        return rows(access.viewer(scope), active ? trainingService.statuses() : _ -> JobStatus.busy("idle"));
+    }
+
+    private static List<List<Object>> rows(Permissions permissions, LongFunction<JobStatus> statuses) {
+        Snapshot snapshot = permissions.snapshot();
+        return Jobs.all(snapshot).stream()
+                .filter(permissions::sees)
+                .map(job -> JobRow.censored(
+                        job.isActive() ? JobRow.active(job, snapshot, statuses.apply(job.id())) : JobRow.ended(job),
+                        () -> permissions.seesSourceOf(job)))
+                .toList();
+    }
+
+    private List<List<Object>> placement(Permissions permissions, TupleDomain<String> predicate) {
+        Snapshot snapshot = permissions.snapshot();
+        List<List<Object>> rows = new ArrayList<>();
+        for (Model model :
+                Models.all(snapshot).stream().filter(permissions::sees).toList()) {
+            for (Version version : Versions.all(snapshot, model)) {
+                if (Predicates.admits(predicate, "model", model.name())
+                        && Predicates.admits(predicate, "version", version.number(), version.number())) {
+                    VersionManifest versionManifest = VersionManifest.read(store, version.manifest());
+                    Map<FileRef, List<Member>> holders = store.locate(versionManifest.tileFiles());
+                    versionManifest
+                            .tiles()
+                            .forEach(tile -> rows.add(row(model, version, tile, holders.get(tile.file()))));
+                }
+            }
+        }
+        return rows;
+    }
+
+    private static List<Object> row(Model model, Version version, StoredTile tile, List<Member> holders) {
+        return Arrays.asList(
+                model.name(),
+                version.number(),
+                tile.slot().family(),
+                BlockTable.layerOf(tile.slot()),
+                (long) tile.rect().rows().from(),
+                (long) tile.rect().cols().from(),
+                (long) tile.rect().rows().length(),
+                (long) tile.rect().cols().length(),
+                tile.rect().bytes(),
+                tile.file().toString(),
+                holders.stream().map(Member::id).toList(),
+                holders.stream().map(Member::machine).toList());
+    }
+}

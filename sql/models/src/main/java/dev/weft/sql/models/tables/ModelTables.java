@@ -1,0 +1,221 @@
+package dev.weft.sql.models.tables;
+
+import static io.trino.spi.type.BigintType.BIGINT;
+import static io.trino.spi.type.BooleanType.BOOLEAN;
+import static io.trino.spi.type.DoubleType.DOUBLE;
+import static io.trino.spi.type.TimestampWithTimeZoneType.TIMESTAMP_TZ_MILLIS;
+import static io.trino.spi.type.VarcharType.VARCHAR;
+
+import dev.weft.cluster.base.Json;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.language.Program;
+import dev.weft.language.Slot;
+import dev.weft.sql.models.input.UserErrors;
+import dev.weft.sql.spi.function.TableFunction;
+import dev.weft.sql.spi.statement.StatementScope;
+import dev.weft.sql.spi.table.ProvidedTable;
+import dev.weft.sql.spi.table.TableProvider;
+import dev.weft.store.Store;
+import dev.weft.training.model.Model;
+import dev.weft.training.model.ModelException;
+import dev.weft.training.model.Models;
+import dev.weft.training.version.HoldoutTrend;
+import dev.weft.training.version.LossHistory;
+import dev.weft.training.version.TrainingRecipe;
+import dev.weft.training.version.Version;
+import dev.weft.training.version.VersionManifest;
+import dev.weft.training.version.Versions;
+import io.trino.spi.connector.ColumnMetadata;
+import io.trino.spi.connector.ConnectorPageSource;
+import io.trino.spi.connector.SchemaTableName;
+import io.trino.spi.predicate.TupleDomain;
+import io.trino.spi.type.ArrayType;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+
+/**
+ * A schema for each model. All of a statement's tables come from its one snapshot, and so from one version of each model,
+ * whose files the snapshot keeps readable.
+ */
+public final class ModelTables implements TableProvider {
+    private static final String OPTIMIZER_STATE = "optimizer_state";
+    private static final List<String> OF_EVERY_MODEL = List.of("versions", "history", "inputs");
+
+    private static final List<ColumnMetadata> VERSIONS = List.of(
+            new ColumnMetadata("version", BIGINT),
+            new ColumnMetadata("committed_at", TIMESTAMP_TZ_MILLIS),
+            new ColumnMetadata("fingerprint", VARCHAR),
+            new ColumnMetadata("min_copies", BIGINT),
+            new ColumnMetadata("source_snapshots", new ArrayType(VARCHAR)),
+            new ColumnMetadata("source_time", TIMESTAMP_TZ_MILLIS),
+            new ColumnMetadata("learning_rate", DOUBLE),
+            new ColumnMetadata("loss", DOUBLE),
+            new ColumnMetadata("bytes", BIGINT),
+            new ColumnMetadata("job_id", BIGINT),
+            new ColumnMetadata("holdout_loss", DOUBLE),
+            new ColumnMetadata("best_version", BIGINT),
+            new ColumnMetadata("stopped_early", BOOLEAN));
+
+    private static final List<ColumnMetadata> INPUTS = List.of(
+            new ColumnMetadata("position", BIGINT),
+            new ColumnMetadata("column_name", VARCHAR),
+            new ColumnMetadata("category", VARCHAR),
+            new ColumnMetadata("mean", DOUBLE),
+            new ColumnMetadata("scale", DOUBLE));
+
+    private final Store store;
+
+    public ModelTables(Store store) {
+        this.store = store;
+    }
+
+    @Override
+    public String name() {
+        return "models";
+    }
+
+    @Override
+    public List<String> schemas(StatementScope scope) {
+        return Models.all(scope.snapshot()).stream().map(Model::name).toList();
+    }
+
+    @Override
+    public boolean lists(StatementScope scope, String schema) {
+        return !schema.equals(TableFunction.SCHEMA)
+                && Models.find(scope.snapshot(), schema).isPresent();
+    }
+
+    @Override
+    public List<String> tables(StatementScope scope, String schema) {
+        return tablesOf(Models.get(scope.snapshot(), schema));
+    }
+
+    /** Refuses a program whose state could not be read, because another table has its name. */
+    public static void checkNames(Model model) {
+        slotsOf(model)
+                .map(slot -> slot.family().toLowerCase(Locale.ROOT))
+                .filter(name -> name.equals(OPTIMIZER_STATE) || OF_EVERY_MODEL.contains(name))
+                .findFirst()
+                .ifPresent(name -> {
+                    throw ModelException.invalid(
+                            "The state '%s' needs another name: models have a table of that one", name);
+                });
+    }
+
+    private static List<String> tablesOf(Model model) {
+        Stream<String> optimizer = model.options().network().map(_ -> OPTIMIZER_STATE).stream();
+        return Stream.of(slotsOf(model).map(ModelTables::tableOf), optimizer, OF_EVERY_MODEL.stream())
+                .flatMap(names -> names)
+                .distinct()
+                .toList();
+    }
+
+    private static Stream<Slot> slotsOf(Model model) {
+        Program program = model.program();
+        return Stream.of(program.step(0), program.step(program.steadyFrom()))
+                .flatMap(step -> step.state().keySet().stream());
+    }
+
+    private static String tableOf(Slot slot) {
+        return BlockTable.Moment.of(slot).isPresent()
+                ? OPTIMIZER_STATE
+                : slot.family().toLowerCase(Locale.ROOT);
+    }
+
+    @Override
+    public Optional<ProvidedTable> table(StatementScope scope, SchemaTableName name, OptionalLong asOf) {
+        Snapshot snapshot = scope.snapshot();
+        Model model = Models.get(snapshot, name.getSchemaName());
+        if (!tablesOf(model).contains(name.getTableName())) {
+            return Optional.empty();
+        }
+        Optional<Version> version;
+        try {
+            version = asOf.isPresent()
+                    ? Optional.of(Versions.get(snapshot, model, asOf))
+                    : Versions.latest(snapshot, model);
+        } catch (ModelException e) {
+            throw UserErrors.forClient(e);
+        }
+        version.ifPresent(found -> scope.noteRead(Versions.key(model, found.number())));
+        long number = version.map(Version::number).orElse(-1L);
+        return Optional.of(
+                switch (name.getTableName()) {
+                    case "versions" -> new ProvidedTable.Computed(VERSIONS, _ -> versions(snapshot, model, number));
+                    case "inputs" -> new ProvidedTable.Computed(INPUTS, _ -> inputs(model));
+                    case "history" ->
+                        HistoryTable.of(
+                                store,
+                                contentsOf(version).history(),
+                                Math.max(0, number),
+                                model.options().batchSize());
+                    default -> blocks(model, name.getTableName(), number, contentsOf(version));
+                });
+    }
+
+    private VersionManifest contentsOf(Optional<Version> version) {
+        return version.map(found -> VersionManifest.read(store, found.manifest()))
+                .orElseGet(() -> VersionManifest.of(List.of(), LossHistory.EMPTY));
+    }
+
+    private ProvidedTable blocks(Model model, String table, long version, VersionManifest versionManifest) {
+        boolean manyIndices = slotsOf(model)
+                .anyMatch(slot -> tableOf(slot).equals(table) && slot.indices().size() > 1);
+        List<ColumnMetadata> plain = manyIndices ? BlockTable.INDEXED_COLUMNS : BlockTable.COLUMNS;
+        return BlockTable.of(
+                store,
+                table.equals(OPTIMIZER_STATE) ? BlockTable.OPTIMIZER_COLUMNS : plain,
+                version,
+                versionManifest.tiles().stream()
+                        .filter(tile -> tableOf(tile.slot()).equals(table))
+                        .toList());
+    }
+
+    private static List<List<Object>> versions(Snapshot snapshot, Model model, long upTo) {
+        return Versions.all(snapshot, model).stream()
+                .filter(version -> version.number() <= upTo)
+                .map(version -> {
+                    TrainingRecipe recipe =
+                            Versions.recipe(snapshot, model, version.number()).orElseThrow();
+                    return Arrays.<Object>asList(
+                            version.number(),
+                            version.committedAt(),
+                            version.fingerprint(),
+                            (long) version.minCopies(),
+                            recipe.source().tables(),
+                            Instant.ofEpochMilli(recipe.source().timeMillis()),
+                            recipe.model().options().learningRate(),
+                            version.loss().map(Float::doubleValue).orElse(null),
+                            version.bytes(),
+                            version.job() == Version.NO_JOB ? null : version.job(),
+                            version.heldOutLoss().map(Float::doubleValue).orElse(null),
+                            version.trend().map(HoldoutTrend::bestVersion).orElse(null),
+                            version.trend().filter(HoldoutTrend::stopped).isPresent());
+                })
+                .toList();
+    }
+
+    private List<List<Object>> inputs(Model model) {
+        return model.encoding(store).inputs().stream()
+                .map(input -> Arrays.<Object>asList(
+                        (long) input.position(),
+                        input.column(),
+                        input.category().orElse(null),
+                        input.mean(),
+                        input.scale()))
+                .toList();
+    }
+
+    @Override
+    public ConnectorPageSource read(String payload, List<ColumnMetadata> columns, TupleDomain<String> predicate) {
+        return switch (Json.read(payload, VersionScan.class)) {
+            case VersionScan.Blocks blocks -> BlockTable.read(store, blocks, columns, predicate);
+            case VersionScan.Losses losses -> HistoryTable.read(store, losses, columns);
+        };
+    }
+}

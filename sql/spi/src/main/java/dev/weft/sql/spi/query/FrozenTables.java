@@ -1,0 +1,25 @@
+package dev.weft.sql.spi.query;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Some tables and views as they were at one moment. It is small, can be stored as JSON, and stays readable on any
+ * gateway, even after the tables are dropped, for as long as a catalog entry names its {@link #roots}. Commit that
+ * entry while the snapshot that it came from is still pinned.
+ *
+ * @param records the catalog's records, by key
+ * @param versions each table's version, by {@code schema.table}, for display
+ * @param rows of all the tables together
+ */
+public record FrozenTables(Map<String, String> records, Map<String, Long> versions, long rows, List<String> roots) {
+    public static final FrozenTables NONE = new FrozenTables(Map.of(), Map.of(), 0, List.of());
+
+    public FrozenTables {
+        records = Collections.unmodifiableMap(new TreeMap<>(records));
+        versions = Collections.unmodifiableMap(new TreeMap<>(versions));
+        roots = List.copyOf(roots);
+    }
+}

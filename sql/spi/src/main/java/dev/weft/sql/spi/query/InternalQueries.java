@@ -1,0 +1,31 @@
+package dev.weft.sql.spi.query;
+
+import io.trino.spi.TrinoException;
+import io.trino.spi.connector.ColumnMetadata;
+import io.trino.spi.type.Type;
+import java.util.List;
+
+/** Runs SQL on this gateway on behalf of the system itself. Failures are {@link TrinoException}s, as a client would see them. */
+public interface InternalQueries {
+    /** Analyses a query without running it. */
+    Description describe(InternalQuery query);
+
+    /**
+     * Runs a statement with a small result, whose values are as {@link Type#getObjectValue} gives them. Interrupting the
+     * thread cancels it. Work on the workers may be repeated if one of them fails, unless the query's properties forbid it.
+     */
+    List<List<Object>> rows(InternalQuery query);
+
+    /** Parses a type's name, as {@link Type#getDisplayName} or a user writes it. */
+    Type type(String name);
+
+    /**
+     * @param tables the tables read, also through views, as {@code catalog.schema.table}
+     * @param functions the functions called, also inside views, including {@code current_user}
+     * @param frozen the stored tables and views among them, as they are now
+     */
+    record Description(
+            List<ColumnMetadata> columns, List<String> tables, List<FunctionUse> functions, FrozenTables frozen) {}
+
+    record FunctionUse(String name, boolean deterministic) {}
+}

@@ -1,0 +1,58 @@
+package dev.weft.sql.spi.query;
+
+import dev.weft.cluster.catalog.Snapshot;
+import java.time.Instant;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * A statement for {@link InternalQueries}, and everything else that its answer depends on.
+ *
+ * @param start what {@code now()} returns
+ * @param frozen tables and views that are read as they were, whatever has happened to them since
+ * @param snapshot where all other names are looked up, instead of in a fresh snapshot; the caller keeps it pinned
+ * @param properties Trino's session properties
+ */
+public record InternalQuery(
+        String sql,
+        String user,
+        String catalog,
+        String schema,
+        Instant start,
+        String timeZone,
+        FrozenTables frozen,
+        Optional<Snapshot> snapshot,
+        Map<String, String> properties) {
+    /** The session property under which a query gives the same rows every time, or is refused. */
+    public static final String REPEATABLE = "repeatable_results";
+
+    public InternalQuery {
+        properties = Map.copyOf(properties);
+    }
+
+    public static InternalQuery of(String sql, String user) {
+        return new InternalQuery(
+                sql, user, "weft", "main", Instant.now(), "UTC", FrozenTables.NONE, Optional.empty(), Map.of());
+    }
+
+    public InternalQuery in(String catalog, String schema) {
+        return new InternalQuery(sql, user, catalog, schema, start, timeZone, frozen, snapshot, properties);
+    }
+
+    public InternalQuery startingAt(Instant start, String timeZone) {
+        return new InternalQuery(sql, user, catalog, schema, start, timeZone, frozen, snapshot, properties);
+    }
+
+    public InternalQuery reading(FrozenTables frozen) {
+        return new InternalQuery(sql, user, catalog, schema, start, timeZone, frozen, snapshot, properties);
+    }
+
+    public InternalQuery at(Snapshot snapshot) {
+        return new InternalQuery(
+                sql, user, catalog, schema, start, timeZone, frozen, Optional.of(snapshot), properties);
+    }
+
+    public InternalQuery with(Map<String, String> properties) {
+        return new InternalQuery(sql, user, catalog, schema, start, timeZone, frozen, snapshot, properties);
+    }
+}

@@ -1,0 +1,47 @@
+package dev.weft.sql.spi.table;
+
+import dev.weft.sql.spi.statement.StatementScope;
+import io.trino.spi.TrinoException;
+import io.trino.spi.connector.ColumnMetadata;
+import io.trino.spi.connector.ConnectorPageSource;
+import io.trino.spi.connector.SchemaTableName;
+import io.trino.spi.predicate.TupleDomain;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/**
+ * Read-only tables inside the catalog {@code weft}. Several providers may share a schema. Users cannot create a schema
+ * that a provider lists, nor tables in it.
+ */
+public interface TableProvider {
+    /** Tells this provider from the others, on every node. */
+    String name();
+
+    List<String> schemas(StatementScope scope);
+
+    /** Must not look at the snapshot for the schema {@code system}, whose tables say why the catalog is down. */
+    default boolean lists(StatementScope scope, String schema) {
+        return schemas(scope).contains(schema);
+    }
+
+    /** Called only for a schema that this provider lists. */
+    List<String> tables(StatementScope scope, String schema);
+
+    /**
+     * Called only for a schema that this provider lists, and once per statement for each name and version.
+     *
+     * @param version from {@code FOR VERSION AS OF}; throw a {@link TrinoException} if it is not kept
+     */
+    Optional<ProvidedTable> table(StatementScope scope, SchemaTableName name, OptionalLong version);
+
+    /**
+     * Reads one part of a {@link ProvidedTable.Distributed} table, on any node.
+     *
+     * @param columns the columns that the pages must have, in order; perhaps none
+     * @param predicate rows outside it may be left out, but need not be
+     */
+    default ConnectorPageSource read(String payload, List<ColumnMetadata> columns, TupleDomain<String> predicate) {
+        throw new UnsupportedOperationException(name() + " has no distributed tables");
+    }
+}

@@ -1,0 +1,45 @@
+package dev.weft.sql.spi.web;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Answers HTTP requests under {@code /weft/NAME} on a gateway's client port, from users who have been authenticated as
+ * for SQL. The client gets the message of any exception as plain text.
+ */
+public interface WebService {
+    String name();
+
+    Response answer(Request request) throws IOException;
+
+    /** @param path the segments after the service's name */
+    record Request(String method, List<String> path, Map<String, String> parameters, String user, InputStream body) {}
+
+    record Response(String contentType, Body body) {
+        public Response(String contentType, byte[] body) {
+            this(contentType, Body.of(body));
+        }
+    }
+
+    /** Bytes that need not exist until they are sent. If the writer fails, the client finds them short of the length. */
+    record Body(long length, Writer writer) {
+        public interface Writer {
+            void writeTo(OutputStream out) throws IOException;
+        }
+
+        public static Body of(byte[] bytes) {
+            return new Body(bytes.length, out -> out.write(bytes));
+        }
+
+        public static Body of(List<Body> pieces) {
+            return new Body(pieces.stream().mapToLong(Body::length).sum(), out -> {
+                for (Body piece : pieces) {
+                    piece.writer.writeTo(out);
+                }
+            });
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** What an extension answers over HTTP. */
+package dev.weft.sql.spi.web;

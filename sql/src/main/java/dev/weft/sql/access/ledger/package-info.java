@@ -1,2 +1,0 @@
-/** Users, roles and grants as the catalog records them. Everything here is a pure function of a snapshot. */
-package dev.weft.sql.access.ledger;

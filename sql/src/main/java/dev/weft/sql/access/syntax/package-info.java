@@ -1,2 +1,0 @@
-/** The statements about users, roles and grants. */
-package dev.weft.sql.access.syntax;

@@ -1,2 +1,0 @@
-/** What a plan carries to the nodes: a scan, a write, a column. */
-package dev.weft.sql.connector.handle;

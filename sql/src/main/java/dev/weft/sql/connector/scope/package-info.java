@@ -1,2 +1,0 @@
-/** A statement has one {@code Scope}, which pins its snapshot, and {@code Names} resolves its tables there. */
-package dev.weft.sql.connector.scope;

@@ -1,2 +1,0 @@
-/** Shares the cluster among users, and between them and training: queues on the gateway, and a ration of CPU on each node. */
-package dev.weft.sql.engine.admission;

@@ -1,2 +1,0 @@
-/** Puts TLS, passwords and the rules of access in front of Trino. */
-package dev.weft.sql.engine.guard;

@@ -1,2 +1,0 @@
-/** Keeps queries from filling the heap with what Trino does not count. */
-package dev.weft.sql.engine.heap;

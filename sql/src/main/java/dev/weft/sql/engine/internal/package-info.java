@@ -1,2 +1,0 @@
-/** Runs the queries that the system sends itself. */
-package dev.weft.sql.engine.internal;

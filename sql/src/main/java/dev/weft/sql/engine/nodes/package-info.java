@@ -1,2 +1,0 @@
-/** Which nodes a gateway gives work to. */
-package dev.weft.sql.engine.nodes;

@@ -1,2 +1,0 @@
-/** Reads tasks' output, for other tasks and for clients. */
-package dev.weft.sql.engine.task.exchange;

@@ -1,2 +1,0 @@
-/** A node as a place where tasks run, and the calls by which other nodes reach it. */
-package dev.weft.sql.engine.task.host;

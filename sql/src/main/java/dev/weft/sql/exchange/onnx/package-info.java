@@ -1,2 +1,0 @@
-/** Translates a model's encoding and its {@code PREDICT} into an ONNX graph. */
-package dev.weft.sql.exchange.onnx;

@@ -1,2 +1,0 @@
-/** Table functions, and the ways in which they can ask the planner for help. */
-package dev.weft.sql.extension.function;

@@ -1,2 +1,0 @@
-/** SQL that the system runs for itself. */
-package dev.weft.sql.extension.query;

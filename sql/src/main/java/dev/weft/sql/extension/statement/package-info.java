@@ -1,2 +1,0 @@
-/** Statements of our own, and what an extension's code has to hand in any statement. */
-package dev.weft.sql.extension.statement;

@@ -1,2 +1,0 @@
-/** Read-only tables that an extension makes up. */
-package dev.weft.sql.extension.table;

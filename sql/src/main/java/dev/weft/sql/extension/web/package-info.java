@@ -1,2 +1,0 @@
-/** What an extension answers over HTTP. */
-package dev.weft.sql.extension.web;

@@ -1,2 +1,0 @@
-/** Floating-point aggregates that round once, at the end, so that their results do not depend on the order of rows. */
-package dev.weft.sql.feed.exact;

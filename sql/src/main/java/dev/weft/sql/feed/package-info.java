@@ -1,2 +1,0 @@
-/** Lets the feed read a model's query, and lets users list a batch. */
-package dev.weft.sql.feed;

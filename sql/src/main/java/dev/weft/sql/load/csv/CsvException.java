@@ -1,9 +1,0 @@
-package dev.weft.sql.load.csv;
-
-/** A fault in a file, and where it is. */
-public final class CsvException extends RuntimeException {
-    /** @param column its number from 1, perhaps followed by its name */
-    CsvException(String file, long line, String column, String problem) {
-        super("%s, line %d, column %s: %s".formatted(file, line, column, problem));
-    }
-}

@@ -1,2 +1,0 @@
-/** Parquet files that other programs wrote. */
-package dev.weft.sql.load.parquet;

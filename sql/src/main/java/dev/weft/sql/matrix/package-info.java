@@ -1,2 +1,0 @@
-/** The SQL type MATRIX and its functions, which run the same kernels as training. */
-package dev.weft.sql.matrix;

@@ -1,2 +1,0 @@
-/** Reads and prints the statements about models. The queries and programs inside them pass through as text. */
-package dev.weft.sql.model.syntax;

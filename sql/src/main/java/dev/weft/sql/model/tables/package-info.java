@@ -1,2 +1,0 @@
-/** The read-only tables of each model's schema, and those about training in the schema {@code system}. */
-package dev.weft.sql.model.tables;

@@ -1,2 +1,0 @@
-/** The Parquet files that hold tables' rows: what {@code read} and {@code write} agree on. */
-package dev.weft.sql.parquet;

@@ -1,2 +1,0 @@
-/** {@code DataFileWriter} writes a file: vectors by itself, with an index, and other columns with Trino's writer. */
-package dev.weft.sql.parquet.write;

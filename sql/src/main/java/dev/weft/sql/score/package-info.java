@@ -1,2 +1,0 @@
-/** The table functions {@code predict} and {@code evaluate}. */
-package dev.weft.sql.score;

@@ -1,2 +1,0 @@
-/** What the parsers of Weft's own statements share. */
-package dev.weft.sql.syntax;

@@ -1,2 +1,0 @@
-/** Schemas, tables and views as the catalog records them, and the rules by which they change. */
-package dev.weft.sql.table;

@@ -1,0 +1,51 @@
+package dev.weft.sql.tables.access;
+
+import dev.weft.cluster.catalog.Catalog;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.sql.spi.query.InternalQueries;
+import dev.weft.sql.spi.statement.StatementScope;
+
+/**
+ * The rules of access, for any code on a gateway that shows or changes something on a user's behalf. SQL that is run
+ * through {@link InternalQueries} under the user's name obeys them by itself; code that reads the catalog directly must ask.
+ *
+ * <pre>{@code
+ * Permissions viewer = access.viewer(request.user());
+ * Models.all(viewer.snapshot()).stream().filter(viewer::sees)
+ * }</pre>
+ */
+public final class Access {
+    private final Catalog catalog;
+    private final boolean enforced;
+    private volatile InternalQueries queries;
+
+    /** @param enforced if not, every name is an administrator's, with no password */
+    public Access(Catalog catalog, boolean enforced) {
+        this.catalog = catalog;
+        this.enforced = enforced;
+    }
+
+    public boolean enforced() {
+        return enforced;
+    }
+
+    /**
+     * By what this gateway knows, without waiting. Signing a request in brings that up to date, unless the gateways
+     * have no majority.
+     */
+    public Permissions viewer(String user) {
+        return viewer(user, catalog.latest());
+    }
+
+    public Permissions viewer(String user, Snapshot snapshot) {
+        return new Permissions(user, snapshot, enforced, queries);
+    }
+
+    public Permissions viewer(StatementScope scope) {
+        return viewer(scope.user(), scope.snapshot());
+    }
+
+    void connect(InternalQueries gatewayQueries) {
+        queries = gatewayQueries;
+    }
+}

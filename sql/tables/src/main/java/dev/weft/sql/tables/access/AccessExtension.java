@@ -1,0 +1,172 @@
+package dev.weft.sql.tables.access;
+
+import static io.trino.spi.type.VarcharType.VARCHAR;
+
+import dev.weft.cluster.catalog.Catalog;
+import dev.weft.cluster.catalog.CatalogUnavailable;
+import dev.weft.cluster.catalog.Transaction;
+import dev.weft.sql.spi.Extension;
+import dev.weft.sql.spi.query.InternalQueries;
+import dev.weft.sql.spi.statement.Command;
+import dev.weft.sql.spi.statement.StatementScope;
+import dev.weft.sql.tables.access.syntax.AccessParser;
+import dev.weft.sql.tables.access.syntax.AccessStatement;
+import dev.weft.sql.tables.access.syntax.AccessStatement.AlterUser;
+import dev.weft.sql.tables.access.syntax.AccessStatement.ChangePrivileges;
+import dev.weft.sql.tables.access.syntax.AccessStatement.ChangeRoles;
+import dev.weft.sql.tables.access.syntax.AccessStatement.CreateRole;
+import dev.weft.sql.tables.access.syntax.AccessStatement.CreateUser;
+import dev.weft.sql.tables.access.syntax.AccessStatement.Drop;
+import dev.weft.sql.tables.access.syntax.AccessStatement.ShowAccounts;
+import dev.weft.sql.tables.access.syntax.AccessStatement.ShowGrants;
+import dev.weft.sql.tables.access.syntax.Securable;
+import dev.weft.sql.tables.accounts.Account;
+import dev.weft.sql.tables.accounts.Accounts;
+import dev.weft.sql.tables.accounts.Rights;
+import dev.weft.sql.tables.catalog.Tables;
+import dev.weft.sql.tables.catalog.WeftError;
+import io.trino.spi.StandardErrorCode;
+import io.trino.spi.TrinoException;
+import io.trino.spi.connector.ColumnMetadata;
+import io.trino.spi.type.ArrayType;
+import jakarta.ws.rs.core.Context;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** Runs the statements about users, roles and grants. They work, and are recorded, also where nothing is enforced. */
+public record AccessExtension(Catalog catalog, Access access) implements Extension {
+    @Override
+    public void gatewayStarted(InternalQueries queries) {
+        access.connect(queries);
+    }
+
+    @Override
+    public Optional<Command> command(String sql) {
+        return AccessParser.parse(sql, Tables.DEFAULT_SCHEMA).map(statement -> new Command() {
+            @Override
+            public List<ColumnMetadata> columns() {
+                return columnsOf(statement);
+            }
+
+            @Override
+            public List<List<Object>> run(Context context) {
+                // Only now is the client's schema known.
+                return execute(AccessParser.parse(sql, context.schema()).orElseThrow(), context.scope());
+            }
+        });
+    }
+
+    private static List<ColumnMetadata> columnsOf(AccessStatement statement) {
+        List<String> names = switch (statement) {
+            case ShowAccounts show -> List.of(show.kind() == Account.Kind.USER ? "user" : "role", "roles");
+            case ShowGrants _ -> List.of("object", "grantee", "privilege");
+            default -> List.of();
+        };
+        return names.stream()
+                .map(name -> new ColumnMetadata(name, name.equals("roles") ? new ArrayType(VARCHAR) : VARCHAR))
+                .toList();
+    }
+
+    private List<List<Object>> execute(AccessStatement statement, StatementScope scope) {
+        switch (statement) {
+            case ShowAccounts show -> {
+                return AccessListings.accounts(access.viewer(scope), show.kind());
+            }
+            case ShowGrants show -> {
+                return AccessListings.grants(access.viewer(scope), show.object());
+            }
+            case CreateUser create ->
+                administer(
+                        scope,
+                        "create users",
+                        change -> create(
+                                change,
+                                Account.user(create.name(), create.password().hash()),
+                                create.ifNotExists()));
+            case CreateRole create ->
+                administer(
+                        scope,
+                        "create roles",
+                        change -> create(change, Account.bare(create.name(), Account.Kind.ROLE), create.ifNotExists()));
+            case AlterUser alter -> update(scope, (permissions, change) -> setPassword(permissions, change, alter));
+            case Drop drop -> administer(scope, "drop users or roles", change -> drop(change, drop));
+            case ChangeRoles roles -> administer(scope, "grant or revoke roles", change -> changeRoles(change, roles));
+            case ChangePrivileges grant ->
+                update(scope, (permissions, change) -> changePrivileges(permissions, change, grant));
+        }
+        return List.of();
+    }
+
+    private static void create(Transaction.Builder change, Account account, boolean ifNotExists) {
+        if (!ifNotExists
+                || Accounts.find(change.snapshot(), account.name(), account.kind())
+                        .isEmpty()) {
+            Accounts.create(change, account);
+        }
+    }
+
+    private static void setPassword(Permissions permissions, Transaction.Builder change, AlterUser alter) {
+        Permissions.require(
+                permissions.isAdministrator() || permissions.user().equals(alter.name()),
+                "change another user's password");
+        Accounts.setPassword(change, alter.name(), alter.password().hash());
+    }
+
+    private static void drop(Transaction.Builder change, Drop drop) {
+        if (!drop.ifExists()
+                || Accounts.find(change.snapshot(), drop.name(), drop.kind()).isPresent()) {
+            Accounts.drop(change, drop.name(), drop.kind());
+        }
+    }
+
+    private static void changeRoles(Transaction.Builder change, ChangeRoles statement) {
+        for (String member : statement.members()) {
+            if (statement.grant()) {
+                Accounts.grantRoles(change, statement.roles(), member);
+            } else {
+                Accounts.revokeRoles(change, statement.roles(), member);
+            }
+        }
+    }
+
+    private static void changePrivileges(
+            Permissions permissions, Transaction.Builder change, ChangePrivileges statement) {
+        Securable object = statement.object();
+        Permissions.require(permissions.manages(object), "grant or revoke on " + object);
+        if (!object.existsIn(change.snapshot())) {
+            throw new TrinoException(StandardErrorCode.NOT_FOUND, "There is no " + object);
+        }
+        if (change.snapshot().get(object.key()).isPresent()) {
+            change.requirePresent(object.key());
+        }
+        statement.grantees().forEach(grantee -> Accounts.get(change, grantee));
+        Rights.regrant(change, object.key(), statement.grantees(), held -> {
+            if (statement.grant()) {
+                held.addAll(statement.privileges());
+            } else {
+                held.removeAll(statement.privileges());
+            }
+        });
+    }
+
+    private void administer(StatementScope scope, String action, Consumer<Transaction.Builder> rule) {
+        update(scope, (permissions, change) -> {
+            permissions.requireAdministrator(action);
+            rule.accept(change);
+        });
+    }
+
+    private void update(StatementScope scope, BiConsumer<Permissions, Transaction.Builder> rule) {
+        try {
+            catalog.update(snapshot -> {
+                Transaction.Builder change = Transaction.on(snapshot);
+                rule.accept(access.viewer(scope.user(), snapshot), change);
+                return change.build();
+            });
+        } catch (CatalogUnavailable e) {
+            throw WeftError.ofCommand(e);
+        }
+    }
+}

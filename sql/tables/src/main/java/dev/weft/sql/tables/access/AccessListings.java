@@ -1,0 +1,55 @@
+package dev.weft.sql.tables.access;
+
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.sql.tables.access.syntax.Securable;
+import dev.weft.sql.tables.accounts.Account;
+import dev.weft.sql.tables.accounts.Accounts;
+import dev.weft.sql.tables.accounts.Rights;
+import dev.weft.sql.tables.catalog.Tables;
+import dev.weft.training.model.Models;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeSet;
+
+/** {@code SHOW USERS}, {@code ROLES} and {@code GRANTS}. Each user sees what concerns them. */
+final class AccessListings {
+    private AccessListings() {}
+
+    static List<List<Object>> accounts(Permissions permissions, Account.Kind kind) {
+        return Accounts.all(permissions.snapshot(), kind).stream()
+                .filter(account -> permissions.isAdministrator() || permissions.actsAs(account.name()))
+                .map(account -> List.<Object>of(
+                        account.name(), account.roles().stream().sorted().toList()))
+                .toList();
+    }
+
+    static List<List<Object>> grants(Permissions permissions, Optional<Securable> only) {
+        List<List<Object>> rows = new ArrayList<>();
+        for (Securable object : only.map(List::of).orElseGet(() -> everything(permissions.snapshot()))) {
+            if (!permissions.sees(object)) {
+                continue;
+            }
+            Rights rights = Rights.of(permissions.snapshot(), object.key());
+            rights.owner().ifPresent(owner -> rows.add(List.of(object.toString(), owner, "OWNER")));
+            for (String grantee : new TreeSet<>(rights.grants().keySet())) {
+                if (permissions.manages(object) || permissions.actsAs(grantee)) {
+                    rights.grantedTo(grantee).stream()
+                            .sorted()
+                            .forEach(privilege -> rows.add(List.of(object.toString(), grantee, privilege.name())));
+                }
+            }
+        }
+        return rows;
+    }
+
+    private static List<Securable> everything(Snapshot snapshot) {
+        List<Securable> objects = new ArrayList<>(List.of(new Securable.Catalog()));
+        for (String schema : Tables.schemas(snapshot)) {
+            objects.add(new Securable.Schema(schema));
+            Tables.relations(snapshot, schema).keySet().forEach(name -> objects.add(new Securable.Table(name)));
+        }
+        Models.all(snapshot).forEach(model -> objects.add(new Securable.Model(model.name())));
+        return objects;
+    }
+}

@@ -1,0 +1,126 @@
+package dev.weft.sql.tables.access;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hashing;
+import dev.weft.cluster.catalog.Catalog;
+import dev.weft.cluster.catalog.CatalogUnavailable;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.rpc.Secret;
+import dev.weft.sql.tables.access.syntax.AccessParser;
+import dev.weft.sql.tables.access.syntax.AccessStatement;
+import dev.weft.sql.tables.accounts.Account;
+import dev.weft.sql.tables.accounts.Accounts;
+import dev.weft.sql.tables.accounts.PasswordHash;
+import dev.weft.sql.tables.catalog.Tables;
+import io.trino.spi.TrinoException;
+import java.security.MessageDigest;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/**
+ * Checks passwords on a gateway. Hashing one takes a tenth of a second, so each is hashed once and then remembered, and
+ * a flood of guesses can hold only a few threads and cores: users who have signed in before do not notice it.
+ */
+public final class Logins {
+    private static final int REMEMBERED_MAX = 100_000;
+    private static final int WAITING_MAX = 48;
+    private static final int FIRST_PASSWORD_LENGTH = 32;
+
+    /** Too many passwords are waiting to be hashed. The client should try again shortly. */
+    public static final class Busy extends RuntimeException {
+        Busy() {
+            super("Too many users are signing in; try again");
+        }
+    }
+
+    private final Catalog catalog;
+    private final String firstPassword;
+    private final Semaphore waiting = new Semaphore(WAITING_MAX);
+    private final Semaphore hashing;
+    /** Keyed anew by each process. */
+    private final HashFunction quickHash =
+            Hashing.hmacSha256(UUID.randomUUID().toString().getBytes(UTF_8));
+    /** By the stored hash, so that a change of password leaves the old one unknown. */
+    private final Cache<PasswordHash, HashCode> verified =
+            CacheBuilder.newBuilder().maximumSize(REMEMBERED_MAX).build();
+
+    public Logins(Catalog catalog, Secret secret, int cores) {
+        this.catalog = catalog;
+        this.firstPassword = firstPassword(secret);
+        this.hashing = new Semaphore(Math.max(1, cores / 2), true);
+    }
+
+    /** The password of {@link Accounts#ADMIN} until it is changed. It tells nothing of the secret. */
+    public static String firstPassword(Secret secret) {
+        return secret.derive("the administrator's first password").substring(0, FIRST_PASSWORD_LENGTH);
+    }
+
+    public SignIn verify(String user, String password) {
+        try {
+            return isRight(catalog.snapshot(), user, password) ? SignIn.CONFIRMED : SignIn.REFUSED;
+        } catch (CatalogUnavailable _) {
+            return isRight(catalog.latest(), user, password) ? SignIn.PROVISIONAL : SignIn.REFUSED;
+        }
+    }
+
+    /** Takes as long to refuse an unknown user as a wrong password. */
+    private boolean isRight(Snapshot snapshot, String user, String password) {
+        Optional<Account> account = Accounts.find(snapshot, user, Account.Kind.USER);
+        if (account.isPresent() && account.get().password().isEmpty()) {
+            return MessageDigest.isEqual(password.getBytes(UTF_8), firstPassword.getBytes(UTF_8));
+        }
+        PasswordHash stored = account.flatMap(Account::password).orElseGet(PasswordHash::decoy);
+        HashCode offered = quickHash.hashString(password, UTF_8);
+        BooleanSupplier known = () -> offered.equals(verified.getIfPresent(stored));
+        // Many connections of one user arrive together, and only the first need hash.
+        return known.getAsBoolean()
+                || inTurn(() -> {
+                    boolean right = known.getAsBoolean() || stored.matches(password);
+                    if (right) {
+                        verified.put(stored, offered);
+                    }
+                    return right;
+                });
+    }
+
+    /** Replaces the password in a statement by its hash, since the engine keeps and shows the text of statements. */
+    public String conceal(String sql) {
+        Optional<AccessStatement> statement;
+        try {
+            statement = AccessParser.parse(sql, Tables.DEFAULT_SCHEMA);
+        } catch (TrinoException _) {
+            // The engine reports it.
+            return sql;
+        }
+        AccessStatement.Password password = switch (statement.orElse(null)) {
+            case AccessStatement.CreateUser create -> create.password();
+            case AccessStatement.AlterUser alter -> alter.password();
+            case null, default -> null;
+        };
+        return password == null
+                ? sql
+                : sql.substring(0, password.start()) + " HASH '"
+                        + inTurn(password::hash).text() + "'" + sql.substring(password.end());
+    }
+
+    private <T> T inTurn(Supplier<T> slow) {
+        if (!waiting.tryAcquire()) {
+            throw new Busy();
+        }
+        hashing.acquireUninterruptibly();
+        try {
+            return slow.get();
+        } finally {
+            hashing.release();
+            waiting.release();
+        }
+    }
+}

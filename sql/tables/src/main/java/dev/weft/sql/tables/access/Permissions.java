@@ -1,0 +1,177 @@
+package dev.weft.sql.tables.access;
+
+import dev.weft.cluster.catalog.Entry;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.sql.spi.query.InternalQueries;
+import dev.weft.sql.spi.query.InternalQuery;
+import dev.weft.sql.tables.access.syntax.Securable;
+import dev.weft.sql.tables.accounts.Accounts;
+import dev.weft.sql.tables.accounts.Privilege;
+import dev.weft.sql.tables.accounts.Rights;
+import dev.weft.sql.tables.catalog.Relation;
+import dev.weft.sql.tables.catalog.Tables;
+import dev.weft.training.job.records.Job;
+import dev.weft.training.model.Model;
+import dev.weft.training.model.Models;
+import dev.weft.training.source.SourceQuery;
+import io.trino.spi.ErrorCode;
+import io.trino.spi.StandardErrorCode;
+import io.trino.spi.TrinoException;
+import io.trino.spi.security.AccessDeniedException;
+import java.util.Collections;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** What one user may do at one snapshot of the catalog. */
+public final class Permissions {
+    private static final Set<ErrorCode> SOURCE_HAS_CHANGED = Set.of(
+            StandardErrorCode.SCHEMA_NOT_FOUND.toErrorCode(),
+            StandardErrorCode.TABLE_NOT_FOUND.toErrorCode(),
+            StandardErrorCode.COLUMN_NOT_FOUND.toErrorCode());
+
+    /** A model's query can name a model, even its own. */
+    private static final ScopedValue<Boolean> TRYING_A_SOURCE = ScopedValue.newInstance();
+
+    private final String user;
+    private final Snapshot snapshot;
+    private final InternalQueries queries;
+    private final Set<String> names;
+    private final boolean administrator;
+
+    Permissions(String user, Snapshot snapshot, boolean enforced, InternalQueries queries) {
+        this.user = user;
+        this.snapshot = snapshot;
+        this.queries = queries;
+        this.names = enforced ? Accounts.namesOf(snapshot, user) : Set.of(user);
+        this.administrator = !enforced || names.contains(Accounts.ADMINISTRATORS);
+    }
+
+    public String user() {
+        return user;
+    }
+
+    public Snapshot snapshot() {
+        return snapshot;
+    }
+
+    public boolean isAdministrator() {
+        return administrator;
+    }
+
+    /** @param action completes "Cannot ..." */
+    public void requireAdministrator(String action) {
+        require(administrator, action);
+    }
+
+    /** @param action completes "Cannot ..." */
+    public static void require(boolean allowed, String action) {
+        if (!allowed) {
+            throw new AccessDeniedException("Cannot " + action);
+        }
+    }
+
+    /** Whether the user may alter and drop it, and grant on it. The owner of a schema manages all that is in it. */
+    public boolean manages(Securable object) {
+        return administrator || (names.contains(user) && rightsOver(object).anyMatch(rights -> rights.isOwnedBy(user)));
+    }
+
+    public boolean may(Privilege privilege, Securable object) {
+        return manages(object) || granted(rightsOver(object)).contains(privilege);
+    }
+
+    /** Whether the user has any right to it, and so may know its shape. */
+    public boolean sees(Securable object) {
+        return manages(object)
+                || !Collections.disjoint(granted(rightsOver(object)), object.privileges())
+                || (object instanceof Securable.Schema(String schema)
+                        && Rights.under(snapshot, Tables.prefix(schema)).values().stream()
+                                .anyMatch(rights -> holds(rights, object.privileges())));
+    }
+
+    public boolean sees(Model model) {
+        return sees(new Securable.Model(model.name()));
+    }
+
+    /** Its progress, that is. Its errors are a part of {@link #seesSourceOf(Job) the source}. */
+    public boolean sees(Job job) {
+        return administrator
+                || job.terms().user().equals(user)
+                || modelOf(job).filter(this::sees).isPresent();
+    }
+
+    /** Whether there is anywhere that the user could put rows. */
+    public boolean mayLoad() {
+        return administrator
+                || Rights.under(snapshot, "").values().stream()
+                        .anyMatch(rights -> holds(rights, Set.of(Privilege.CREATE, Privilege.INSERT)));
+    }
+
+    public boolean seesSourceOf(Job job) {
+        return administrator || modelOf(job).filter(this::seesSourceOf).isPresent();
+    }
+
+    /**
+     * Whether the user may learn what a model knows of its source: the query, the encoding, the batches and the errors.
+     * That takes the right to run the query oneself, on the same tables rather than later ones of the same names.
+     */
+    public boolean seesSourceOf(Model model) {
+        if (administrator) {
+            return true;
+        }
+        if (TRYING_A_SOURCE.isBound() || !sees(model)) {
+            return false;
+        }
+        Rights rights = Rights.of(snapshot, Models.key(model.name()));
+        SourceQuery source = model.definition().source();
+        InternalQuery query = InternalQuery.of(source.sql(), user)
+                .in(source.catalog(), source.schema())
+                .at(snapshot);
+        try {
+            InternalQueries.Description read =
+                    ScopedValue.where(TRYING_A_SOURCE, true).call(() -> queries.describe(query));
+            return rights.isOwnedBy(user) || isWhatTheOwnerRead(read, rights.since());
+        } catch (TrinoException e) {
+            return rights.isOwnedBy(user) && SOURCE_HAS_CHANGED.contains(e.getErrorCode());
+        }
+    }
+
+    /** Whether grants to this user or role reach the user. */
+    boolean actsAs(String name) {
+        return names.contains(name);
+    }
+
+    private boolean isWhatTheOwnerRead(InternalQueries.Description read, long modelSince) {
+        return read.functions().stream().noneMatch(function -> function.name().equals("current_user"))
+                && read.frozen().records().keySet().stream().allMatch(key -> since(key) <= modelSince);
+    }
+
+    /** A view that is replaced can show something else entirely, whereas a table's old versions stay a part of it. */
+    private long since(String key) {
+        Entry entry = snapshot.get(key).orElseThrow();
+        boolean view = Tables.isRelationKey(key) && entry.as(Relation.class) instanceof Relation.View;
+        return view ? entry.revision() : Rights.of(snapshot, key).since();
+    }
+
+    /** A job outlives its model, whose name someone else may then take. Its id is the revision that recorded it. */
+    private Optional<Model> modelOf(Job job) {
+        return Models.find(snapshot, job.terms().model())
+                .filter(model ->
+                        job.id() > Rights.of(snapshot, Models.key(model.name())).since());
+    }
+
+    private boolean holds(Rights rights, Set<Privilege> anyOf) {
+        return rights.isOwnedBy(user) || !Collections.disjoint(granted(Stream.of(rights)), anyOf);
+    }
+
+    private Stream<Rights> rightsOver(Securable object) {
+        return Stream.concat(Stream.of(object), object.container().stream())
+                .map(each -> Rights.of(snapshot, each.key()));
+    }
+
+    private Set<Privilege> granted(Stream<Rights> all) {
+        return all.flatMap(rights -> names.stream().flatMap(name -> rights.grantedTo(name).stream()))
+                .collect(Collectors.toSet());
+    }
+}

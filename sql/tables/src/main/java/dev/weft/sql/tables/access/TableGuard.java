@@ -1,0 +1,349 @@
+package dev.weft.sql.tables.access;
+
+import static dev.weft.sql.tables.access.Permissions.require;
+import static dev.weft.sql.tables.accounts.Privilege.CREATE;
+import static dev.weft.sql.tables.accounts.Privilege.DELETE;
+import static dev.weft.sql.tables.accounts.Privilege.INSERT;
+import static dev.weft.sql.tables.accounts.Privilege.SCORE;
+import static dev.weft.sql.tables.accounts.Privilege.SELECT;
+import static dev.weft.sql.tables.accounts.Privilege.UPDATE;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Maps;
+import dev.weft.sql.spi.function.TableFunction;
+import dev.weft.sql.spi.statement.StatementScope;
+import dev.weft.sql.tables.access.syntax.Securable;
+import dev.weft.sql.tables.accounts.Privilege;
+import dev.weft.sql.tables.catalog.Tables;
+import dev.weft.training.model.Models;
+import io.trino.spi.connector.ColumnSchema;
+import io.trino.spi.connector.ConnectorAccessControl;
+import io.trino.spi.connector.ConnectorSecurityContext;
+import io.trino.spi.connector.SchemaRoutineName;
+import io.trino.spi.connector.SchemaTableName;
+import io.trino.spi.function.SchemaFunctionName;
+import io.trino.spi.security.ViewExpression;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/**
+ * Answers Trino's questions about the catalog {@code weft}, from the same snapshot in which the statement finds its
+ * tables. Whatever is not allowed here is refused.
+ */
+public record TableGuard(Access access) implements ConnectorAccessControl {
+    /** Not a table of a model, but what a function asks to read in order to score with it. */
+    public static final String SCORES = "$scores";
+
+    /** The same, in order to list its batches. */
+    public static final String BATCHES = "$batches";
+
+    private static final Set<String> ABOUT_THE_SOURCE = Set.of("inputs", BATCHES);
+    /** Their tables show each user their own rows. */
+    private static final Set<String> OPEN_SCHEMAS = Set.of(TableFunction.SCHEMA, "information_schema");
+
+    @Override
+    public void checkCanSelectFromColumns(
+            ConnectorSecurityContext context, SchemaTableName table, Optional<String> branch, Set<String> columns) {
+        if (needsNoRight(context, table)) {
+            return;
+        }
+        Permissions permissions = viewer(context);
+        Securable object = objectOf(permissions, table);
+        if (object instanceof Securable.Model && table.getTableName().equals(SCORES)) {
+            require(permissions.may(SCORE, object), "score with " + object);
+            return;
+        }
+        require(permissions.may(SELECT, object), "select from " + object);
+        if (object instanceof Securable.Model && ABOUT_THE_SOURCE.contains(table.getTableName())) {
+            require(
+                    seesSource(permissions, table),
+                    "see the inputs or batches of " + object + " without the right to read its source");
+        }
+    }
+
+    /** Asked of a view's owner when another reads it. To share something this way is to grant it. */
+    @Override
+    public void checkCanCreateViewWithSelectFromColumns(
+            ConnectorSecurityContext context, SchemaTableName table, Optional<String> branch, Set<String> columns) {
+        checkCanSelectFromColumns(context, table, branch, columns);
+        if (!needsNoRight(context, table)) {
+            requireManager(context, table, "share");
+        }
+    }
+
+    /** Trino asks this before it resolves any column, and so before an error could tell of one. */
+    @Override
+    public List<ViewExpression> getRowFilters(ConnectorSecurityContext context, SchemaTableName table) {
+        if (!needsNoRight(context, table)) {
+            requireSight(context, table);
+        }
+        return List.of();
+    }
+
+    @Override
+    public Map<ColumnSchema, ViewExpression> getColumnMasks(
+            ConnectorSecurityContext context, SchemaTableName table, List<ColumnSchema> columns) {
+        if (!table.getTableName().equals("versions")
+                || needsNoRight(context, table)
+                || seesSource(viewer(context), table)) {
+            return Map.of();
+        }
+        return columns.stream()
+                .filter(column -> column.getName().equals("source_snapshots"))
+                .collect(Collectors.toMap(
+                        column -> column,
+                        _ -> ViewExpression.builder()
+                                .expression("CAST(NULL AS array(varchar))")
+                                .build()));
+    }
+
+    @Override
+    public void checkCanInsertIntoTable(
+            ConnectorSecurityContext context, SchemaTableName table, Optional<String> branch) {
+        requirePrivilege(context, INSERT, table, "insert into");
+    }
+
+    @Override
+    public void checkCanUpdateTableColumns(
+            ConnectorSecurityContext context, SchemaTableName table, Optional<String> branch, Set<String> columns) {
+        requirePrivilege(context, UPDATE, table, "update");
+    }
+
+    @Override
+    public void checkCanDeleteFromTable(
+            ConnectorSecurityContext context, SchemaTableName table, Optional<String> branch) {
+        requirePrivilege(context, DELETE, table, "delete from");
+    }
+
+    @Override
+    public void checkCanTruncateTable(ConnectorSecurityContext context, SchemaTableName table) {
+        requirePrivilege(context, DELETE, table, "delete from");
+    }
+
+    @Override
+    public void checkCanCreateSchema(ConnectorSecurityContext context, String schema, Map<String, Object> properties) {
+        require(viewer(context).may(CREATE, new Securable.Catalog()), "create schemas");
+    }
+
+    @Override
+    public void checkCanDropSchema(ConnectorSecurityContext context, String schema) {
+        require(viewer(context).manages(new Securable.Schema(schema)), "drop schema " + schema);
+    }
+
+    @Override
+    public void checkCanRenameSchema(ConnectorSecurityContext context, String schema, String newName) {
+        require(viewer(context).manages(new Securable.Schema(schema)), "rename schema " + schema);
+        checkCanCreateSchema(context, newName, Map.of());
+    }
+
+    @Override
+    public void checkCanCreateTable(
+            ConnectorSecurityContext context, SchemaTableName table, Map<String, Object> properties) {
+        checkCanCreateView(context, table);
+    }
+
+    @Override
+    public void checkCanCreateView(ConnectorSecurityContext context, SchemaTableName name) {
+        Permissions permissions = viewer(context);
+        Securable schema = new Securable.Schema(name.getSchemaName());
+        require(permissions.may(CREATE, schema), "create tables or views in " + schema);
+        if (objectOf(permissions, name).existsIn(permissions.snapshot())) {
+            requireManager(context, name, "replace");
+        }
+    }
+
+    @Override
+    public void checkCanRenameTable(ConnectorSecurityContext context, SchemaTableName table, SchemaTableName newName) {
+        requireManager(context, table, "rename");
+        checkCanCreateView(context, newName);
+    }
+
+    @Override
+    public void checkCanRenameView(ConnectorSecurityContext context, SchemaTableName view, SchemaTableName newName) {
+        checkCanRenameTable(context, view, newName);
+    }
+
+    @Override
+    public void checkCanDropTable(ConnectorSecurityContext context, SchemaTableName table) {
+        requireManager(context, table, "drop");
+    }
+
+    @Override
+    public void checkCanDropView(ConnectorSecurityContext context, SchemaTableName view) {
+        requireManager(context, view, "drop");
+    }
+
+    @Override
+    public void checkCanSetTableProperties(
+            ConnectorSecurityContext context, SchemaTableName table, Map<String, Optional<Object>> properties) {
+        requireManager(context, table, "alter");
+    }
+
+    @Override
+    public void checkCanSetTableComment(ConnectorSecurityContext context, SchemaTableName table) {
+        requireManager(context, table, "alter");
+    }
+
+    @Override
+    public void checkCanSetViewComment(ConnectorSecurityContext context, SchemaTableName view) {
+        requireManager(context, view, "alter");
+    }
+
+    @Override
+    public void checkCanSetColumnComment(ConnectorSecurityContext context, SchemaTableName table) {
+        requireManager(context, table, "alter");
+    }
+
+    @Override
+    public void checkCanAddColumn(ConnectorSecurityContext context, SchemaTableName table) {
+        requireManager(context, table, "alter");
+    }
+
+    @Override
+    public void checkCanAlterColumn(ConnectorSecurityContext context, SchemaTableName table) {
+        requireManager(context, table, "alter");
+    }
+
+    @Override
+    public void checkCanDropColumn(ConnectorSecurityContext context, SchemaTableName table) {
+        requireManager(context, table, "alter");
+    }
+
+    @Override
+    public void checkCanRenameColumn(ConnectorSecurityContext context, SchemaTableName table) {
+        requireManager(context, table, "alter");
+    }
+
+    @Override
+    public void checkCanExecuteTableProcedure(
+            ConnectorSecurityContext context, SchemaTableName table, String procedure) {
+        requireManager(context, table, "alter");
+    }
+
+    @Override
+    public Set<String> filterSchemas(ConnectorSecurityContext context, Set<String> schemas) {
+        Permissions permissions = viewer(context);
+        return schemas.stream()
+                .filter(schema -> OPEN_SCHEMAS.contains(schema)
+                        || schema.equals(Tables.DEFAULT_SCHEMA)
+                        || permissions.sees(new Securable.Model(schema))
+                        || permissions.sees(new Securable.Schema(schema)))
+                .collect(Collectors.toSet());
+    }
+
+    @Override
+    public Set<SchemaTableName> filterTables(ConnectorSecurityContext context, Set<SchemaTableName> tables) {
+        Supplier<Permissions> permissions = Suppliers.memoize(() -> viewer(context));
+        return tables.stream()
+                .filter(table ->
+                        needsNoRight(context, table) || permissions.get().sees(objectOf(permissions.get(), table)))
+                .collect(Collectors.toSet());
+    }
+
+    @Override
+    public Map<SchemaTableName, Set<String>> filterColumns(
+            ConnectorSecurityContext context, Map<SchemaTableName, Set<String>> columns) {
+        return Maps.toMap(filterTables(context, columns.keySet()), columns::get);
+    }
+
+    @Override
+    public void checkCanShowColumns(ConnectorSecurityContext context, SchemaTableName table) {
+        getRowFilters(context, table);
+    }
+
+    @Override
+    public void checkCanShowCreateTable(ConnectorSecurityContext context, SchemaTableName table) {
+        getRowFilters(context, table);
+    }
+
+    @Override
+    public void checkCanShowCreateSchema(ConnectorSecurityContext context, String schema) {
+        require(!filterSchemas(context, Set.of(schema)).isEmpty(), "access schema " + schema);
+    }
+
+    @Override
+    public void checkCanShowSchemas(ConnectorSecurityContext context) {}
+
+    @Override
+    public void checkCanShowTables(ConnectorSecurityContext context, String schema) {}
+
+    @Override
+    public void checkCanShowFunctions(ConnectorSecurityContext context, String schema) {}
+
+    @Override
+    public Set<SchemaFunctionName> filterFunctions(
+            ConnectorSecurityContext context, Set<SchemaFunctionName> functions) {
+        return functions;
+    }
+
+    @Override
+    public void checkCanSetCatalogSessionProperty(ConnectorSecurityContext context, String property) {}
+
+    /** Each of our functions and procedures checks what it touches. */
+    @Override
+    public boolean canExecuteFunction(ConnectorSecurityContext context, SchemaRoutineName function) {
+        return true;
+    }
+
+    @Override
+    public boolean canCreateViewWithExecuteFunction(ConnectorSecurityContext context, SchemaRoutineName function) {
+        return true;
+    }
+
+    @Override
+    public void checkCanExecuteProcedure(ConnectorSecurityContext context, SchemaRoutineName procedure) {}
+
+    /** The right to a frozen table was checked when it was frozen, and the table may since have been dropped. */
+    private static boolean needsNoRight(ConnectorSecurityContext context, SchemaTableName table) {
+        return OPEN_SCHEMAS.contains(table.getSchemaName())
+                || StatementScope.of(context.getTransactionHandle()).isFrozen(Tables.key(table));
+    }
+
+    private static boolean seesSource(Permissions permissions, SchemaTableName table) {
+        return Models.find(permissions.snapshot(), table.getSchemaName())
+                .map(permissions::seesSourceOf)
+                .orElse(true);
+    }
+
+    /** The tables of a model go with the model, and a listing such as {@code t$files} with its table. */
+    private static Securable objectOf(Permissions permissions, SchemaTableName name) {
+        Securable model = new Securable.Model(name.getSchemaName());
+        if (model.existsIn(permissions.snapshot())) {
+            return model;
+        }
+        Securable table = new Securable.Table(name);
+        int mark = name.getTableName().lastIndexOf('$');
+        return mark < 1 || table.existsIn(permissions.snapshot())
+                ? table
+                : new Securable.Table(new SchemaTableName(
+                        name.getSchemaName(), name.getTableName().substring(0, mark)));
+    }
+
+    private void requireSight(ConnectorSecurityContext context, SchemaTableName table) {
+        Permissions permissions = viewer(context);
+        require(permissions.sees(objectOf(permissions, table)), "access " + objectOf(permissions, table));
+    }
+
+    private void requirePrivilege(
+            ConnectorSecurityContext context, Privilege privilege, SchemaTableName table, String verb) {
+        Permissions permissions = viewer(context);
+        require(permissions.may(privilege, objectOf(permissions, table)), verb + " " + objectOf(permissions, table));
+    }
+
+    private void requireManager(ConnectorSecurityContext context, SchemaTableName table, String verb) {
+        Permissions permissions = viewer(context);
+        require(permissions.manages(objectOf(permissions, table)), verb + " " + objectOf(permissions, table));
+    }
+
+    /** Inside a view, this is the view's owner rather than the statement's user. */
+    private Permissions viewer(ConnectorSecurityContext context) {
+        SignIn.requireConfirmed(context.getIdentity().getExtraCredentials());
+        return access.viewer(
+                context.getIdentity().getUser(),
+                StatementScope.of(context.getTransactionHandle()).snapshot());
+    }
+}

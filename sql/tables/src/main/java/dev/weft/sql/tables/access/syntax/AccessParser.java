@@ -1,0 +1,160 @@
+package dev.weft.sql.tables.access.syntax;
+
+import dev.weft.sql.spi.syntax.Tokens;
+import dev.weft.sql.spi.syntax.Tokens.Kind;
+import dev.weft.sql.spi.syntax.Tokens.Token;
+import dev.weft.sql.tables.access.syntax.AccessStatement.Password;
+import dev.weft.sql.tables.accounts.Account;
+import dev.weft.sql.tables.accounts.PasswordHash;
+import dev.weft.sql.tables.accounts.Privilege;
+import io.trino.spi.connector.SchemaTableName;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/** Takes {@code GRANT}, {@code REVOKE} and the statements about roles from Trino, whose own know nothing of models. */
+public final class AccessParser {
+    private static final int PASSWORD_LENGTH_MIN = 8;
+    private static final int PASSWORD_LENGTH_MAX = 256;
+
+    private final Tokens tokens;
+    private final String currentSchema;
+
+    private AccessParser(String sql, String currentSchema) {
+        this.tokens = new Tokens(sql);
+        this.currentSchema = currentSchema;
+    }
+
+    /** Empty if the statement is of another kind. */
+    public static Optional<AccessStatement> parse(String sql, String currentSchema) {
+        AccessParser parser = new AccessParser(sql, currentSchema);
+        Optional<AccessStatement> statement = Optional.ofNullable(parser.statement());
+        if (statement.isPresent()) {
+            parser.tokens.expectEnd();
+        }
+        return statement;
+    }
+
+    private AccessStatement statement() {
+        if (tokens.accept("CREATE", "USER")) {
+            boolean ifNotExists = tokens.accept("IF", "NOT", "EXISTS");
+            return new AccessStatement.CreateUser(tokens.name("a user's name"), ifNotExists, password());
+        }
+        if (tokens.accept("ALTER", "USER")) {
+            return new AccessStatement.AlterUser(tokens.name("a user's name"), password());
+        }
+        if (tokens.accept("CREATE", "ROLE")) {
+            boolean ifNotExists = tokens.accept("IF", "NOT", "EXISTS");
+            return new AccessStatement.CreateRole(tokens.name("a role's name"), ifNotExists);
+        }
+        for (Account.Kind kind : List.of(Account.Kind.USER, Account.Kind.ROLE)) {
+            if (tokens.accept("DROP", kind.name())) {
+                boolean ifExists = tokens.accept("IF", "EXISTS");
+                return new AccessStatement.Drop(kind, tokens.name("a name"), ifExists);
+            }
+            if (tokens.accept("SHOW", kind.name() + "S")) {
+                return new AccessStatement.ShowAccounts(kind);
+            }
+        }
+        if (tokens.accept("SHOW", "GRANTS")) {
+            return new AccessStatement.ShowGrants(tokens.accept("ON") ? Optional.of(object()) : Optional.empty());
+        }
+        return tokens.accept("GRANT") ? change(true, "TO") : tokens.accept("REVOKE") ? change(false, "FROM") : null;
+    }
+
+    private Password password() {
+        if (!tokens.accept("WITH")) {
+            tokens.accept("SET");
+        }
+        tokens.expect("PASSWORD");
+        int start = tokens.peek().start();
+        boolean hashed = tokens.accept("HASH");
+        Token text = tokens.expect(Kind.STRING, "a password in single quotes");
+        if (hashed && !PasswordHash.isWellFormed(text.text())) {
+            throw tokens.error(text, "Expected pbkdf2-sha256:ROUNDS:SALT:KEY");
+        }
+        if (text.text().length() < PASSWORD_LENGTH_MIN || text.text().length() > PASSWORD_LENGTH_MAX) {
+            throw tokens.error(
+                    text, "A password has %d to %d characters".formatted(PASSWORD_LENGTH_MIN, PASSWORD_LENGTH_MAX));
+        }
+        return new Password(text.text(), hashed, start, text.end());
+    }
+
+    private AccessStatement change(boolean grant, String preposition) {
+        Token first = tokens.peek();
+        Set<String> words = tokens.accept("ALL", "PRIVILEGES") ? Set.of("all") : names("a privilege or a role");
+        if (!tokens.accept("ON")) {
+            tokens.expect(preposition);
+            return new AccessStatement.ChangeRoles(grant, words, grantees());
+        }
+        Securable object = object();
+        Set<Privilege> privileges = words.equals(Set.of("all"))
+                ? object.privileges()
+                : words.stream().map(word -> privilege(word, object, first)).collect(Collectors.toSet());
+        tokens.expect(preposition);
+        return new AccessStatement.ChangePrivileges(grant, privileges, object, grantees());
+    }
+
+    private Privilege privilege(String word, Securable object, Token at) {
+        return object.privileges().stream()
+                .filter(privilege -> privilege.name().equalsIgnoreCase(word.equals("read") ? "select" : word))
+                .findFirst()
+                .orElseThrow(() -> tokens.error(
+                        at, "The privileges on %s are %s".formatted(object, new TreeSet<>(object.privileges()))));
+    }
+
+    private Securable object() {
+        if (tokens.accept("CATALOG")) {
+            tokens.expect("weft");
+            return new Securable.Catalog();
+        }
+        if (tokens.accept("MODEL")) {
+            return new Securable.Model(path(1, "a model's name").getLast());
+        }
+        if (tokens.accept("SCHEMA")) {
+            return new Securable.Schema(path(1, "a schema's name").getLast());
+        }
+        if (!tokens.accept("TABLE")) {
+            tokens.accept("VIEW");
+        }
+        List<String> path = path(2, "a table's name");
+        return new Securable.Table(
+                new SchemaTableName(path.size() == 1 ? currentSchema : path.getFirst(), path.getLast()));
+    }
+
+    /** The parts of a qualified name, without the catalog's. */
+    private List<String> path(int partsMax, String what) {
+        Token first = tokens.peek();
+        List<String> path = new ArrayList<>();
+        do {
+            path.add(tokens.name(what));
+        } while (path.size() <= partsMax && tokens.accept("."));
+        if (path.size() > partsMax && !path.removeFirst().equals("weft")) {
+            throw tokens.error(first, "Only the catalog weft has grants");
+        }
+        return path;
+    }
+
+    private Set<String> grantees() {
+        Set<String> names = new LinkedHashSet<>();
+        do {
+            if (!tokens.accept("USER")) {
+                tokens.accept("ROLE");
+            }
+            names.add(tokens.name("a user or a role"));
+        } while (tokens.accept(","));
+        return names;
+    }
+
+    private Set<String> names(String what) {
+        Set<String> names = new LinkedHashSet<>();
+        do {
+            names.add(tokens.name(what));
+        } while (tokens.accept(","));
+        return names;
+    }
+}

@@ -1,0 +1,2 @@
+/** The statements about users, roles and grants. */
+package dev.weft.sql.tables.access.syntax;

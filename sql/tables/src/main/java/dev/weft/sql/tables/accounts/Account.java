@@ -1,0 +1,41 @@
+package dev.weft.sql.tables.accounts;
+
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * A user or a role. They share one set of names.
+ *
+ * @param password empty for all but users, and for {@link Accounts#ADMIN} until it is first changed
+ * @param roles those granted directly
+ */
+public record Account(int format, String name, Kind kind, Optional<PasswordHash> password, Set<String> roles) {
+    private static final int FORMAT = 1;
+
+    public enum Kind {
+        USER,
+        ROLE,
+        /** Holds the name of a dropped user for as long as they own something, lest a namesake inherit it. */
+        FORMER_USER
+    }
+
+    public Account {
+        roles = Set.copyOf(roles);
+    }
+
+    public static Account user(String name, PasswordHash password) {
+        return bare(name, Kind.USER).withPassword(password);
+    }
+
+    public static Account bare(String name, Kind kind) {
+        return new Account(FORMAT, name, kind, Optional.empty(), Set.of());
+    }
+
+    Account withPassword(PasswordHash hash) {
+        return new Account(FORMAT, name, kind, Optional.of(hash), roles);
+    }
+
+    Account withRoles(Set<String> others) {
+        return new Account(FORMAT, name, kind, password, others);
+    }
+}

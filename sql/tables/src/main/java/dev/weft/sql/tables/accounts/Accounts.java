@@ -1,0 +1,149 @@
+package dev.weft.sql.tables.accounts;
+
+import static io.trino.spi.StandardErrorCode.ALREADY_EXISTS;
+import static io.trino.spi.StandardErrorCode.INVALID_ARGUMENTS;
+import static io.trino.spi.StandardErrorCode.NOT_FOUND;
+
+import com.google.common.collect.Sets;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.catalog.Transaction;
+import dev.weft.sql.tables.accounts.Account.Kind;
+import io.trino.spi.TrinoException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+
+/** Where users and roles are in the catalog, and how they change. A rule refuses by throwing. */
+public final class Accounts {
+    /** The user that every cluster starts with, and that always remains an administrator. */
+    public static final String ADMIN = "admin";
+
+    /** The role whose members may do everything. */
+    public static final String ADMINISTRATORS = "administrators";
+
+    /** The role that every user has. */
+    public static final String PUBLIC = "public";
+
+    private static final String PREFIX = "account/";
+    private static final Pattern NAME = Pattern.compile("[a-z0-9_][a-z0-9_.@-]{0,63}");
+    private static final Map<String, Account> BUILT_IN = Map.of(
+            ADMIN, Account.bare(ADMIN, Kind.USER).withRoles(Set.of(ADMINISTRATORS)),
+            ADMINISTRATORS, Account.bare(ADMINISTRATORS, Kind.ROLE),
+            PUBLIC, Account.bare(PUBLIC, Kind.ROLE));
+
+    private Accounts() {}
+
+    public static Optional<Account> find(Snapshot snapshot, String name) {
+        return snapshot.get(PREFIX + name, Account.class)
+                .or(() -> Optional.ofNullable(BUILT_IN.get(name)))
+                .filter(account -> account.kind() != Kind.FORMER_USER);
+    }
+
+    public static Optional<Account> find(Snapshot snapshot, String name, Kind kind) {
+        return find(snapshot, name).filter(account -> account.kind() == kind);
+    }
+
+    /** In the order of their names. */
+    public static List<Account> all(Snapshot snapshot, Kind kind) {
+        Map<String, Account> all = new TreeMap<>(BUILT_IN);
+        snapshot.scan(PREFIX, Account.class).forEach(account -> all.put(account.name(), account));
+        return all.values().stream().filter(account -> account.kind() == kind).toList();
+    }
+
+    /** The user's own name and all their roles, also through other roles. Empty if there is no such user. */
+    public static Set<String> namesOf(Snapshot snapshot, String user) {
+        Set<String> names = new HashSet<>();
+        Deque<String> pending = new ArrayDeque<>();
+        find(snapshot, user, Kind.USER).ifPresent(_ -> pending.addAll(List.of(user, PUBLIC)));
+        for (String name = pending.poll(); name != null; name = pending.poll()) {
+            if (names.add(name)) {
+                find(snapshot, name).ifPresent(account -> pending.addAll(account.roles()));
+            }
+        }
+        return names;
+    }
+
+    public static void create(Transaction.Builder change, Account account) {
+        String name = account.name();
+        if (!NAME.matcher(name).matches()) {
+            throw new TrinoException(INVALID_ARGUMENTS, "A name has up to 64 letters, digits and _ . @ -");
+        }
+        if (find(change.snapshot(), name).isPresent()) {
+            throw new TrinoException(ALREADY_EXISTS, "A user or role named '%s' already exists".formatted(name));
+        }
+        if (change.snapshot().get(PREFIX + name).isPresent() && ownsAnything(change.snapshot(), name)) {
+            throw new TrinoException(
+                    ALREADY_EXISTS, "A dropped user named '%s' still owns something; see SHOW GRANTS".formatted(name));
+        }
+        put(change, account);
+    }
+
+    public static void setPassword(Transaction.Builder change, String user, PasswordHash password) {
+        put(change, get(change, user, Kind.USER).withPassword(password));
+    }
+
+    /** Takes back all that was granted to the user or role. */
+    public static void drop(Transaction.Builder change, String name, Kind kind) {
+        get(change, name, kind);
+        if (BUILT_IN.containsKey(name)) {
+            throw new TrinoException(INVALID_ARGUMENTS, "'%s' is built in, and cannot be dropped".formatted(name));
+        }
+        change.requireUnchangedUnder(PREFIX);
+        for (Account member : change.snapshot().scan(PREFIX, Account.class)) {
+            if (member.roles().contains(name)) {
+                put(change, member.withRoles(Sets.difference(member.roles(), Set.of(name))));
+            }
+        }
+        Rights.forget(change, name);
+        if (kind == Kind.USER) {
+            put(change, Account.bare(name, Kind.FORMER_USER));
+        } else {
+            change.delete(PREFIX + name);
+        }
+    }
+
+    public static void grantRoles(Transaction.Builder change, Set<String> roles, String member) {
+        roles.forEach(role -> get(change, role, Kind.ROLE));
+        Account account = get(change, member);
+        put(change, account.withRoles(Sets.union(account.roles(), roles)));
+    }
+
+    public static void revokeRoles(Transaction.Builder change, Set<String> roles, String member) {
+        roles.forEach(role -> get(change, role, Kind.ROLE));
+        if (roles.contains(PUBLIC) || (member.equals(ADMIN) && roles.contains(ADMINISTRATORS))) {
+            throw new TrinoException(INVALID_ARGUMENTS, "'%s' cannot lose a built-in role".formatted(member));
+        }
+        Account account = get(change, member);
+        put(change, account.withRoles(Sets.difference(account.roles(), roles)));
+    }
+
+    /** A user or role, which the transaction then depends on. */
+    public static Account get(Transaction.Builder change, String name) {
+        change.requireUnchanged(PREFIX + name);
+        return find(change.snapshot(), name).orElseThrow(() -> missing("user or role", name));
+    }
+
+    private static Account get(Transaction.Builder change, String name, Kind kind) {
+        change.requireUnchanged(PREFIX + name);
+        return find(change.snapshot(), name, kind)
+                .orElseThrow(() -> missing(kind == Kind.USER ? "user" : "role", name));
+    }
+
+    private static void put(Transaction.Builder change, Account account) {
+        change.requireUnchanged(PREFIX + account.name()).put(PREFIX + account.name(), account);
+    }
+
+    private static boolean ownsAnything(Snapshot snapshot, String user) {
+        return Rights.under(snapshot, "").values().stream().anyMatch(rights -> rights.isOwnedBy(user));
+    }
+
+    private static TrinoException missing(String kind, String name) {
+        return new TrinoException(NOT_FOUND, "There is no %s named '%s'".formatted(kind, name));
+    }
+}

@@ -1,0 +1,12 @@
+package dev.weft.sql.tables.accounts;
+
+/** What can be granted. Altering, dropping and granting cannot be: they stay with owners and administrators. */
+public enum Privilege {
+    SELECT,
+    INSERT,
+    UPDATE,
+    DELETE,
+    CREATE,
+    SCORE,
+    TRAIN
+}

@@ -1,0 +1,145 @@
+package dev.weft.sql.tables.accounts;
+
+import dev.weft.cluster.base.Json;
+import dev.weft.cluster.catalog.Entry;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.catalog.Transaction;
+import io.trino.spi.StandardErrorCode;
+import io.trino.spi.TrinoException;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/**
+ * The owner of one schema, table, view or model, and what has been granted on it. It is recorded beside the object, and
+ * is made, moved and deleted in the same transactions, so that a new object never inherits from an old one of its name.
+ *
+ * @param owner empty for what is built in, which only administrators manage
+ * @param since the revision of the catalog from which the object has had its name
+ * @param grants by user or role
+ */
+public record Rights(int format, Optional<String> owner, long since, Map<String, Set<Privilege>> grants) {
+    /** Stands for the catalog {@code weft}, which has no record of its own. */
+    public static final String CATALOG = "catalog/weft";
+
+    private static final String PREFIX = "rights/";
+    private static final int FORMAT = 1;
+    private static final Rights NONE = new Rights(FORMAT, Optional.empty(), 0, Map.of());
+
+    public Rights {
+        grants = Map.copyOf(grants);
+    }
+
+    /** @param object the key of the object's own record */
+    public static Rights of(Snapshot snapshot, String object) {
+        return snapshot.get(PREFIX + object, Rights.class).orElse(NONE);
+    }
+
+    /** By object. */
+    public static Map<String, Rights> under(Snapshot snapshot, String objectPrefix) {
+        Map<String, Rights> found = new TreeMap<>();
+        for (Entry entry : snapshot.scan(PREFIX + objectPrefix)) {
+            found.put(entry.key().substring(PREFIX.length()), entry.as(Rights.class));
+        }
+        return found;
+    }
+
+    public boolean isOwnedBy(String user) {
+        return owner.filter(user::equals).isPresent();
+    }
+
+    public Set<Privilege> grantedTo(String grantee) {
+        return grants.getOrDefault(grantee, Set.of());
+    }
+
+    /** Gives an object that is being created to its maker. One that is only being replaced keeps its rights. */
+    public static void claim(Transaction.Builder change, String object, String maker, Snapshot seen) {
+        checkNotTakenMeanwhile(change, object, maker, seen);
+        if (change.snapshot().get(object).isEmpty()) {
+            begin(change, object, maker, change.snapshot());
+        }
+    }
+
+    /** The same, but the grants on what is replaced end with it. */
+    public static void claimAfresh(Transaction.Builder change, String object, String maker, Snapshot seen) {
+        checkNotTakenMeanwhile(change, object, maker, seen);
+        begin(change, object, maker, seen);
+    }
+
+    /** A statement's right to drop or rename was judged on the snapshot that it saw, and holds only for that object. */
+    public static void requireSameObject(Transaction.Builder change, String object, Snapshot seen) {
+        Rights now = of(change.snapshot(), object);
+        Rights judged = of(seen, object);
+        if (now.since != judged.since || !now.owner.equals(judged.owner)) {
+            throw new TrinoException(
+                    StandardErrorCode.TRANSACTION_CONFLICT,
+                    "Something else took the name meanwhile; nothing was changed");
+        }
+    }
+
+    public static void begin(Transaction.Builder change, String object, String owner, Snapshot since) {
+        change.put(PREFIX + object, new Rights(FORMAT, Optional.of(owner), since.revision(), Map.of()));
+    }
+
+    public static void move(Transaction.Builder change, String from, String to) {
+        Rights old = of(change.snapshot(), from);
+        change.requireUnchanged(PREFIX + from)
+                .delete(PREFIX + from)
+                .put(
+                        PREFIX + to,
+                        new Rights(FORMAT, old.owner, change.snapshot().revision(), old.grants));
+    }
+
+    /** A record of a backup, fit for another cluster: its revision keeps its rank, but comes before all of that cluster's. */
+    public static Transaction.Put restored(Transaction.Put record, long backupRevision) {
+        if (!record.key().startsWith(PREFIX)) {
+            return record;
+        }
+        Rights old = Json.read(record.json(), Rights.class);
+        var rebased = new Rights(FORMAT, old.owner, old.since - backupRevision, old.grants);
+        return new Transaction.Put(record.key(), Json.write(rebased), record.roots());
+    }
+
+    public static Transaction.Builder end(Transaction.Builder change, String object) {
+        return change.delete(PREFIX + object);
+    }
+
+    /** Sets what each of some users and roles has been granted. */
+    public static void regrant(
+            Transaction.Builder change, String object, Collection<String> grantees, Consumer<Set<Privilege>> edit) {
+        Rights old = of(change.snapshot(), object);
+        Map<String, Set<Privilege>> grants = new HashMap<>(old.grants);
+        for (String grantee : grantees) {
+            Set<Privilege> privileges = new TreeSet<>(old.grantedTo(grantee));
+            edit.accept(privileges);
+            grants.put(grantee, privileges);
+        }
+        grants.values().removeIf(Set::isEmpty);
+        change.requireUnchanged(PREFIX + object).put(PREFIX + object, new Rights(FORMAT, old.owner, old.since, grants));
+    }
+
+    static void forget(Transaction.Builder change, String grantee) {
+        change.requireUnchangedUnder(PREFIX);
+        under(change.snapshot(), "").forEach((object, rights) -> {
+            if (rights.grants.containsKey(grantee)) {
+                regrant(change, object, List.of(grantee), Set::clear);
+            }
+        });
+    }
+
+    /** A statement's right to replace was judged on the snapshot that it saw, perhaps hours ago. */
+    private static void checkNotTakenMeanwhile(Transaction.Builder change, String object, String maker, Snapshot seen) {
+        Optional<String> owner = of(change.snapshot(), object).owner;
+        if (owner.isPresent() && !owner.get().equals(maker) && !owner.equals(of(seen, object).owner)) {
+            throw new TrinoException(
+                    StandardErrorCode.TRANSACTION_CONFLICT,
+                    "Another user took the name meanwhile; nothing was changed");
+        }
+    }
+}

@@ -1,0 +1,24 @@
+package dev.weft.sql.tables.catalog;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+
+/** What a name in a schema stands for. The names of the kinds carry the version of their format. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "is")
+@JsonSubTypes({
+    @JsonSubTypes.Type(value = Relation.Table.class, name = "table-1"),
+    @JsonSubTypes.Type(value = Relation.View.class, name = "view-1")
+})
+public sealed interface Relation {
+    /**
+     * @param id survives renaming and replacing
+     * @param definedAt the version that last created or replaced the table; files written for an earlier one do not fit
+     * @param changedAt the last version that updated, merged or deleted rows, or 0
+     * @param keepVersions how many versions stay readable, counting the current one
+     */
+    record Table(String id, long definedAt, long changedAt, int keepVersions, TableVersion current)
+            implements Relation {}
+
+    /** @param definition in Trino's own JSON */
+    record View(String definition) implements Relation {}
+}

@@ -1,0 +1,249 @@
+package dev.weft.sql.tables.catalog;
+
+import static io.trino.spi.StandardErrorCode.TRANSACTION_CONFLICT;
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.util.concurrent.Striped;
+import dev.weft.cluster.base.Deadline;
+import dev.weft.cluster.catalog.Catalog;
+import dev.weft.cluster.catalog.CatalogUnavailable;
+import dev.weft.cluster.catalog.TooManyConflicts;
+import dev.weft.cluster.catalog.Transaction;
+import dev.weft.sql.tables.catalog.Relation.Table;
+import dev.weft.sql.tables.catalog.manifest.FileChanges;
+import dev.weft.sql.tables.catalog.manifest.ManifestEntry;
+import dev.weft.sql.tables.catalog.manifest.ManifestTree;
+import dev.weft.sql.tables.catalog.manifest.Subtree;
+import dev.weft.sql.tables.catalog.manifest.TreeWriter;
+import dev.weft.store.CopyPlacement;
+import dev.weft.store.FileRef;
+import dev.weft.store.Lease;
+import dev.weft.store.PinnedSnapshot;
+import dev.weft.store.Store;
+import io.trino.spi.TrinoException;
+import io.trino.spi.connector.SchemaTableName;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** Turns a statement's changes into manifests and one record in the catalog. */
+public final class TableCommitter {
+    /** How long to wait for a majority, which covers an election or a gateway's restart. */
+    private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+    private final Catalog catalog;
+    private final Store store;
+    private final ManifestTree manifestTree;
+    /** Commits to one table take turns on each gateway, so that each has only the other gateways for rivals. */
+    private final Striped<Lock> turns = Striped.lock(256);
+
+    public TableCommitter(Catalog catalog, Store store, ManifestTree manifestTree) {
+        this.store = store;
+        this.catalog = catalog;
+        this.manifestTree = manifestTree;
+    }
+
+    /** Applies a rule exactly once, or fails saying whether it may have been applied. */
+    public void apply(Consumer<Transaction.Builder> rule) {
+        patiently(() -> catalog.update(snapshot -> {
+            Transaction.Builder change = Transaction.on(snapshot);
+            rule.accept(change);
+            return change.build();
+        }));
+    }
+
+    /**
+     * Creates a table, with the files written for it.
+     *
+     * @param claim records its owner in the same transaction
+     */
+    public void create(
+            SchemaTableName name,
+            Table empty,
+            boolean replace,
+            Lease lease,
+            FileChanges changes,
+            Consumer<Transaction.Builder> claim) {
+        Table table =
+                filled(empty, newRoots(writer(empty, lease), empty.current().definition(), changes));
+        Consumer<Transaction.Builder> create =
+                change -> TableRules.createTable(lease.guardAndEnd(change), name, table, replace);
+        apply(create.andThen(claim));
+    }
+
+    public void createEmpty(SchemaTableName name, Table empty, boolean replace, Consumer<Transaction.Builder> claim) {
+        Consumer<Transaction.Builder> create =
+                change -> TableRules.createTable(change, name, filled(empty, List.of()), replace);
+        apply(create.andThen(claim));
+    }
+
+    /**
+     * Adds a version. Removing a file that another commit has removed is a conflict. So is a {@link TableOperation#CHANGE}
+     * that another has overtaken, unless it would still read the same files. Nothing else is.
+     *
+     * @param seen the table as the statement saw it
+     * @param scanned passes the files that the statement reads, which include those that it removes
+     */
+    public void change(
+            SchemaTableName name,
+            Table seen,
+            TableOperation operation,
+            Lease lease,
+            FileChanges changes,
+            Predicate<ManifestEntry> scanned) {
+        if (changes.added().isEmpty() && changes.removed().isEmpty()) {
+            return;
+        }
+        TreeWriter writer = writer(seen, lease);
+        List<Subtree> added = newRoots(writer, seen.current().definition(), changes);
+        Set<FileRef> removed = Set.copyOf(changes.removed());
+        Map<Subtree, Optional<Subtree>> rewritten = new HashMap<>();
+        Lock turn = turns.get(seen.id());
+        turn.lock();
+        try (PinnedSnapshot pin = patiently(store::pin)) {
+            Optional<TreeWriter.Merger> merger = writer.mergeCrowdedTier(
+                    TableRules.stillThere(pin.snapshot(), name, seen).current().roots());
+            apply(change -> {
+                Table table = TableRules.stillThere(change.snapshot(), name, seen);
+                List<Subtree> before = table.current().roots();
+                List<Subtree> roots = new ArrayList<>();
+                for (Subtree root : merger.map(merge -> merge.applyTo(before)).orElse(before)) {
+                    Optional<Subtree> kept = removed.isEmpty()
+                            ? Optional.of(root)
+                            : rewritten.computeIfAbsent(root, _ -> writer.without(root, removed, scanned));
+                    kept.ifPresent(roots::add);
+                }
+                boolean removedTwice = roots.stream().mapToLong(Subtree::files).sum()
+                        != table.current().files() - changes.removed().size();
+                if (removedTwice || (operation == TableOperation.CHANGE && isOvertaken(seen, table, scanned))) {
+                    throw new TrinoException(
+                            TRANSACTION_CONFLICT,
+                            "Another statement changed the same files of '%s' meanwhile; nothing was changed, try again"
+                                    .formatted(name));
+                }
+                roots.addAll(added);
+                TableRules.commit(
+                        lease.guardAndEnd(change),
+                        name,
+                        table,
+                        operation,
+                        Instant.now(),
+                        table.current().definition(),
+                        roots);
+            });
+        } finally {
+            turn.unlock();
+        }
+    }
+
+    /** Inserts alone overtake nothing: they read nothing of the table, so they can count as having come afterwards. */
+    private boolean isOvertaken(Table seen, Table now, Predicate<ManifestEntry> scanned) {
+        return now.changedAt() > seen.current().number()
+                && !filesApart(seen.current(), now.current(), scanned)
+                        .equals(filesApart(now.current(), seen.current(), scanned));
+    }
+
+    /** The files of a version, less those under the roots that it shares with another. */
+    private Set<FileRef> filesApart(TableVersion version, TableVersion other, Predicate<ManifestEntry> filter) {
+        List<Subtree> roots = version.roots().stream()
+                .filter(root -> !other.roots().contains(root))
+                .toList();
+        return manifestTree.files(roots).stream(filter).map(ManifestEntry::ref).collect(toSet());
+    }
+
+    /** Removes every row, and returns how many there were. */
+    public long truncate(SchemaTableName name, Table seen) {
+        AtomicLong rows = new AtomicLong();
+        apply(change -> {
+            Table table = TableRules.stillThere(change.snapshot(), name, seen);
+            rows.set(table.current().rows());
+            TableRules.commit(
+                    change,
+                    name,
+                    table,
+                    TableOperation.DELETE,
+                    Instant.now(),
+                    table.current().definition(),
+                    List.of());
+        });
+        return rows.get();
+    }
+
+    /** Changes a table's columns or comments, provided that nobody else has since the statement began. */
+    public void redefine(SchemaTableName name, Table seen, TableDefinition definition) {
+        apply(change -> {
+            Table table = TableRules.stillThere(change.snapshot(), name, seen);
+            if (!table.current().definition().equals(seen.current().definition())) {
+                throw new TrinoException(
+                        TRANSACTION_CONFLICT,
+                        "Table '%s' was altered meanwhile; nothing was changed, try again".formatted(name));
+            }
+            TableRules.commit(
+                    change,
+                    name,
+                    table,
+                    TableOperation.ALTER,
+                    Instant.now(),
+                    definition,
+                    table.current().roots());
+        });
+    }
+
+    private static Table filled(Table empty, List<Subtree> roots) {
+        return new Table(
+                empty.id(),
+                1,
+                0,
+                empty.keepVersions(),
+                new TableVersion(
+                        1, Instant.now(), TableOperation.CREATE, empty.current().definition(), roots));
+    }
+
+    private TreeWriter writer(Table table, Lease lease) {
+        return new TreeWriter(
+                manifestTree, lease, CopyPlacement.table().byKey(table.id().hashCode()));
+    }
+
+    private static List<Subtree> newRoots(TreeWriter writer, TableDefinition definition, FileChanges changes) {
+        Comparator<ManifestEntry> order = (_, _) -> 0;
+        for (String field : definition.partitionedBy()) {
+            order = order.thenComparing(entry -> entry.columns().get(field).min(), Arrays::compareUnsigned);
+        }
+        List<ManifestEntry> sorted = changes.added().stream()
+                .sorted(order.thenComparingInt(ManifestEntry::firstBucket))
+                .toList();
+        return sorted.isEmpty() ? List.of() : List.of(writer.build(sorted, changes.distinct()));
+    }
+
+    /** The statement's work is done by now, so it waits longer than others for a majority of the gateways. */
+    private static <T> T patiently(Supplier<T> call) {
+        Deadline deadline = Deadline.after(PATIENCE);
+        while (true) {
+            try {
+                return call.get();
+            } catch (TooManyConflicts e) {
+                throw new TrinoException(TRANSACTION_CONFLICT, e.getMessage(), e);
+            } catch (CatalogUnavailable.DuringCommit e) {
+                throw WeftError.ofCommand(e);
+            } catch (CatalogUnavailable e) {
+                if (deadline.passed()) {
+                    throw WeftError.CATALOG_UNAVAILABLE.because("Nothing was changed: " + e.getMessage(), e);
+                }
+                LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
+            }
+        }
+    }
+}

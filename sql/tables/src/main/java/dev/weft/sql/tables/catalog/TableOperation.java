@@ -1,0 +1,19 @@
+package dev.weft.sql.tables.catalog;
+
+/** What made a version of a table. The names are stored, and shown in {@code t$versions}. */
+public enum TableOperation {
+    CREATE,
+    REPLACE,
+    ALTER,
+    INSERT,
+    /** A DELETE, UPDATE or MERGE that reads the table to decide what to write. */
+    CHANGE,
+    /** Removes all rows, without reading them. */
+    DELETE,
+    OPTIMIZE;
+
+    /** Whether a concurrent {@link #CHANGE} must check that it would still read the same files. */
+    boolean changesRows() {
+        return this == CHANGE || this == DELETE;
+    }
+}

@@ -1,0 +1,103 @@
+package dev.weft.sql.tables.catalog;
+
+import dev.weft.cluster.catalog.Entry;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.sql.tables.catalog.Relation.Table;
+import dev.weft.sql.tables.catalog.Relation.View;
+import io.trino.spi.connector.SchemaTableName;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Reads schemas, tables and views from a snapshot of the catalog. */
+public final class Tables {
+    /** Always exists, and has no record. */
+    public static final String DEFAULT_SCHEMA = "main";
+
+    private static final String SCHEMAS = "schema/";
+    private static final String RELATIONS = "table/";
+
+    private Tables() {}
+
+    public static String schemaKey(String schema) {
+        return SCHEMAS + escape(schema);
+    }
+
+    public static String key(SchemaTableName name) {
+        return prefix(name.getSchemaName()) + escape(name.getTableName());
+    }
+
+    public static boolean isRelationKey(String key) {
+        return key.startsWith(RELATIONS);
+    }
+
+    public static String prefix(String schema) {
+        return RELATIONS + escape(schema) + "/";
+    }
+
+    static String historyPrefix(Table table) {
+        return "table-version/" + table.id() + "/";
+    }
+
+    /** Where a version is kept once it is no longer the current one. */
+    public static String historyKey(Table table, long version) {
+        return historyPrefix(table) + "%019d".formatted(version);
+    }
+
+    public static boolean schemaExists(Snapshot snapshot, String schema) {
+        return schema.equals(DEFAULT_SCHEMA) || snapshot.get(schemaKey(schema)).isPresent();
+    }
+
+    public static List<String> schemas(Snapshot snapshot) {
+        return Stream.concat(
+                        Stream.of(DEFAULT_SCHEMA),
+                        snapshot.scan(SCHEMAS).stream().map(Tables::lastName))
+                .toList();
+    }
+
+    public static Map<SchemaTableName, Relation> relations(Snapshot snapshot, String schema) {
+        Map<SchemaTableName, Relation> relations = new LinkedHashMap<>();
+        for (Entry entry : snapshot.scan(prefix(schema))) {
+            relations.put(new SchemaTableName(schema, lastName(entry)), entry.as(Relation.class));
+        }
+        return relations;
+    }
+
+    public static Optional<Relation> relation(Snapshot snapshot, SchemaTableName name) {
+        return snapshot.get(key(name), Relation.class);
+    }
+
+    public static Optional<Table> table(Snapshot snapshot, SchemaTableName name) {
+        return relation(snapshot, name).filter(Table.class::isInstance).map(Table.class::cast);
+    }
+
+    public static Optional<View> view(Snapshot snapshot, SchemaTableName name) {
+        return relation(snapshot, name).filter(View.class::isInstance).map(View.class::cast);
+    }
+
+    public static Optional<TableVersion> version(Snapshot snapshot, Table table, long number) {
+        return number == table.current().number()
+                ? Optional.of(table.current())
+                : snapshot.get(historyKey(table, number), TableVersion.class);
+    }
+
+    /** The versions that can still be read, oldest first. */
+    public static List<TableVersion> versions(Snapshot snapshot, Table table) {
+        return Stream.concat(
+                        snapshot.scan(historyPrefix(table), TableVersion.class).stream(), Stream.of(table.current()))
+                .toList();
+    }
+
+    private static String escape(String name) {
+        return name.replace("%", "%25").replace("/", "%2F");
+    }
+
+    private static String lastName(Entry entry) {
+        return entry.key()
+                .substring(entry.key().lastIndexOf('/') + 1)
+                .replace("%2F", "/")
+                .replace("%25", "%");
+    }
+}

@@ -1,0 +1,45 @@
+package dev.weft.sql.tables.catalog.manifest;
+
+import dev.weft.store.FileRef;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * One line of a manifest: enough about a file, or about another manifest, to skip it. A file holds one partition, so its
+ * partition values are simply the bounds of those columns.
+ *
+ * @param columns by field; a column that was added later is absent
+ */
+public record ManifestEntry(Subtree tree, int firstBucket, int lastBucket, Map<String, ColumnSummary> columns) {
+    public static ManifestEntry ofFile(FileRef file, long rows, int bucket, Map<String, ColumnSummary> columns) {
+        return new ManifestEntry(new Subtree(file, 1, rows, file.size()), bucket, bucket, columns);
+    }
+
+    /** Summarises the entries of a manifest, of which there is at least one. */
+    static ManifestEntry over(FileRef manifest, List<ManifestEntry> entries) {
+        Subtree tree = new Subtree(
+                manifest,
+                entries.stream().mapToLong(entry -> entry.tree.files()).sum(),
+                entries.stream().mapToLong(entry -> entry.tree.rows()).sum(),
+                entries.stream().mapToLong(entry -> entry.tree.bytes()).sum());
+        return new ManifestEntry(
+                tree,
+                entries.stream().mapToInt(ManifestEntry::firstBucket).min().orElseThrow(),
+                entries.stream().mapToInt(ManifestEntry::lastBucket).max().orElseThrow(),
+                mergeColumns(entries));
+    }
+
+    static Map<String, ColumnSummary> mergeColumns(List<ManifestEntry> entries) {
+        Map<String, ColumnSummary> merged = new HashMap<>(entries.getFirst().columns);
+        for (ManifestEntry entry : entries.subList(1, entries.size())) {
+            merged.keySet().retainAll(entry.columns.keySet());
+            merged.replaceAll((field, summary) -> summary.merge(entry.columns.get(field)));
+        }
+        return merged;
+    }
+
+    public FileRef ref() {
+        return tree.ref();
+    }
+}

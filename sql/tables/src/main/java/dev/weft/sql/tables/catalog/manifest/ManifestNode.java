@@ -1,0 +1,139 @@
+package dev.weft.sql.tables.catalog.manifest;
+
+import static io.trino.spi.StandardErrorCode.NOT_SUPPORTED;
+
+import dev.weft.store.FileRef;
+import dev.weft.store.Manifest;
+import io.trino.spi.TrinoException;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.Deflater;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.InflaterInputStream;
+
+/**
+ * One manifest of a table's tree, and its form on disk.
+ *
+ * @param distinct covers everything below; only a root has it
+ */
+record ManifestNode(List<ManifestEntry> entries, DistinctCounts distinct) {
+    private static final int FORMAT = 1;
+    private static final int NO_KEY = 255;
+
+    Manifest encode() {
+        List<String> fields = entries.stream()
+                .flatMap(entry -> entry.columns().keySet().stream())
+                .distinct()
+                .toList();
+        ByteArrayOutputStream payload = new ByteArrayOutputStream();
+        payload.write(FORMAT);
+        Deflater deflater = new Deflater(Deflater.BEST_SPEED);
+        try (deflater;
+                var out = new DataOutputStream(new BufferedOutputStream(new DeflaterOutputStream(payload, deflater)))) {
+            out.writeInt(fields.size());
+            for (String field : fields) {
+                out.writeUTF(field);
+            }
+            for (ManifestEntry entry : entries) {
+                writeEntry(out, entry, fields);
+            }
+            out.writeInt(distinct.sketches().size());
+            for (Map.Entry<String, byte[]> sketch : distinct.sketches().entrySet()) {
+                out.writeUTF(sketch.getKey());
+                out.writeInt(sketch.getValue().length);
+                out.write(sketch.getValue());
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return new Manifest(entries.stream().map(ManifestEntry::ref).toList(), payload.toByteArray());
+    }
+
+    static ManifestNode decode(Manifest manifest) {
+        ByteArrayInputStream payload = new ByteArrayInputStream(manifest.payload());
+        if (payload.read() != FORMAT) {
+            throw new TrinoException(NOT_SUPPORTED, "This table was written by a newer version of Weft");
+        }
+        try (var in = new DataInputStream(new BufferedInputStream(new InflaterInputStream(payload)))) {
+            List<String> fields = new ArrayList<>();
+            for (int left = in.readInt(); left > 0; left--) {
+                fields.add(in.readUTF());
+            }
+            List<ManifestEntry> entries = new ArrayList<>();
+            for (FileRef child : manifest.children()) {
+                entries.add(readEntry(in, child, fields));
+            }
+            Map<String, byte[]> sketches = new HashMap<>();
+            for (int left = in.readInt(); left > 0; left--) {
+                sketches.put(in.readUTF(), in.readNBytes(in.readInt()));
+            }
+            return new ManifestNode(List.copyOf(entries), new DistinctCounts(sketches));
+        } catch (IOException e) {
+            throw new UncheckedIOException("A table's manifest is malformed", e);
+        }
+    }
+
+    /** Roughly what it takes of the heap. */
+    int heapBytes() {
+        return 1024 * distinct.sketches().size()
+                + entries.stream()
+                        .mapToInt(entry -> 256 + 160 * entry.columns().size())
+                        .sum();
+    }
+
+    private static void writeEntry(DataOutputStream out, ManifestEntry entry, List<String> fields) throws IOException {
+        out.writeLong(entry.tree().files());
+        out.writeLong(entry.tree().rows());
+        out.writeLong(entry.tree().bytes());
+        out.writeInt(entry.firstBucket());
+        out.writeInt(entry.lastBucket());
+        for (String field : fields) {
+            ColumnSummary column = entry.columns().get(field);
+            out.writeBoolean(column != null);
+            if (column != null) {
+                out.writeLong(column.values());
+                out.writeLong(column.nulls());
+                out.writeLong(column.bytes());
+                writeKey(out, column.min());
+                writeKey(out, column.max());
+            }
+        }
+    }
+
+    private static ManifestEntry readEntry(DataInputStream in, FileRef ref, List<String> fields) throws IOException {
+        Subtree tree = new Subtree(ref, in.readLong(), in.readLong(), in.readLong());
+        int firstBucket = in.readInt();
+        int lastBucket = in.readInt();
+        Map<String, ColumnSummary> columns = new HashMap<>();
+        for (String field : fields) {
+            if (in.readBoolean()) {
+                columns.put(
+                        field,
+                        new ColumnSummary(in.readLong(), in.readLong(), in.readLong(), readKey(in), readKey(in)));
+            }
+        }
+        return new ManifestEntry(tree, firstBucket, lastBucket, Map.copyOf(columns));
+    }
+
+    private static void writeKey(DataOutputStream out, byte[] key) throws IOException {
+        out.writeByte(key == null ? NO_KEY : key.length);
+        if (key != null) {
+            out.write(key);
+        }
+    }
+
+    private static byte[] readKey(DataInputStream in) throws IOException {
+        int length = in.readUnsignedByte();
+        return length == NO_KEY ? null : in.readNBytes(length);
+    }
+}

@@ -1,0 +1,79 @@
+package dev.weft.sql.tables.catalog.manifest;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import dev.weft.store.CopyPlacement;
+import dev.weft.store.FileRef;
+import dev.weft.store.Lease;
+import dev.weft.store.Store;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Reads the trees of manifests that list tables' files. Manifests never change, so they are cached by name. */
+public final class ManifestTree {
+    private final Store store;
+    private final Cache<FileRef, ManifestNode> cache;
+
+    public ManifestTree(Store store, long cacheBytes) {
+        this.store = store;
+        this.cache = CacheBuilder.newBuilder()
+                .maximumWeight(cacheBytes)
+                .<FileRef, ManifestNode>weigher((_, node) -> node.heapBytes())
+                .build();
+    }
+
+    /** Lists the files below some roots, reading only the manifests that it must, and only as they are needed. */
+    public Cursor files(List<Subtree> roots) {
+        return new Cursor(roots);
+    }
+
+    ManifestNode read(FileRef manifest) {
+        ManifestNode node = cache.getIfPresent(manifest);
+        if (node == null) {
+            node = ManifestNode.decode(store.readManifest(manifest));
+            cache.put(manifest, node);
+        }
+        return node;
+    }
+
+    ManifestEntry write(Lease lease, CopyPlacement placement, ManifestNode node) {
+        FileRef written = store.writeManifest(lease, placement, node.encode()).ref();
+        cache.put(written, node);
+        return ManifestEntry.over(written, node.entries());
+    }
+
+    /** A depth-first walk, whose memory does not grow with the table. */
+    public final class Cursor {
+        private final Deque<ManifestEntry> pending = new ArrayDeque<>();
+
+        private Cursor(List<Subtree> roots) {
+            roots.forEach(root -> pending.add(new ManifestEntry(root, 0, Integer.MAX_VALUE, Map.of())));
+        }
+
+        /** All the remaining files that pass the filter. */
+        public Stream<ManifestEntry> stream(Predicate<ManifestEntry> filter) {
+            return Stream.generate(() -> next(filter))
+                    .takeWhile(Optional::isPresent)
+                    .map(Optional::get);
+        }
+
+        /** The next file that passes the filter, which may grow stricter from call to call. */
+        public Optional<ManifestEntry> next(Predicate<ManifestEntry> filter) {
+            for (ManifestEntry entry = pending.poll(); entry != null; entry = pending.poll()) {
+                if (!filter.test(entry)) {
+                    continue;
+                }
+                if (!entry.ref().manifest()) {
+                    return Optional.of(entry);
+                }
+                read(entry.ref()).entries().reversed().forEach(pending::push);
+            }
+            return Optional.empty();
+        }
+    }
+}

@@ -1,0 +1,107 @@
+package dev.weft.sql.tables.catalog.manifest;
+
+import com.google.common.collect.Lists;
+import com.google.common.math.LongMath;
+import dev.weft.store.CopyPlacement;
+import dev.weft.store.FileRef;
+import dev.weft.store.Lease;
+import java.math.RoundingMode;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Writes the manifests of one commit. Whatever it does not change is shared with the tree before. */
+public final class TreeWriter {
+    static final int FANOUT = 512;
+    /** Roots of about the same size are merged when there are this many, so each entry is rewritten only a few times. */
+    private static final int ROOTS_PER_TIER = 8;
+
+    private final ManifestTree manifestTree;
+    private final Lease lease;
+    private final CopyPlacement placement;
+
+    public TreeWriter(ManifestTree manifestTree, Lease lease, CopyPlacement placement) {
+        this.manifestTree = manifestTree;
+        this.lease = lease;
+        this.placement = placement;
+    }
+
+    /** Several roots, and one that lists the same files. */
+    public record Merger(List<Subtree> parts, Subtree whole) {
+        /** Does nothing if another commit has changed one of the parts. */
+        public List<Subtree> applyTo(List<Subtree> roots) {
+            return roots.containsAll(parts)
+                    ? Stream.concat(roots.stream().filter(root -> !parts.contains(root)), Stream.of(whole))
+                            .toList()
+                    : roots;
+        }
+    }
+
+    /** Builds a tree over entries, of which there is at least one. Neighbours share manifests, so sort them first. */
+    public Subtree build(List<ManifestEntry> entries, DistinctCounts distinct) {
+        List<ManifestEntry> level = entries;
+        while (level.size() > FANOUT) {
+            level = Lists.partition(level, FANOUT).stream()
+                    .map(group -> write(group, DistinctCounts.NONE))
+                    .toList();
+        }
+        return write(level, distinct).tree();
+    }
+
+    public Optional<Merger> mergeCrowdedTier(List<Subtree> roots) {
+        Map<Integer, List<Subtree>> tiers = roots.stream().collect(Collectors.groupingBy(TreeWriter::tier));
+        return tiers.values().stream()
+                .filter(tier -> tier.size() >= ROOTS_PER_TIER)
+                .max(Comparator.comparingInt(List::size))
+                .map(parts -> {
+                    List<ManifestNode> nodes = parts.stream()
+                            .map(part -> manifestTree.read(part.ref()))
+                            .toList();
+                    return new Merger(
+                            parts,
+                            build(
+                                    nodes.stream()
+                                            .flatMap(node -> node.entries().stream())
+                                            .toList(),
+                                    DistinctCounts.union(nodes.stream()
+                                            .map(ManifestNode::distinct)
+                                            .toList())));
+                });
+    }
+
+    /**
+     * Rewrites the paths to some files without them, and gives nothing if no file remains.
+     *
+     * @param filter passes at least those files, and saves reading the rest of the tree
+     */
+    public Optional<Subtree> without(Subtree root, Set<FileRef> files, Predicate<ManifestEntry> filter) {
+        return without(new ManifestEntry(root, 0, 0, Map.of()), files, filter).map(ManifestEntry::tree);
+    }
+
+    private Optional<ManifestEntry> without(ManifestEntry entry, Set<FileRef> files, Predicate<ManifestEntry> filter) {
+        if (!entry.ref().manifest()) {
+            return files.contains(entry.ref()) ? Optional.empty() : Optional.of(entry);
+        }
+        ManifestNode node = manifestTree.read(entry.ref());
+        List<ManifestEntry> kept = node.entries().stream()
+                .flatMap(child -> filter.test(child) ? without(child, files, filter).stream() : Stream.of(child))
+                .toList();
+        if (kept.equals(node.entries())) {
+            return Optional.of(entry);
+        }
+        return kept.isEmpty() ? Optional.empty() : Optional.of(write(kept, node.distinct()));
+    }
+
+    private ManifestEntry write(List<ManifestEntry> entries, DistinctCounts distinct) {
+        return manifestTree.write(lease, placement, new ManifestNode(List.copyOf(entries), distinct));
+    }
+
+    private static int tier(Subtree root) {
+        return LongMath.log2(root.files(), RoundingMode.DOWN) / Integer.numberOfTrailingZeros(ROOTS_PER_TIER);
+    }
+}

@@ -1,0 +1,95 @@
+package dev.weft.sql.tables.connector.handle;
+
+import dev.weft.sql.tables.catalog.FileFilter;
+import dev.weft.sql.tables.catalog.TableVersion;
+import dev.weft.sql.tables.catalog.manifest.ColumnSummary;
+import dev.weft.sql.tables.catalog.manifest.ManifestEntry;
+import dev.weft.sql.tables.parquet.read.VectorStubs;
+import io.trino.spi.connector.ColumnHandle;
+import io.trino.spi.connector.ConnectorTableHandle;
+import io.trino.spi.connector.SchemaTableName;
+import io.trino.spi.predicate.TupleDomain;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * A scan of a table, which the statement's scope resolves to the same source every time.
+ *
+ * @param provider absent for a stored table
+ * @param predicate only saves work; the engine applies it again
+ * @param fields those that it reads, once they are known
+ * @param smallFilesOnly whether it reads just the files that are worth merging
+ */
+public record ScanHandle(
+        SchemaTableName name,
+        OptionalLong version,
+        Optional<String> provider,
+        TupleDomain<WeftColumn> predicate,
+        Optional<Set<String>> fields,
+        boolean smallFilesOnly)
+        implements ConnectorTableHandle {
+    private static final long SMALL_FILE_BYTES = 32 << 20;
+    /** Stubs are small, but some of their vectors will be fetched. */
+    private static final int STUB_WORK_DIVISOR = 8;
+
+    public ScanHandle where(TupleDomain<WeftColumn> narrower) {
+        return new ScanHandle(name, version, provider, narrower, fields, smallFilesOnly);
+    }
+
+    public ScanHandle ofSmallFiles() {
+        return new ScanHandle(name, version, provider, predicate, fields, true);
+    }
+
+    public ScanHandle reading(Set<String> wanted) {
+        return new ScanHandle(name, version, provider, predicate, Optional.of(wanted), smallFilesOnly);
+    }
+
+    /** Whether it asks for rows by their keys. */
+    public boolean isLookup() {
+        return predicate.getDomains().orElse(Map.of()).values().stream()
+                .anyMatch(domain -> domain.getValues().isDiscreteSet());
+    }
+
+    /** About how many bytes it reads from a file: all of it, unless the columns that it wants are smaller. */
+    public long work(ManifestEntry file) {
+        long size = file.ref().size();
+        return fields.map(wanted ->
+                        wanted.stream().mapToLong(field -> work(file, field)).sum())
+                .map(bytes -> Math.min(size, bytes + file.tree().rows()))
+                .orElse(size);
+    }
+
+    private static long work(ManifestEntry file, String field) {
+        Optional<String> vector = VectorStubs.vectorFieldOf(field);
+        ColumnSummary summary = file.columns().get(vector.orElse(field));
+        return summary == null ? 0 : summary.bytes() / (vector.isPresent() ? STUB_WORK_DIVISOR : 1);
+    }
+
+    /** Passes the files that the scan reads, and the manifests above them. */
+    public Predicate<ManifestEntry> files(TableVersion table, TupleDomain<ColumnHandle> joinKeys) {
+        return new FileFilter(table.definition(), predicateWith(joinKeys))
+                .and(entry -> !smallFilesOnly
+                        || entry.ref().manifest()
+                        || entry.tree().bytes() < SMALL_FILE_BYTES);
+    }
+
+    /** The scan's own predicate together with one found later, by field. */
+    public TupleDomain<String> predicateWith(TupleDomain<ColumnHandle> other) {
+        return predicate.intersect(other.transformKeys(WeftColumn.class::cast)).transformKeys(WeftColumn::field);
+    }
+
+    @Override
+    public String toString() {
+        String columns = predicate.getDomains().orElse(Map.of()).keySet().stream()
+                .map(WeftColumn::name)
+                .sorted()
+                .collect(Collectors.joining(", "));
+        return name
+                + (version.isPresent() ? "@" + version.getAsLong() : "")
+                + (columns.isEmpty() ? "" : " pruned by " + columns);
+    }
+}

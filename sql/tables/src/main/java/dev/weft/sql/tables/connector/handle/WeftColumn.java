@@ -1,0 +1,27 @@
+package dev.weft.sql.tables.connector.handle;
+
+import dev.weft.sql.tables.parquet.FileColumn;
+import dev.weft.sql.tables.parquet.read.VectorStubs;
+import io.trino.spi.connector.ColumnHandle;
+import io.trino.spi.type.Type;
+import java.util.Optional;
+
+/** A column of a stored or a provided table. A provided column's field is its name. */
+public record WeftColumn(String name, String field, Type type) implements ColumnHandle {
+    public FileColumn inFile() {
+        return new FileColumn(field, type);
+    }
+
+    /** What can stand in for this stored column, if it is one of vectors. */
+    public Optional<WeftColumn> stubs() {
+        return Optional.of(inFile())
+                .filter(FileColumn::isVector)
+                .map(VectorStubs::standingFor)
+                .map(stubs -> new WeftColumn(name + "$stub", stubs.field(), stubs.type()));
+    }
+
+    @Override
+    public String toString() {
+        return name + ":" + type.getDisplayName();
+    }
+}

@@ -1,0 +1,52 @@
+package dev.weft.sql.tables.connector.handle;
+
+import dev.weft.sql.tables.catalog.Relation;
+import dev.weft.sql.tables.catalog.TableDefinition;
+import dev.weft.sql.tables.catalog.manifest.ManifestEntry;
+import dev.weft.store.Lease;
+import io.trino.spi.connector.ConnectorInsertTableHandle;
+import io.trino.spi.connector.ConnectorMergeTableHandle;
+import io.trino.spi.connector.ConnectorOutputTableHandle;
+import io.trino.spi.connector.ConnectorTableExecuteHandle;
+import io.trino.spi.connector.ConnectorTableHandle;
+import io.trino.spi.connector.SchemaTableName;
+import io.trino.spi.predicate.TupleDomain;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/**
+ * All that a writer on any node needs to know.
+ *
+ * @param table as the statement saw it; when creating, a table with no rows
+ * @param scan for a statement that also removes rows, the scan that finds them
+ */
+public record WriteHandle(
+        SchemaTableName name,
+        Relation.Table table,
+        List<WeftColumn> columns,
+        Lease lease,
+        boolean replace,
+        Optional<ScanHandle> scan)
+        implements ConnectorOutputTableHandle,
+                ConnectorInsertTableHandle,
+                ConnectorMergeTableHandle,
+                ConnectorTableExecuteHandle {
+    public TableDefinition definition() {
+        return table.current().definition();
+    }
+
+    public Predicate<ManifestEntry> scannedFiles() {
+        return scan.orElseThrow().files(table.current(), TupleDomain.all());
+    }
+
+    @Override
+    public ConnectorTableHandle getTableHandle() {
+        return scan.orElseThrow();
+    }
+
+    @Override
+    public String toString() {
+        return name.toString();
+    }
+}

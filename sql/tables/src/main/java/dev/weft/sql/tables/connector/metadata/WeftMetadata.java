@@ -1,0 +1,290 @@
+package dev.weft.sql.tables.connector.metadata;
+
+import static io.trino.spi.StandardErrorCode.NOT_SUPPORTED;
+
+import dev.weft.cluster.catalog.Transaction;
+import dev.weft.sql.tables.catalog.Relation;
+import dev.weft.sql.tables.catalog.TableCommitter;
+import dev.weft.sql.tables.catalog.TableOperation;
+import dev.weft.sql.tables.catalog.TableRules;
+import dev.weft.sql.tables.catalog.manifest.FileChanges;
+import dev.weft.sql.tables.catalog.manifest.ManifestEntry;
+import dev.weft.sql.tables.catalog.manifest.ManifestTree;
+import dev.weft.sql.tables.connector.handle.ScanHandle;
+import dev.weft.sql.tables.connector.handle.WeftColumn;
+import dev.weft.sql.tables.connector.handle.WriteHandle;
+import dev.weft.sql.tables.connector.scope.ConnectorScope;
+import dev.weft.sql.tables.connector.scope.NameResolver;
+import dev.weft.sql.tables.connector.scope.ResolvedTable;
+import dev.weft.sql.tables.connector.scope.WriteOutcomes;
+import dev.weft.sql.tables.connector.write.Fragments;
+import dev.weft.sql.tables.connector.write.WriterRouting;
+import dev.weft.sql.tables.parquet.read.DataFileReader;
+import io.airlift.slice.Slice;
+import io.trino.spi.TrinoException;
+import io.trino.spi.connector.BeginTableExecuteResult;
+import io.trino.spi.connector.ColumnHandle;
+import io.trino.spi.connector.ConnectorAccessControl;
+import io.trino.spi.connector.ConnectorInsertTableHandle;
+import io.trino.spi.connector.ConnectorMergeTableHandle;
+import io.trino.spi.connector.ConnectorOutputMetadata;
+import io.trino.spi.connector.ConnectorOutputTableHandle;
+import io.trino.spi.connector.ConnectorPartitioningHandle;
+import io.trino.spi.connector.ConnectorSession;
+import io.trino.spi.connector.ConnectorTableExecuteHandle;
+import io.trino.spi.connector.ConnectorTableHandle;
+import io.trino.spi.connector.ConnectorTableLayout;
+import io.trino.spi.connector.ConnectorTableMetadata;
+import io.trino.spi.connector.RetryMode;
+import io.trino.spi.connector.RowChangeParadigm;
+import io.trino.spi.connector.SchemaTableName;
+import io.trino.spi.connector.WriterScalingOptions;
+import io.trino.spi.statistics.ComputedStatistics;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/** The statements that write rows. Each begins by opening a lease for its files, and finishes with one commit. */
+public final class WeftMetadata extends DefiningMetadata {
+    private static final WeftColumn ROW_ID =
+            new WeftColumn(DataFileReader.ROW_ID.field(), DataFileReader.ROW_ID.field(), DataFileReader.ROW_ID.type());
+
+    private final WriteOutcomes outcomes;
+
+    public WeftMetadata(
+            ConnectorScope scope,
+            NameResolver nameResolver,
+            TableDefinitions definitions,
+            ManifestTree manifestTree,
+            TableCommitter committer,
+            WriteOutcomes outcomes) {
+        super(scope, nameResolver, definitions, manifestTree, committer);
+        this.outcomes = outcomes;
+    }
+
+    @Override
+    public Optional<ConnectorTableLayout> getNewTableLayout(ConnectorSession session, ConnectorTableMetadata table) {
+        return WriterRouting.layout(TableDefinitions.definition(table));
+    }
+
+    @Override
+    public Optional<ConnectorTableLayout> getInsertLayout(ConnectorSession session, ConnectorTableHandle table) {
+        return WriterRouting.layout(nameResolver.writable(table).version().definition());
+    }
+
+    @Override
+    public WriterScalingOptions getNewTableWriterScalingOptions(
+            ConnectorSession session, SchemaTableName name, Map<String, Object> properties) {
+        return WriterRouting.scaling(TableDefinitions.isPartitionedOnly(properties));
+    }
+
+    @Override
+    public WriterScalingOptions getInsertWriterScalingOptions(ConnectorSession session, ConnectorTableHandle table) {
+        return getNewTableWriterScalingOptions(
+                session,
+                getTableName(session, table),
+                getTableMetadata(session, table).getProperties());
+    }
+
+    @Override
+    public ConnectorOutputTableHandle beginCreateTable(
+            ConnectorSession session,
+            ConnectorTableMetadata table,
+            Optional<ConnectorTableLayout> layout,
+            RetryMode retries,
+            boolean replace) {
+        nameResolver.checkWritable(table.getTable().getSchemaName());
+        Relation.Table empty = TableDefinitions.emptyTable(table);
+        // Refuses now, and not after all the rows are written, if the commit is bound to fail.
+        TableRules.createTable(Transaction.on(scope.snapshot()), table.getTable(), empty, replace);
+        return beginWrite(table.getTable(), empty, replace, Optional.empty());
+    }
+
+    @Override
+    public Optional<ConnectorOutputMetadata> finishCreateTable(
+            ConnectorSession session,
+            ConnectorOutputTableHandle handle,
+            Collection<Slice> fragments,
+            Collection<ComputedStatistics> statistics) {
+        WriteHandle write = (WriteHandle) handle;
+        committing(session)
+                .create(
+                        write.name(),
+                        write.table(),
+                        write.replace(),
+                        write.lease(),
+                        Fragments.decode(fragments),
+                        claim(session, write.name())
+                                .andThen(change -> nameResolver
+                                        .scanned(write.name())
+                                        .ifPresent(seen ->
+                                                TableRules.requireUnwritten(change.snapshot(), write.name(), seen))));
+        return Optional.empty();
+    }
+
+    @Override
+    public ConnectorInsertTableHandle beginInsert(
+            ConnectorSession session, ConnectorTableHandle table, List<ColumnHandle> columns, RetryMode retries) {
+        ResolvedTable.Stored stored = nameResolver.writable(table);
+        return beginWrite(stored.name(), stored.table(), false, Optional.empty());
+    }
+
+    @Override
+    public Optional<ConnectorOutputMetadata> finishInsert(
+            ConnectorSession session,
+            ConnectorInsertTableHandle handle,
+            List<ConnectorTableHandle> sources,
+            Collection<Slice> fragments,
+            Collection<ComputedStatistics> statistics) {
+        WriteHandle write = (WriteHandle) handle;
+        committing(session)
+                .change(
+                        write.name(),
+                        write.table(),
+                        TableOperation.INSERT,
+                        write.lease(),
+                        Fragments.decode(fragments),
+                        _ -> false);
+        return Optional.empty();
+    }
+
+    @Override
+    public RowChangeParadigm getRowChangeParadigm(ConnectorSession session, ConnectorTableHandle table) {
+        return RowChangeParadigm.DELETE_ROW_AND_INSERT_ROW;
+    }
+
+    @Override
+    public ColumnHandle getMergeRowIdColumnHandle(ConnectorSession session, ConnectorTableHandle table) {
+        nameResolver.writable(table);
+        return ROW_ID;
+    }
+
+    @Override
+    public Optional<ConnectorPartitioningHandle> getUpdateLayout(ConnectorSession session, ConnectorTableHandle table) {
+        return Optional.of(WriterRouting.BY_FILE);
+    }
+
+    @Override
+    public ConnectorMergeTableHandle beginMerge(
+            ConnectorSession session,
+            ConnectorTableHandle table,
+            Map<Integer, Collection<ColumnHandle>> updatedColumns,
+            RetryMode retries) {
+        ResolvedTable.Stored stored = nameResolver.writable(table);
+        return beginWrite(stored.name(), stored.table(), false, Optional.of((ScanHandle) table));
+    }
+
+    @Override
+    public void finishMerge(
+            ConnectorSession session,
+            ConnectorMergeTableHandle handle,
+            List<ConnectorTableHandle> sources,
+            Collection<Slice> fragments,
+            Collection<ComputedStatistics> statistics) {
+        WriteHandle write = (WriteHandle) handle;
+        committing(session)
+                .change(
+                        write.name(),
+                        write.table(),
+                        TableOperation.CHANGE,
+                        write.lease(),
+                        Fragments.decode(fragments),
+                        write.scannedFiles());
+    }
+
+    @Override
+    public Optional<ConnectorTableHandle> applyDelete(ConnectorSession session, ConnectorTableHandle table) {
+        return ((ScanHandle) table).predicate().isAll() ? Optional.of(table) : Optional.empty();
+    }
+
+    @Override
+    public OptionalLong executeDelete(ConnectorSession session, ConnectorTableHandle table) {
+        ResolvedTable.Stored stored = nameResolver.writable(table);
+        return OptionalLong.of(committing(session).truncate(stored.name(), stored.table()));
+    }
+
+    @Override
+    public void truncateTable(ConnectorSession session, ConnectorTableHandle table) {
+        executeDelete(session, table);
+    }
+
+    /** The only table procedure is OPTIMIZE, which rewrites a table's small files as fewer and larger ones. */
+    @Override
+    public Optional<ConnectorTableExecuteHandle> getTableHandleForExecute(
+            ConnectorSession session,
+            ConnectorAccessControl access,
+            ConnectorTableHandle table,
+            String procedure,
+            Map<String, Object> properties,
+            RetryMode retries) {
+        ResolvedTable.Stored stored = nameResolver.writable(table);
+        return Optional.of(
+                beginWrite(stored.name(), stored.table(), false, Optional.of(((ScanHandle) table).ofSmallFiles())));
+    }
+
+    @Override
+    public Optional<ConnectorTableLayout> getLayoutForTableExecute(
+            ConnectorSession session, ConnectorTableExecuteHandle handle) {
+        return WriterRouting.layout(((WriteHandle) handle).definition());
+    }
+
+    @Override
+    public BeginTableExecuteResult<ConnectorTableExecuteHandle, ConnectorTableHandle> beginTableExecute(
+            ConnectorSession session, ConnectorTableExecuteHandle handle, ConnectorTableHandle source) {
+        if (!((ScanHandle) source).predicate().isAll()) {
+            throw new TrinoException(NOT_SUPPORTED, "OPTIMIZE takes no WHERE clause");
+        }
+        return new BeginTableExecuteResult<>(handle, ((WriteHandle) handle).getTableHandle());
+    }
+
+    @Override
+    public Map<String, Long> finishTableExecute(
+            ConnectorSession session,
+            ConnectorTableExecuteHandle handle,
+            Collection<Slice> fragments,
+            List<Object> state) {
+        WriteHandle write = (WriteHandle) handle;
+        FileChanges written = Fragments.decode(fragments);
+        List<ManifestEntry> read = manifestTree.files(write.table().current().roots()).stream(write.scannedFiles())
+                .toList();
+        if (rows(read) != rows(written.added())) {
+            throw new TrinoException(NOT_SUPPORTED, "OPTIMIZE must keep every row; nothing was changed");
+        }
+        FileChanges changes = new FileChanges(
+                written.added(),
+                written.distinct(),
+                read.stream().map(ManifestEntry::ref).toList());
+        committing(session)
+                .change(
+                        write.name(),
+                        write.table(),
+                        TableOperation.OPTIMIZE,
+                        write.lease(),
+                        changes,
+                        write.scannedFiles());
+        return Map.of("files_read", (long) read.size(), "files_written", (long)
+                written.added().size());
+    }
+
+    private static long rows(List<ManifestEntry> files) {
+        return files.stream().mapToLong(file -> file.tree().rows()).sum();
+    }
+
+    private TableCommitter committing(ConnectorSession session) {
+        outcomes.beginCommit(session.getQueryId());
+        return committer;
+    }
+
+    private WriteHandle beginWrite(
+            SchemaTableName name, Relation.Table table, boolean replace, Optional<ScanHandle> scan) {
+        return new WriteHandle(
+                name,
+                table,
+                definitions.handles(table.current().definition()),
+                scope.openLease("writing to " + name),
+                replace,
+                scan);
+    }
+}

@@ -1,0 +1,97 @@
+package dev.weft.sql.tables.connector.read;
+
+import dev.weft.sql.tables.catalog.TableVersion;
+import dev.weft.sql.tables.catalog.manifest.ManifestEntry;
+import dev.weft.sql.tables.catalog.manifest.ManifestTree;
+import dev.weft.sql.tables.connector.handle.ScanHandle;
+import dev.weft.store.FileRef;
+import io.trino.spi.HostAddress;
+import io.trino.spi.connector.ConnectorSplit;
+import io.trino.spi.connector.ConnectorSplitSource;
+import io.trino.spi.connector.DynamicFilterSnapshot;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Hands out a scan's files a batch at a time, skipping those that its predicate or a join's keys rule out. */
+final class FileSplitSource implements ConnectorSplitSource {
+    /** Less than this is quicker to read than to wait for a join's keys. */
+    private static final long WORTH_WAITING_BYTES = 256 << 20;
+
+    private static final long WAIT_MILLIS = 1000;
+
+    private final ScanHandle scan;
+    private final TableVersion version;
+    private final ManifestTree.Cursor cursor;
+    private final Function<FileRef, List<HostAddress>> holders;
+    private final SplitPlacer placer;
+    private final Executor executor;
+    private final Deque<FileSplit> ready = new ArrayDeque<>();
+    private volatile boolean finished;
+
+    FileSplitSource(
+            ScanHandle scan,
+            TableVersion version,
+            ManifestTree manifestTree,
+            Function<FileRef, List<HostAddress>> holders,
+            SplitPlacer placer,
+            Executor executor) {
+        this.scan = scan;
+        this.version = version;
+        this.cursor = manifestTree.files(version.roots());
+        this.holders = holders;
+        this.placer = placer;
+        this.executor = executor;
+    }
+
+    @Override
+    public CompletableFuture<List<ConnectorSplit>> getNextBatch(int maxSize, DynamicFilterSnapshot joinKeys) {
+        return CompletableFuture.supplyAsync(
+                () -> nextBatch(maxSize, scan.files(version, joinKeys.currentPredicate())), executor);
+    }
+
+    @Override
+    public long getRequestedDynamicFilterWaitTimeoutMillis() {
+        return version.bytes() >= WORTH_WAITING_BYTES ? WAIT_MILLIS : 0;
+    }
+
+    @Override
+    public boolean isFinished() {
+        return finished;
+    }
+
+    /** Trino insists on being told something after the scan of an OPTIMIZE. */
+    @Override
+    public void close() {}
+
+    private synchronized List<ConnectorSplit> nextBatch(int maxSize, Predicate<ManifestEntry> filter) {
+        boolean exhausted = false;
+        while (ready.size() < maxSize && !exhausted) {
+            Optional<ManifestEntry> next = cursor.next(filter);
+            next.ifPresent(this::cut);
+            exhausted = next.isEmpty();
+        }
+        List<FileSplit> batch = Stream.generate(ready::poll)
+                .limit(Math.min(maxSize, ready.size()))
+                .toList();
+        finished = exhausted && ready.isEmpty();
+        return List.copyOf(placer.place(batch, finished));
+    }
+
+    private void cut(ManifestEntry entry) {
+        FileRef file = entry.ref();
+        long work = scan.work(entry);
+        long pieces = Math.max(1, Math.ceilDiv(work, FileSplit.WORK_MAX));
+        long length = Math.ceilDiv(file.size(), pieces);
+        List<HostAddress> hosts = holders.apply(file);
+        for (long start = 0; start < file.size(); start += length) {
+            ready.add(new FileSplit(file, start, Math.min(length, file.size() - start), work / pieces, hosts));
+        }
+    }
+}

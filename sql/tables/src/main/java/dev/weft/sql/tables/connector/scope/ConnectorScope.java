@@ -1,0 +1,210 @@
+package dev.weft.sql.tables.connector.scope;
+
+import static io.trino.spi.StandardErrorCode.GENERIC_USER_ERROR;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.weft.cluster.catalog.CatalogUnavailable;
+import dev.weft.cluster.catalog.Entry;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.sql.spi.query.FrozenTables;
+import dev.weft.sql.spi.query.InternalQuery;
+import dev.weft.sql.spi.statement.StatementScope;
+import dev.weft.sql.tables.catalog.WeftError;
+import dev.weft.store.Lease;
+import dev.weft.store.OpenLease;
+import dev.weft.store.PinnedSnapshot;
+import dev.weft.store.Store;
+import io.trino.spi.TrinoException;
+import io.trino.spi.connector.ConnectorTransactionHandle;
+import io.trino.spi.connector.SchemaTableName;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.function.Supplier;
+
+/**
+ * One statement's view of the catalog, and what it holds on to. It is pinned when first looked at, so a statement that
+ * reads no table costs nothing. Trino sends it to the workers too, where only its id arrives.
+ */
+public final class ConnectorScope implements ConnectorTransactionHandle, StatementScope, AutoCloseable {
+    private final String id;
+    private final Store store;
+    private final Set<String> keysRead = new HashSet<>();
+    private final Set<SchemaTableName> scanned = new HashSet<>();
+    private final Map<Object, Object> remembered = new HashMap<>();
+    private final List<Runnable> releases = new ArrayList<>();
+    private Optional<InternalQuery> internal = Optional.empty();
+    private Snapshot snapshot;
+    private Optional<PinnedSnapshot> pin = Optional.empty();
+    private boolean oneStatement;
+    private String user;
+    private boolean closed;
+
+    @JsonCreator
+    public ConnectorScope(@JsonProperty("id") String id) {
+        this(id, null);
+    }
+
+    public ConnectorScope(Store store) {
+        this(UUID.randomUUID().toString(), store);
+    }
+
+    private ConnectorScope(String id, Store store) {
+        this.id = id;
+        this.store = store;
+    }
+
+    @JsonProperty
+    public String id() {
+        return id;
+    }
+
+    @Override
+    public synchronized Snapshot snapshot() {
+        if (snapshot == null) {
+            Snapshot base = internal.flatMap(InternalQuery::snapshot).orElseGet(this::pin);
+            List<Entry> frozen = new ArrayList<>();
+            internal.map(InternalQuery::frozen)
+                    .ifPresent(tables ->
+                            tables.records().forEach((key, json) -> frozen.add(new Entry(key, json, 0, List.of()))));
+            snapshot = base.advance(base.revision(), frozen, List.of());
+        }
+        return snapshot;
+    }
+
+    @Override
+    public synchronized String user() {
+        return Objects.requireNonNull(user, "user");
+    }
+
+    /** The first call counts: later ones can come from inside a view, in the name of its owner. */
+    public synchronized void identify(String sender) {
+        user = Objects.requireNonNullElse(user, sender);
+    }
+
+    @Override
+    public synchronized boolean isFrozen(String key) {
+        return internal.filter(query -> query.frozen().records().containsKey(key))
+                .isPresent();
+    }
+
+    /** The tables and views that the statement has looked up so far. */
+    public synchronized FrozenTables frozen() {
+        Map<String, String> records = new HashMap<>();
+        Set<String> roots =
+                new TreeSet<>(internal.map(query -> query.frozen().roots()).orElse(List.of()));
+        for (String key : keysRead) {
+            snapshot().get(key).ifPresent(entry -> {
+                records.put(key, entry.json());
+                roots.addAll(entry.roots());
+            });
+        }
+        Map<String, Long> versions = new HashMap<>();
+        long rows = 0;
+        for (Object value : remembered.values()) {
+            if (value instanceof Optional<?> found && found.orElse(null) instanceof ResolvedTable.Stored stored) {
+                versions.merge(stored.name().toString(), stored.version().number(), Math::max);
+                rows += stored.version().rows();
+            }
+        }
+        return new FrozenTables(records, versions, rows, List.copyOf(roots));
+    }
+
+    /** Lets the files of all other tables and versions be collected, unless more statements may follow in this scope. */
+    public synchronized void keepOnlyWhatWasRead() {
+        if (oneStatement) {
+            pin.ifPresent(pinned -> pinned.keepOnly(keysRead));
+        }
+    }
+
+    synchronized void limitToOneStatement() {
+        oneStatement = true;
+    }
+
+    public synchronized boolean isInternal() {
+        return internal.isPresent();
+    }
+
+    synchronized void serve(InternalQuery query) {
+        internal = Optional.of(query);
+    }
+
+    @Override
+    public synchronized void noteRead(String key) {
+        keysRead.add(key);
+    }
+
+    synchronized void noteScanned(SchemaTableName table) {
+        scanned.add(table);
+    }
+
+    synchronized boolean hasScanned(SchemaTableName table) {
+        return scanned.contains(table);
+    }
+
+    /** Computes a value once for the statement. The key's class tells values of different types apart. */
+    @SuppressWarnings("unchecked")
+    public synchronized <T> T remember(Object key, Supplier<T> compute) {
+        if (!remembered.containsKey(key)) {
+            remembered.put(key, compute.get());
+        }
+        return (T) remembered.get(key);
+    }
+
+    public synchronized Lease openLease(String purpose) {
+        OpenLease open = reachingCatalog(() -> store.openLease(purpose));
+        hold(open::close);
+        return open.lease();
+    }
+
+    @Override
+    public synchronized void close() {
+        closed = true;
+        releases.forEach(Runnable::run);
+        releases.clear();
+        remembered.clear();
+    }
+
+    private Snapshot pin() {
+        PinnedSnapshot pinned = reachingCatalog(store::pin);
+        hold(pinned::close);
+        pin = Optional.of(pinned);
+        return pinned.snapshot();
+    }
+
+    /** A statement can be cancelled while it is being planned. */
+    private void hold(Runnable release) {
+        if (closed) {
+            release.run();
+            throw new TrinoException(GENERIC_USER_ERROR, "The statement has ended");
+        }
+        releases.add(release);
+    }
+
+    private static <T> T reachingCatalog(Supplier<T> call) {
+        try {
+            return call.get();
+        } catch (CatalogUnavailable e) {
+            throw WeftError.CATALOG_UNAVAILABLE.because(
+                    e.getMessage() + "; nothing was changed, and the statement can be retried", e);
+        }
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof ConnectorScope that && id.equals(that.id);
+    }
+
+    @Override
+    public int hashCode() {
+        return id.hashCode();
+    }
+}

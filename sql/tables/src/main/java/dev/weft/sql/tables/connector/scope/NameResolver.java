@@ -1,0 +1,163 @@
+package dev.weft.sql.tables.connector.scope;
+
+import static io.trino.spi.StandardErrorCode.INVALID_ARGUMENTS;
+import static io.trino.spi.StandardErrorCode.NOT_SUPPORTED;
+
+import dev.weft.sql.spi.function.TableFunction;
+import dev.weft.sql.spi.table.TableProvider;
+import dev.weft.sql.tables.catalog.Relation;
+import dev.weft.sql.tables.catalog.Relation.Table;
+import dev.weft.sql.tables.catalog.TableVersion;
+import dev.weft.sql.tables.catalog.Tables;
+import dev.weft.sql.tables.connector.handle.ScanHandle;
+import io.trino.spi.TrinoException;
+import io.trino.spi.connector.ConnectorTableHandle;
+import io.trino.spi.connector.SchemaTableName;
+import io.trino.spi.connector.TableNotFoundException;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+
+/** Resolves the names in one statement: to stored tables and views, to providers' tables, or to a table's own listings. */
+public final class NameResolver {
+    private final ConnectorScope scope;
+    private final List<TableProvider> providers;
+    private final TableListings listings;
+
+    public NameResolver(ConnectorScope scope, List<TableProvider> providers, TableListings listings) {
+        this.scope = scope;
+        this.providers = providers;
+        this.listings = listings;
+    }
+
+    private record Lookup(SchemaTableName name, OptionalLong version) {}
+
+    private record SchemasOf(String provider) {}
+
+    public List<String> schemas() {
+        return Stream.concat(
+                        Tables.schemas(scope.snapshot()).stream(),
+                        providers.stream().flatMap(provider -> schemasOf(provider).stream()))
+                .distinct()
+                .toList();
+    }
+
+    public List<SchemaTableName> tablesAndViews(String schema) {
+        Stream<SchemaTableName> provided = providersOf(schema).stream()
+                .flatMap(provider -> provider.tables(scope, schema).stream())
+                .map(table -> new SchemaTableName(schema, table));
+        return Stream.concat(Tables.relations(scope.snapshot(), schema).keySet().stream(), provided)
+                .toList();
+    }
+
+    public Optional<Relation.View> view(SchemaTableName name) {
+        if (isSystem(name)) {
+            return Optional.empty();
+        }
+        scope.noteRead(Tables.key(name));
+        return Tables.view(scope.snapshot(), name);
+    }
+
+    public Optional<ResolvedTable> find(SchemaTableName name, OptionalLong version) {
+        return scope.remember(
+                new Lookup(name, version),
+                () -> findStored(name, version)
+                        .or(() -> findProvided(name, version))
+                        .or(() -> findListing(name, version)));
+    }
+
+    public ResolvedTable source(ConnectorTableHandle handle) {
+        ScanHandle scan = (ScanHandle) handle;
+        return find(scan.name(), scan.version()).orElseThrow(() -> new TableNotFoundException(scan.name()));
+    }
+
+    /** Like {@link #source}, for a scan that is about to run. */
+    public ResolvedTable beginScan(ScanHandle scan) {
+        if (scan.version().isEmpty()) {
+            scope.noteScanned(scan.name());
+        }
+        return source(scan);
+    }
+
+    /** The table as the statement saw it, if the statement has read its current rows. */
+    public Optional<Relation.Table> scanned(SchemaTableName name) {
+        return scope.hasScanned(name) ? Tables.table(scope.snapshot(), name) : Optional.empty();
+    }
+
+    public ResolvedTable.Stored writable(ConnectorTableHandle handle) {
+        if (source(handle) instanceof ResolvedTable.Stored stored) {
+            return stored;
+        }
+        throw new TrinoException(NOT_SUPPORTED, "Table '%s' is read-only".formatted(((ScanHandle) handle).name()));
+    }
+
+    public void checkWritable(String schema) {
+        if (!providersOf(schema).isEmpty()) {
+            throw new TrinoException(NOT_SUPPORTED, "Schema '%s' is read-only".formatted(schema));
+        }
+    }
+
+    /** Nothing is stored there, so its tables can be found while the catalog cannot be read. */
+    private static boolean isSystem(SchemaTableName name) {
+        return name.getSchemaName().equals(TableFunction.SCHEMA);
+    }
+
+    private Optional<ResolvedTable> findStored(SchemaTableName name, OptionalLong version) {
+        if (isSystem(name)) {
+            return Optional.empty();
+        }
+        scope.noteRead(Tables.key(name));
+        return Tables.table(scope.snapshot(), name)
+                .map(table -> new ResolvedTable.Stored(
+                        name, table, version.isEmpty() ? table.current() : version(name, table, version.getAsLong())));
+    }
+
+    private TableVersion version(SchemaTableName name, Table table, long number) {
+        scope.noteRead(Tables.historyKey(table, number));
+        return Tables.version(scope.snapshot(), table, number)
+                .orElseThrow(() -> new TrinoException(
+                        INVALID_ARGUMENTS,
+                        "Table '%s' has no version %d; it keeps versions %d to %d"
+                                .formatted(
+                                        name,
+                                        number,
+                                        Tables.versions(scope.snapshot(), table)
+                                                .getFirst()
+                                                .number(),
+                                        table.current().number())));
+    }
+
+    private Optional<ResolvedTable> findProvided(SchemaTableName name, OptionalLong version) {
+        return providersOf(name.getSchemaName()).stream()
+                .<ResolvedTable>flatMap(provider -> provider.table(scope, name, version).stream()
+                        .map(table -> new ResolvedTable.Provided(provider.name(), table)))
+                .findFirst();
+    }
+
+    private Optional<ResolvedTable> findListing(SchemaTableName name, OptionalLong version) {
+        int mark = name.getTableName().lastIndexOf('$');
+        if (mark < 1) {
+            return Optional.empty();
+        }
+        return findStored(
+                        new SchemaTableName(
+                                name.getSchemaName(), name.getTableName().substring(0, mark)),
+                        version)
+                .flatMap(stored -> listings.find(
+                        scope.snapshot(),
+                        (ResolvedTable.Stored) stored,
+                        name.getTableName().substring(mark + 1)))
+                .map(table -> new ResolvedTable.Provided("listings", table));
+    }
+
+    private List<TableProvider> providersOf(String schema) {
+        return providers.stream()
+                .filter(provider -> provider.lists(scope, schema))
+                .toList();
+    }
+
+    private List<String> schemasOf(TableProvider provider) {
+        return scope.remember(new SchemasOf(provider.name()), () -> provider.schemas(scope));
+    }
+}

@@ -1,0 +1,72 @@
+package dev.weft.sql.tables.connector.scope;
+
+import static io.trino.spi.StandardErrorCode.GENERIC_USER_ERROR;
+
+import dev.weft.sql.spi.query.InternalQuery;
+import dev.weft.store.Store;
+import io.trino.spi.TrinoException;
+import io.trino.spi.connector.ConnectorSession;
+import io.trino.spi.connector.ConnectorTransactionHandle;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+
+/** The statements that are open on this gateway. */
+public final class OpenScopes {
+    private final Store store;
+    private final Map<String, ConnectorScope> open = new ConcurrentHashMap<>();
+    private final Map<String, InternalQuery> internalQueries = new ConcurrentHashMap<>();
+    private final WriteOutcomes outcomes = new WriteOutcomes();
+
+    public OpenScopes(Store store) {
+        this.store = store;
+    }
+
+    public WriteOutcomes outcomes() {
+        return outcomes;
+    }
+
+    /** Does some work during which a secret token, used as a session's trace token, stands for an internal query. */
+    public <T> T withToken(InternalQuery query, Function<String, T> work) {
+        String token = UUID.randomUUID().toString();
+        internalQueries.put(token, query);
+        try {
+            return work.apply(token);
+        } finally {
+            internalQueries.remove(token);
+        }
+    }
+
+    public Optional<InternalQuery> internalQuery(Optional<String> token, String user) {
+        return token.map(internalQueries::get).filter(query -> query.user().equals(user));
+    }
+
+    public ConnectorScope begin(boolean oneStatement) {
+        ConnectorScope scope = new ConnectorScope(store);
+        if (oneStatement) {
+            scope.limitToOneStatement();
+        }
+        open.put(scope.id(), scope);
+        return scope;
+    }
+
+    /** The scope behind a handle, which may have been through JSON. */
+    public ConnectorScope of(ConnectorTransactionHandle transaction, ConnectorSession session) {
+        ConnectorScope scope = open.get(((ConnectorScope) transaction).id());
+        if (scope == null) {
+            throw new TrinoException(GENERIC_USER_ERROR, "The statement has ended");
+        }
+        scope.identify(session.getUser());
+        internalQuery(session.getTraceToken(), session.getUser()).ifPresent(scope::serve);
+        return scope;
+    }
+
+    public void end(ConnectorTransactionHandle transaction) {
+        ConnectorScope scope = open.remove(((ConnectorScope) transaction).id());
+        if (scope != null) {
+            scope.close();
+        }
+    }
+}

@@ -1,0 +1,82 @@
+package dev.weft.sql.tables.connector.scope;
+
+import static io.trino.spi.StandardErrorCode.NOT_SUPPORTED;
+import static io.trino.spi.type.BigintType.BIGINT;
+import static io.trino.spi.type.IntegerType.INTEGER;
+import static io.trino.spi.type.VarcharType.VARCHAR;
+
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.membership.Member;
+import dev.weft.sql.spi.table.ProvidedTable;
+import dev.weft.sql.tables.catalog.Relation;
+import dev.weft.sql.tables.catalog.TableVersion;
+import dev.weft.sql.tables.catalog.Tables;
+import dev.weft.sql.tables.catalog.manifest.ManifestTree;
+import dev.weft.store.Store;
+import io.trino.spi.TrinoException;
+import io.trino.spi.connector.ColumnMetadata;
+import io.trino.spi.type.ArrayType;
+import io.trino.spi.type.TimestampWithTimeZoneType;
+import java.util.List;
+import java.util.Optional;
+
+/** The tables {@code t$versions} and {@code t$files}, which describe a stored table {@code t}. */
+public record TableListings(Store store, ManifestTree manifests) {
+    private static final int FILES_MAX = 100_000;
+    private static final List<ColumnMetadata> VERSIONS = List.of(
+            new ColumnMetadata("version", BIGINT),
+            new ColumnMetadata("committed_at", TimestampWithTimeZoneType.TIMESTAMP_TZ_MILLIS),
+            new ColumnMetadata("operation", VARCHAR),
+            new ColumnMetadata("row_count", BIGINT),
+            new ColumnMetadata("file_count", BIGINT),
+            new ColumnMetadata("bytes", BIGINT));
+    private static final List<ColumnMetadata> FILES = List.of(
+            new ColumnMetadata("file", VARCHAR),
+            new ColumnMetadata("bucket", INTEGER),
+            new ColumnMetadata("row_count", BIGINT),
+            new ColumnMetadata("bytes", BIGINT),
+            new ColumnMetadata("nodes", new ArrayType(VARCHAR)));
+
+    Optional<ProvidedTable> find(Snapshot snapshot, ResolvedTable.Stored stored, String suffix) {
+        return switch (suffix) {
+            case "versions" ->
+                Optional.of(new ProvidedTable.Computed(VERSIONS, _ -> versions(snapshot, stored.table())));
+            case "files" -> {
+                if (stored.version().files() > FILES_MAX) {
+                    throw new TrinoException(
+                            NOT_SUPPORTED,
+                            "Table '%s' has more than %d files, which is too many to list"
+                                    .formatted(stored.name(), FILES_MAX));
+                }
+                yield Optional.of(new ProvidedTable.Computed(FILES, _ -> files(stored.version())));
+            }
+            default -> Optional.empty();
+        };
+    }
+
+    private static List<List<Object>> versions(Snapshot snapshot, Relation.Table table) {
+        return Tables.versions(snapshot, table).stream()
+                .map(version -> List.<Object>of(
+                        version.number(),
+                        version.committedAt(),
+                        version.operation().name(),
+                        version.rows(),
+                        version.files(),
+                        version.bytes()))
+                .toList();
+    }
+
+    private List<List<Object>> files(TableVersion version) {
+        return manifests.files(version.roots()).stream(_ -> true)
+                .map(file -> List.<Object>of(
+                        file.ref().toString(),
+                        file.firstBucket(),
+                        file.tree().rows(),
+                        file.tree().bytes(),
+                        store.holders(file.ref()).stream()
+                                .map(Member::id)
+                                .sorted()
+                                .toList()))
+                .toList();
+    }
+}

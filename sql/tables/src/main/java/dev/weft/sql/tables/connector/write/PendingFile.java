@@ -1,0 +1,107 @@
+package dev.weft.sql.tables.connector.write;
+
+import dev.weft.sql.tables.catalog.manifest.ColumnSummarizer;
+import dev.weft.sql.tables.catalog.manifest.ColumnSummary;
+import dev.weft.sql.tables.catalog.manifest.ManifestEntry;
+import dev.weft.sql.tables.connector.handle.WeftColumn;
+import dev.weft.sql.tables.parquet.write.DataFileWriter;
+import io.airlift.stats.cardinality.HyperLogLog;
+import io.trino.spi.Page;
+import io.trino.spi.PageBuilder;
+import io.trino.spi.block.Block;
+import io.trino.spi.block.BlockBuilder;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The rows of one partition and bucket that are on their way into a file. A Parquet writer takes much memory, so there
+ * is none until the rows are worth one.
+ */
+final class PendingFile implements AutoCloseable {
+    private static final int BATCH_BYTES = 256 << 10;
+
+    private final List<WeftColumn> columns;
+    private final int bucket;
+    private final DataFileWriter.Destination destination;
+    private final List<ColumnSummarizer> summaries;
+    private final PageBuilder batch;
+    private DataFileWriter writer;
+    private long rows;
+    private long heapBytes;
+
+    PendingFile(
+            List<WeftColumn> columns,
+            int bucket,
+            Map<String, HyperLogLog> distinct,
+            DataFileWriter.Destination destination) {
+        this.columns = columns;
+        this.bucket = bucket;
+        this.destination = destination;
+        this.summaries = columns.stream()
+                .map(column -> new ColumnSummarizer(column.type(), distinct.get(column.field())))
+                .toList();
+        this.batch = new PageBuilder(8, columns.stream().map(WeftColumn::type).toList());
+    }
+
+    void add(Page page, int[] positions, int count) {
+        if (count == page.getPositionCount() && batch.isEmpty() && writer != null) {
+            write(page);
+        } else {
+            batch.declarePositions(count);
+            for (int channel = 0; channel < columns.size(); channel++) {
+                Block block = page.getBlock(channel);
+                BlockBuilder builder = batch.getBlockBuilder(channel);
+                for (int index = 0; index < count; index++) {
+                    builder.append(block.getUnderlyingValueBlock(), block.getUnderlyingValuePosition(positions[index]));
+                }
+            }
+            if (batch.getSizeInBytes() >= BATCH_BYTES) {
+                flush();
+            }
+        }
+        heapBytes = batch.getRetainedSizeInBytes() + (writer == null ? 0 : writer.heapBytes());
+    }
+
+    long heapBytes() {
+        return heapBytes;
+    }
+
+    boolean isFull() {
+        return writer != null && writer.isFull();
+    }
+
+    ManifestEntry finish() {
+        flush();
+        Map<String, ColumnSummary> byField = new HashMap<>();
+        for (int channel = 0; channel < columns.size(); channel++) {
+            byField.put(columns.get(channel).field(), summaries.get(channel).summary());
+        }
+        return ManifestEntry.ofFile(writer.finish(), rows, bucket, byField);
+    }
+
+    @Override
+    public void close() {
+        if (writer != null) {
+            writer.close();
+        }
+    }
+
+    private void flush() {
+        if (!batch.isEmpty()) {
+            write(batch.build());
+            batch.reset();
+        }
+    }
+
+    private void write(Page page) {
+        if (writer == null) {
+            writer = new DataFileWriter(columns.stream().map(WeftColumn::inFile).toList(), destination);
+        }
+        writer.write(page);
+        for (int channel = 0; channel < columns.size(); channel++) {
+            summaries.get(channel).add(page.getBlock(channel));
+        }
+        rows += page.getPositionCount();
+    }
+}

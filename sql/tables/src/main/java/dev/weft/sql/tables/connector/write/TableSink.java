@@ -1,0 +1,179 @@
+package dev.weft.sql.tables.connector.write;
+
+import dev.weft.sql.tables.catalog.manifest.DistinctCounts;
+import dev.weft.sql.tables.catalog.manifest.FileChanges;
+import dev.weft.sql.tables.catalog.manifest.ManifestEntry;
+import dev.weft.sql.tables.catalog.manifest.ValueHash;
+import dev.weft.sql.tables.connector.handle.WriteHandle;
+import dev.weft.store.CopyPlacement;
+import dev.weft.store.FileRef;
+import dev.weft.store.Store;
+import io.airlift.slice.Slice;
+import io.airlift.stats.cardinality.HyperLogLog;
+import io.trino.spi.Page;
+import io.trino.spi.connector.ConnectorPageSink;
+import io.trino.spi.type.Type;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+
+/**
+ * Writes rows into files of one partition and bucket each, in bounded memory. Nothing is visible until the gateway
+ * commits, and the files of a writer that fails are collected when the statement's lease ends.
+ */
+final class TableSink implements ConnectorPageSink {
+    private static final long LOCAL_BYTES = 2L << 30;
+    private static final long SMALL_FILE_BYTES = 1 << 20;
+    /** A table's small files gather on one copy group until the table has grown by this much. */
+    private static final long SMALL_TABLE_BYTES = 64 << 20;
+
+    private final WriteHandle write;
+    private final Store store;
+    private final Executor executor;
+    private final long heapBytesMax;
+    private final WriterRouting routing;
+    private final int[] routingChannels;
+    private final List<Type> routingTypes;
+    private final Map<String, HyperLogLog> distinct = new HashMap<>();
+    private final Map<Slot, PendingFile> pending = new HashMap<>();
+    private final List<ManifestEntry> finished = new ArrayList<>();
+    private volatile long heapBytes;
+    private volatile long finishedBytes;
+    private volatile boolean aborted;
+
+    /** Partition values that differ may share a hash, and so a file. That costs a little pruning and nothing else. */
+    private record Slot(long partition, int bucket) {}
+
+    TableSink(WriteHandle write, Store store, Executor executor, long heapBytesMax) {
+        this.write = write;
+        this.store = store;
+        this.executor = executor;
+        this.heapBytesMax = heapBytesMax;
+        this.routing = WriterRouting.of(write.definition());
+        this.routingChannels = write.definition().layoutFields().stream()
+                .mapToInt(write.definition()::indexOf)
+                .toArray();
+        this.routingTypes = Arrays.stream(routingChannels)
+                .mapToObj(channel -> write.columns().get(channel).type())
+                .toList();
+        write.columns().forEach(column -> distinct.put(column.field(), DistinctCounts.newSketch()));
+    }
+
+    @Override
+    public synchronized CompletableFuture<?> appendPage(Page page) {
+        checkNotAborted();
+        split(page).forEach((slot, positions) -> {
+            PendingFile file = pending.computeIfAbsent(
+                    slot,
+                    _ -> new PendingFile(
+                            write.columns(),
+                            slot.bucket(),
+                            distinct,
+                            bytes -> store.create(write.lease(), placement(slot, bytes))));
+            long before = file.heapBytes();
+            file.add(page, positions.elements(), positions.size());
+            heapBytes += file.heapBytes() - before;
+            if (file.isFull()) {
+                finishFile(slot);
+            }
+        });
+        while (heapBytes > heapBytesMax) {
+            finishFile(Collections.max(
+                    pending.keySet(),
+                    Comparator.comparingLong(slot -> pending.get(slot).heapBytes())));
+        }
+        return NOT_BLOCKED;
+    }
+
+    @Override
+    public CompletableFuture<Collection<Slice>> finish() {
+        return CompletableFuture.supplyAsync(() -> Fragments.encode(finishFiles(List.of())), executor);
+    }
+
+    synchronized FileChanges finishFiles(List<FileRef> removed) {
+        List.copyOf(pending.keySet()).forEach(this::finishFile);
+        return new FileChanges(
+                finished, finished.isEmpty() ? DistinctCounts.NONE : DistinctCounts.of(distinct), removed);
+    }
+
+    @Override
+    public void abort() {
+        aborted = true;
+        executor.execute(this::closeFiles);
+    }
+
+    @Override
+    public long getMemoryUsage() {
+        return heapBytes;
+    }
+
+    @Override
+    public long getCompletedBytes() {
+        return finishedBytes;
+    }
+
+    private Map<Slot, IntArrayList> split(Page page) {
+        Map<Slot, IntArrayList> slots = new HashMap<>();
+        if (routingChannels.length == 0 && page.getPositionCount() > 0) {
+            return Map.of(
+                    new Slot(0, 0),
+                    IntArrayList.wrap(
+                            IntStream.range(0, page.getPositionCount()).toArray()));
+        }
+        Page keys = page.getColumns(routingChannels);
+        List<Type> partitionTypes = routingTypes.subList(0, routing.partitionColumns());
+        for (int position = 0; position < page.getPositionCount(); position++) {
+            Slot slot = new Slot(
+                    ValueHash.ofRow(partitionTypes, keys, position), routing.bucket(routingTypes, keys, position));
+            slots.computeIfAbsent(slot, _ -> new IntArrayList()).add(position);
+        }
+        return slots;
+    }
+
+    /** A bucket stays on one copy group and a small table on few, so that a lookup finds its files on one node. */
+    private CopyPlacement placement(Slot slot, long bytes) {
+        long table = write.table().id().hashCode();
+        if (!write.definition().bucketedBy().isEmpty()) {
+            return CopyPlacement.table().byKey(ValueHash.combine(table, slot.bucket()));
+        }
+        if (bytes <= SMALL_FILE_BYTES) {
+            long grownBy = write.table().current().bytes() + finishedBytes;
+            return CopyPlacement.table().byKey(table + grownBy / SMALL_TABLE_BYTES);
+        }
+        // A local copy saves a transfer. But this may be the only writer, and must not fill its own group.
+        return finishedBytes < LOCAL_BYTES
+                ? CopyPlacement.table()
+                : CopyPlacement.table().byKey(ThreadLocalRandom.current().nextLong());
+    }
+
+    private void finishFile(Slot slot) {
+        checkNotAborted();
+        try (PendingFile file = pending.remove(slot)) {
+            heapBytes -= file.heapBytes();
+            finished.add(file.finish());
+            finishedBytes += finished.getLast().tree().bytes();
+        }
+    }
+
+    private synchronized void closeFiles() {
+        pending.values().forEach(PendingFile::close);
+        pending.clear();
+    }
+
+    private void checkNotAborted() {
+        if (aborted) {
+            throw new CancellationException("The write was aborted");
+        }
+    }
+}

@@ -1,0 +1,80 @@
+package dev.weft.sql.tables.connector.write;
+
+import static io.trino.spi.type.VarcharType.VARCHAR;
+
+import dev.weft.sql.tables.catalog.TableDefinition;
+import dev.weft.sql.tables.catalog.manifest.ValueHash;
+import io.airlift.slice.XxHash64;
+import io.trino.spi.Page;
+import io.trino.spi.block.SqlRow;
+import io.trino.spi.connector.BucketFunction;
+import io.trino.spi.connector.ConnectorPartitioningHandle;
+import io.trino.spi.connector.ConnectorTableLayout;
+import io.trino.spi.connector.WriterScalingOptions;
+import io.trino.spi.type.Type;
+import io.trino.spi.type.TypeUtils;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Which writer gets which rows, so that a partition or a bucket is not scattered over many small files, and a file is
+ * rewritten by one writer only. Rows of a table with no layout are written where they are produced.
+ *
+ * @param partitionColumns how many of the routing columns, from the first, are partition columns
+ * @param bucketColumns the positions of the bucket columns among them
+ */
+public record WriterRouting(boolean byFile, int partitionColumns, List<Integer> bucketColumns, int bucketCount)
+        implements ConnectorPartitioningHandle {
+    public static final WriterRouting BY_FILE = new WriterRouting(true, 0, List.of(), 1);
+
+    public static Optional<ConnectorTableLayout> layout(TableDefinition definition) {
+        List<String> fields = definition.layoutFields();
+        if (fields.isEmpty()) {
+            return Optional.empty();
+        }
+        return Optional.of(new ConnectorTableLayout(
+                of(definition),
+                definition.namesOf(fields),
+                definition.bucketedBy().isEmpty()));
+    }
+
+    /** @param skewed whether one writer's share may be far larger than the others', so that it should get help */
+    public static WriterScalingOptions scaling(boolean skewed) {
+        return new WriterScalingOptions(skewed, true);
+    }
+
+    public BucketFunction function(List<Type> types, int writers) {
+        if (byFile) {
+            return (page, position) -> {
+                SqlRow rowId = (SqlRow) types.getFirst().getObject(page.getBlock(0), position);
+                return ValueHash.bucket(
+                        XxHash64.hash(VARCHAR.getSlice(rowId.getRawFieldBlock(0), rowId.getRawIndex())), writers);
+            };
+        }
+        List<Type> partitionTypes = types.subList(0, partitionColumns);
+        return (page, position) -> {
+            long partition = ValueHash.ofRow(partitionTypes, page, position);
+            return ValueHash.bucket(partition + bucket(types, page, position), writers);
+        };
+    }
+
+    /** @param page has the routing columns */
+    int bucket(List<Type> types, Page page, int position) {
+        long hash = 0;
+        for (int channel : bucketColumns) {
+            Type type = types.get(channel);
+            hash = ValueHash.combine(
+                    hash, ValueHash.of(type, TypeUtils.readNativeValue(type, page.getBlock(channel), position)));
+        }
+        return ValueHash.bucket(hash, bucketCount);
+    }
+
+    static WriterRouting of(TableDefinition definition) {
+        List<String> fields = definition.layoutFields();
+        return new WriterRouting(
+                false,
+                definition.partitionedBy().size(),
+                definition.bucketedBy().stream().map(fields::indexOf).toList(),
+                definition.bucketCount());
+    }
+}

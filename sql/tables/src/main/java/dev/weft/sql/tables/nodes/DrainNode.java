@@ -1,0 +1,49 @@
+package dev.weft.sql.tables.nodes;
+
+import static io.trino.spi.StandardErrorCode.GENERIC_USER_ERROR;
+import static io.trino.spi.type.VarcharType.VARCHAR;
+
+import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.membership.Membership;
+import dev.weft.sql.spi.statement.Command;
+import dev.weft.sql.tables.access.Access;
+import dev.weft.store.group.CopyGroup;
+import io.trino.spi.TrinoException;
+import io.trino.spi.connector.ColumnMetadata;
+import jakarta.ws.rs.core.Context;
+import java.util.List;
+
+/**
+ * Marks a node as leaving, or takes that back. The store then copies its files away and removes it. A gateway
+ * has a vote, so it goes only when the statement is repeated after its files have moved.
+ *
+ * @param node an id, an address, or the name of a machine that has one node
+ */
+record DrainNode(Membership membership, Access access, String node, Member.State state) implements Command {
+    @Override
+    public List<ColumnMetadata> columns() {
+        return List.of(new ColumnMetadata("node_id", VARCHAR));
+    }
+
+    @Override
+    public List<List<Object>> run(Context context) {
+        access.viewer(context.scope()).requireAdministrator("drain nodes");
+        List<Member> matches = Member.allIn(context.scope().snapshot()).stream()
+                .filter(member -> List.of(member.id(), member.address().toString(), member.machine())
+                        .contains(node))
+                .toList();
+        if (matches.size() != 1) {
+            throw new TrinoException(
+                    GENERIC_USER_ERROR, "'" + node + "' names " + matches.size() + " nodes; see system.nodes");
+        }
+        Member member = matches.getFirst();
+        if (member.gateway() && membership.isAlive(member.id()) && state == Member.State.DRAINING) {
+            throw new TrinoException(GENERIC_USER_ERROR, "'" + node + "' is a running gateway; stop it first");
+        }
+        membership.setState(member.id(), state);
+        if (member.gateway() && state == Member.State.DRAINING && member.state() == state) {
+            membership.removeIf(member.id(), snapshot -> CopyGroup.hasDrained(snapshot, member.id()));
+        }
+        return List.of(List.of(member.id()));
+    }
+}

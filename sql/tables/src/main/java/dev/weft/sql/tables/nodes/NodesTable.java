@@ -1,0 +1,124 @@
+package dev.weft.sql.tables.nodes;
+
+import static io.trino.spi.type.BigintType.BIGINT;
+import static io.trino.spi.type.BooleanType.BOOLEAN;
+import static io.trino.spi.type.VarcharType.VARCHAR;
+import static java.util.Comparator.comparing;
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toMap;
+
+import dev.weft.cluster.catalog.CatalogUnavailable;
+import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.membership.Membership;
+import dev.weft.sql.spi.statement.StatementScope;
+import dev.weft.sql.spi.table.ProvidedTable;
+import dev.weft.sql.spi.table.TableProvider;
+import dev.weft.store.Store;
+import dev.weft.store.StoreStatus;
+import io.trino.spi.connector.ColumnMetadata;
+import io.trino.spi.connector.SchemaTableName;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
+
+/** {@code system.nodes}: the members, with this gateway's view of their health. */
+record NodesTable(Membership membership, Store store, Predicate<String> isServing) implements TableProvider {
+    private static final SchemaTableName NAME = new SchemaTableName("system", "nodes");
+    private static final List<ColumnMetadata> COLUMNS = List.of(
+            new ColumnMetadata("node_id", VARCHAR),
+            new ColumnMetadata("address", VARCHAR),
+            new ColumnMetadata("machine", VARCHAR),
+            new ColumnMetadata("rack", VARCHAR),
+            new ColumnMetadata("gateway", BOOLEAN),
+            new ColumnMetadata("leader", BOOLEAN),
+            new ColumnMetadata("computes", BOOLEAN),
+            new ColumnMetadata("alive", BOOLEAN),
+            new ColumnMetadata("serving", BOOLEAN),
+            new ColumnMetadata("state", VARCHAR),
+            new ColumnMetadata("cores", BIGINT),
+            new ColumnMetadata("memory_bytes", BIGINT),
+            new ColumnMetadata("files", BIGINT),
+            new ColumnMetadata("stored_bytes", BIGINT),
+            new ColumnMetadata("free_bytes", BIGINT),
+            new ColumnMetadata("missing_copies", BIGINT));
+
+    @Override
+    public String name() {
+        return "nodes";
+    }
+
+    @Override
+    public List<String> schemas(StatementScope scope) {
+        return List.of(NAME.getSchemaName());
+    }
+
+    @Override
+    public List<String> tables(StatementScope scope, String schema) {
+        return List.of(NAME.getTableName());
+    }
+
+    @Override
+    public Optional<ProvidedTable> table(StatementScope scope, SchemaTableName name, OptionalLong version) {
+        return name.equals(NAME) && version.isEmpty()
+                ? Optional.of(new ProvidedTable.Computed(COLUMNS, _ -> rows(scope)))
+                : Optional.empty();
+    }
+
+    private List<List<Object>> rows(StatementScope scope) {
+        StoreStatus status = status();
+        Map<String, StoreStatus.Node> disks =
+                status.nodes().stream().collect(toMap(StoreStatus.Node::id, disk -> disk));
+        return Member.allIn(scope.snapshot()).stream()
+                .sorted(comparing(member -> member.address().toString()))
+                .map(member -> row(member, Optional.ofNullable(disks.get(member.id())), status))
+                .toList();
+    }
+
+    /** It comes from the leader. Without one, an operator needs most of all to know which gateways are missing. */
+    private StoreStatus status() {
+        try {
+            return store.status();
+        } catch (CatalogUnavailable e) {
+            String silent = membership.members().stream()
+                    .filter(member -> member.gateway() && !membership.isAlive(member.id()))
+                    .map(member -> member.address().toString())
+                    .sorted()
+                    .collect(joining(", "));
+            throw silent.isEmpty()
+                    ? e
+                    : new CatalogUnavailable("Gateways that do not answer: " + silent + ". " + e.getMessage(), e);
+        }
+    }
+
+    private List<Object> row(Member member, Optional<StoreStatus.Node> disk, StoreStatus status) {
+        return Arrays.asList(
+                member.id(),
+                member.address().toString(),
+                member.machine(),
+                member.rack(),
+                member.gateway(),
+                membership.leader().map(Member::id).equals(Optional.of(member.id())),
+                member.computes(),
+                membership.isAlive(member.id()),
+                isServing.test(member.id()),
+                member.state().name().toLowerCase(Locale.ROOT),
+                (long) member.cores(),
+                member.memoryBytes(),
+                disk.map(StoreStatus.Node::files).orElse(null),
+                disk.map(StoreStatus.Node::bytes).orElse(null),
+                disk.map(StoreStatus.Node::freeBytes).orElse(null),
+                disk.map(StoreStatus.Node::missingCopies).orElseGet(() -> copiesDue(member, status)));
+    }
+
+    /** A node that does not report lacks, for all practical purposes, every copy that it should have. */
+    private static long copiesDue(Member member, StoreStatus status) {
+        return status.groups().stream()
+                .filter(group -> group.members().contains(member.id()))
+                .mapToLong(StoreStatus.Group::files)
+                .sum();
+    }
+}

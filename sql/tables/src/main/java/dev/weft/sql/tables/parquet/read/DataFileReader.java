@@ -1,0 +1,305 @@
+package dev.weft.sql.tables.parquet.read;
+
+import static io.trino.spi.type.BigintType.BIGINT;
+import static io.trino.spi.type.VarcharType.VARCHAR;
+
+import dev.weft.sql.tables.parquet.FileColumn;
+import dev.weft.sql.tables.parquet.StoredType;
+import dev.weft.sql.tables.parquet.Vectors;
+import dev.weft.store.FileRef;
+import io.airlift.slice.Slices;
+import io.airlift.units.DataSize;
+import io.trino.memory.context.AggregatedMemoryContext;
+import io.trino.parquet.AbstractParquetDataSource;
+import io.trino.parquet.Column;
+import io.trino.parquet.ParquetDataSource;
+import io.trino.parquet.ParquetDataSourceId;
+import io.trino.parquet.ParquetReaderOptions;
+import io.trino.parquet.ParquetTypeUtils;
+import io.trino.parquet.metadata.ParquetMetadata;
+import io.trino.parquet.predicate.PredicateUtils;
+import io.trino.parquet.reader.MetadataReader;
+import io.trino.parquet.reader.ParquetReader;
+import io.trino.parquet.reader.RowGroupInfo;
+import io.trino.spi.block.Block;
+import io.trino.spi.block.RowBlock;
+import io.trino.spi.block.RunLengthEncodedBlock;
+import io.trino.spi.connector.ConnectorPageSource;
+import io.trino.spi.connector.MemoryContext;
+import io.trino.spi.connector.SourcePage;
+import io.trino.spi.predicate.TupleDomain;
+import io.trino.spi.type.RowType;
+import io.trino.spi.type.TypeUtils;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.apache.parquet.column.ColumnDescriptor;
+import org.apache.parquet.io.MessageColumnIO;
+import org.apache.parquet.io.PrimitiveColumnIO;
+import org.apache.parquet.schema.MessageType;
+import org.joda.time.DateTimeZone;
+
+/** Reads the row groups that start in a range of one Parquet file. A column is decoded only if it is asked for. */
+public final class DataFileReader implements ConnectorPageSource {
+    /** Asks for each row's file and its position there, instead of a stored column. No stored field has such a name. */
+    public static final FileColumn ROW_ID = new FileColumn(
+            "$row_id", RowType.from(List.of(RowType.field("file", VARCHAR), RowType.field("position", BIGINT))));
+
+    private static final int RANGES_PER_COLUMN_MAX = 1000;
+    private static final ParquetReaderOptions OPTIONS = ParquetReaderOptions.builder()
+            .withMaxReadBlockSize(DataSize.of(4, DataSize.Unit.MEGABYTE))
+            .withMaxMergeDistance(DataSize.of(64, DataSize.Unit.KILOBYTE))
+            .withSmallFileThreshold(DataSize.of(256, DataSize.Unit.KILOBYTE))
+            // Trino's limits guard against strangers' files. Ours hold confirmed rows, which must never be refused.
+            .withMaxFooterReadSize(DataSize.ofBytes(Integer.MAX_VALUE))
+            .withMaxPageReadSize(DataSize.ofBytes(Integer.MAX_VALUE))
+            .build();
+
+    /** Pages of vectors are kept this small, so that they stay in the processor's cache while they are used. */
+    private static final long VECTOR_PAGE_BYTES = 256 << 10;
+
+    private final AggregatedMemoryContext memory = AggregatedMemoryContext.newSimpleAggregatedMemoryContext();
+    private final List<Function<SourcePage, Block>> outputs = new ArrayList<>();
+    private final List<VectorColumn> vectors = new ArrayList<>();
+    private final MemoryContext accounting;
+    private final ParquetDataSource source;
+    private final ParquetReader reader;
+    private long vectorRowBytes;
+    private long completedRows;
+    private boolean finished;
+
+    /** Where files are read from: the store, or something in front of it. */
+    public interface Bytes {
+        void read(FileRef file, long position, ByteBuffer into);
+    }
+
+    /** @param predicate by field; row groups that cannot satisfy it are skipped */
+    public DataFileReader(
+            Bytes bytes,
+            FileRef file,
+            long start,
+            long length,
+            List<FileColumn> columns,
+            TupleDomain<String> predicate,
+            MemoryContext accounting) {
+        this.accounting = accounting;
+        source = new StoreSource(bytes, file);
+        try {
+            ParquetMetadata footer = MetadataReader.readFooter(source, OPTIONS, Optional.empty(), Optional.empty());
+            MessageType schema = footer.getFileMetaData().getSchema();
+            MessageType requested = new MessageType(
+                    schema.getName(),
+                    columns.stream()
+                            .flatMap(DataFileReader::fieldsOf)
+                            .distinct()
+                            .filter(schema::containsField)
+                            .map(schema::getType)
+                            .toList());
+            List<RowGroupInfo> groups = rowGroups(footer, requested, start, length, predicate);
+            List<Column> stored =
+                    planOutputs(bytes, file, columns, ParquetTypeUtils.getColumnIO(schema, requested), groups);
+            reader = new ParquetReader(
+                    Optional.ofNullable(footer.getFileMetaData().getCreatedBy()),
+                    stored,
+                    columns.contains(ROW_ID) || !vectors.isEmpty(),
+                    groups,
+                    source,
+                    DateTimeZone.UTC,
+                    memory,
+                    options(),
+                    failure ->
+                            failure instanceof RuntimeException unchecked ? unchecked : new RuntimeException(failure),
+                    Optional.empty(),
+                    Optional.empty(),
+                    Optional.empty());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static Stream<String> fieldsOf(FileColumn column) {
+        FileColumn stored = storedAs(column);
+        return stored.equals(column)
+                ? Stream.of(column.field())
+                : Stream.of(stored.field(), stored.hashes().field());
+    }
+
+    /** For stubs that is their vector, and for any other column itself. */
+    private static FileColumn storedAs(FileColumn column) {
+        return VectorStubs.vectorFieldOf(column.field())
+                .map(field -> new FileColumn(field, Vectors.TYPE))
+                .orElse(column);
+    }
+
+    /** Decides where each output comes from, and returns the columns that must be read for them. */
+    private List<Column> planOutputs(
+            Bytes bytes, FileRef file, List<FileColumn> columns, MessageColumnIO available, List<RowGroupInfo> groups) {
+        List<Column> stored = new ArrayList<>();
+        for (FileColumn column : columns) {
+            FileColumn origin = storedAs(column);
+            if (column.equals(ROW_ID)) {
+                Block name = TypeUtils.writeNativeValue(VARCHAR, Slices.utf8Slice(file.toString()));
+                outputs.add(page -> RowBlock.fromFieldBlocks(
+                        page.getPositionCount(),
+                        new Block[] {RunLengthEncodedBlock.create(name, page.getPositionCount()), rowNumbers(page)}));
+            } else if (available.getChild(origin.field()) == null) {
+                // The column was added after the file was written.
+                outputs.add(page -> RunLengthEncodedBlock.create(column.type(), null, page.getPositionCount()));
+            } else if (origin.isVector()) {
+                var vector = new VectorColumn(
+                        source, file, new PageWindow(bytes), elementsOf(origin, available), groups, memory);
+                vectors.add(vector);
+                outputs.add(column.isVector() ? values(vector) : stubs(vector, origin, available, stored));
+            } else {
+                outputs.add(readByTrino(column, available, stored));
+            }
+        }
+        return stored;
+    }
+
+    private Function<SourcePage, Block> values(VectorColumn vector) {
+        vectorRowBytes += vector.rowBytesMax();
+        return page -> vector.read(rowNumbers(page));
+    }
+
+    private Function<SourcePage, Block> stubs(
+            VectorColumn vector, FileColumn origin, MessageColumnIO available, List<Column> stored) {
+        FileColumn hashColumn = origin.hashes();
+        if (available.getChild(hashColumn.field()) == null) {
+            return values(vector).andThen(VectorStubs::holding);
+        }
+        Function<SourcePage, Block> hashes = readByTrino(hashColumn, available, stored);
+        return page -> vector.stubs(rowNumbers(page), hashes.apply(page));
+    }
+
+    private static Function<SourcePage, Block> readByTrino(
+            FileColumn column, MessageColumnIO available, List<Column> stored) {
+        StoredType type = new StoredType(column.type());
+        int channel = stored.size();
+        stored.add(new Column(
+                column.field(),
+                ParquetTypeUtils.constructField(type.stored(), available.getChild(column.field()))
+                        .orElseThrow()));
+        return page -> type.decode(page.getBlock(channel));
+    }
+
+    private static Block rowNumbers(SourcePage page) {
+        return page.getBlock(page.getChannelCount() - 1);
+    }
+
+    private static ColumnDescriptor elementsOf(FileColumn column, MessageColumnIO available) {
+        return available.getLeaves().stream()
+                .map(PrimitiveColumnIO::getColumnDescriptor)
+                .filter(leaf -> leaf.getPath()[0].equals(column.field()))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Trino sizes pages by the columns that it reads itself, which leaves the vectors out. */
+    private ParquetReaderOptions options() {
+        int rows = Math.clamp(VECTOR_PAGE_BYTES / Math.max(1, vectorRowBytes), 1, OPTIONS.getMaxReadBlockRowCount());
+        return ParquetReaderOptions.builder(OPTIONS)
+                .withMaxReadBlockRowCount(rows)
+                .build();
+    }
+
+    private List<RowGroupInfo> rowGroups(
+            ParquetMetadata footer, MessageType requested, long start, long length, TupleDomain<String> predicate)
+            throws IOException {
+        Map<List<String>, ColumnDescriptor> descriptors =
+                ParquetTypeUtils.getDescriptors(footer.getFileMetaData().getSchema(), requested);
+        TupleDomain<ColumnDescriptor> usable = predicate
+                .filter((field, domain) ->
+                        descriptors.containsKey(List.of(field)) && new StoredType(domain.getType()).hasRowGroupBounds())
+                .transformKeys(field -> descriptors.get(List.of(field)));
+        return PredicateUtils.getFilteredRowGroups(
+                start,
+                length,
+                source,
+                footer,
+                List.of(usable),
+                List.of(PredicateUtils.buildPredicate(requested, usable, descriptors, DateTimeZone.UTC)),
+                descriptors,
+                DateTimeZone.UTC,
+                RANGES_PER_COLUMN_MAX,
+                OPTIONS);
+    }
+
+    @Override
+    public SourcePage getNextSourcePage() {
+        try {
+            SourcePage page = finished ? null : reader.nextPage();
+            if (page == null) {
+                close();
+                return null;
+            }
+            accounting.setBytes(memory.getBytes() + ofWindows(PageWindow::heapBytes));
+            completedRows += page.getPositionCount();
+            return new MappedPage(page, outputs);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public boolean isFinished() {
+        return finished;
+    }
+
+    @Override
+    public long getCompletedBytes() {
+        return source.getReadBytes() + ofWindows(PageWindow::bytesRead);
+    }
+
+    private long ofWindows(ToLongFunction<PageWindow> figure) {
+        return vectors.stream().map(VectorColumn::window).mapToLong(figure).sum();
+    }
+
+    @Override
+    public OptionalLong getCompletedPositions() {
+        return OptionalLong.of(completedRows);
+    }
+
+    @Override
+    public long getReadTimeNanos() {
+        return source.getReadTimeNanos();
+    }
+
+    @Override
+    public void close() {
+        if (!finished) {
+            finished = true;
+            accounting.setBytes(0);
+            vectors.forEach(VectorColumn::close);
+            try {
+                reader.close();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+
+    private static final class StoreSource extends AbstractParquetDataSource {
+        private final Bytes bytes;
+        private final FileRef file;
+
+        StoreSource(Bytes bytes, FileRef file) {
+            super(new ParquetDataSourceId(file.toString()), file.size(), OPTIONS);
+            this.bytes = bytes;
+            this.file = file;
+        }
+
+        @Override
+        protected void readInternal(long position, byte[] buffer, int offset, int length) {
+            bytes.read(file, position, ByteBuffer.wrap(buffer, offset, length).slice());
+        }
+    }
+}

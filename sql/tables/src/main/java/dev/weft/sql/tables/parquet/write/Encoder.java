@@ -1,0 +1,36 @@
+package dev.weft.sql.tables.parquet.write;
+
+import io.trino.spi.Page;
+import java.io.IOException;
+
+/** Turns pages into the bytes of a Parquet file. */
+interface Encoder {
+    /** A lookup decodes a whole row group, and a small node must hold several at once. */
+    long GROUP_BYTES = 16 << 20;
+
+    int GROUP_ROWS = 131_072;
+
+    long FILE_BYTES = 128 << 20;
+
+    /**
+     * The footer spends up to 4 KB on each column of each row group, however little that holds, and every reader loads all
+     * of it. This also keeps a row's position within an {@code int}.
+     */
+    int FILE_CHUNKS = 8192;
+
+    void write(Page page) throws IOException;
+
+    /** Including those that are still in memory. */
+    long writtenBytes();
+
+    long heapBytes();
+
+    /** About how many row groups have been ended, times the columns in each. */
+    long chunks();
+
+    default boolean isFull() {
+        return writtenBytes() >= FILE_BYTES || chunks() >= FILE_CHUNKS;
+    }
+
+    void finish() throws IOException;
+}

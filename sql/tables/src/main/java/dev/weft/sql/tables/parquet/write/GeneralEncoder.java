@@ -1,0 +1,94 @@
+package dev.weft.sql.tables.parquet.write;
+
+import com.google.common.io.CountingOutputStream;
+import dev.weft.sql.tables.parquet.FileColumn;
+import dev.weft.sql.tables.parquet.StoredType;
+import io.airlift.units.DataSize;
+import io.trino.parquet.writer.ParquetSchemaConverter;
+import io.trino.parquet.writer.ParquetWriter;
+import io.trino.parquet.writer.ParquetWriterOptions;
+import io.trino.spi.Page;
+import io.trino.spi.block.Block;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import org.apache.parquet.format.CompressionCodec;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.schema.MessageType;
+
+/** Trino's writer, which takes columns of any type. */
+final class GeneralEncoder implements Encoder {
+    private final List<StoredType> types;
+    private final MessageType schema;
+    private final int leaves;
+    private final CountingOutputStream out;
+    private final ParquetWriter writer;
+    private long rows;
+    private long flushes;
+
+    GeneralEncoder(List<FileColumn> columns, long groupBytes, OutputStream out) {
+        types = columns.stream().map(column -> new StoredType(column.type())).toList();
+        var converter = new ParquetSchemaConverter(
+                types.stream().map(StoredType::stored).toList(),
+                columns.stream().map(FileColumn::field).toList(),
+                false,
+                false);
+        schema = converter.getMessageType();
+        leaves = schema.getColumns().size();
+        this.out = new CountingOutputStream(out);
+        writer = new ParquetWriter(
+                this.out,
+                schema,
+                converter.getPrimitiveTypes(),
+                ParquetWriterOptions.builder()
+                        .setMaxBlockSize(DataSize.ofBytes(groupBytes))
+                        .setMaxRowGroupRowCount(GROUP_ROWS)
+                        .build(),
+                CompressionCodec.SNAPPY,
+                "weft",
+                Optional.empty(),
+                Optional.empty());
+    }
+
+    @Override
+    public void write(Page page) throws IOException {
+        Block[] blocks = new Block[types.size()];
+        Arrays.setAll(blocks, channel -> types.get(channel).encode(page.getBlock(channel)));
+        long before = out.getCount();
+        writer.write(new Page(page.getPositionCount(), blocks));
+        rows += page.getPositionCount();
+        flushes += out.getCount() > before ? 1 : 0;
+    }
+
+    /** Trino's writer does not say when it ends a row group. It puts out bytes only then, but holds back a few thousand. */
+    @Override
+    public long chunks() {
+        return leaves * Math.max(flushes, rows / GROUP_ROWS);
+    }
+
+    @Override
+    public long writtenBytes() {
+        return writer.getEstimatedWrittenBytes();
+    }
+
+    @Override
+    public long heapBytes() {
+        return writer.getRetainedBytes();
+    }
+
+    @Override
+    public void finish() throws IOException {
+        writer.close();
+    }
+
+    MessageType schema() {
+        return schema;
+    }
+
+    /** Once it has finished. */
+    FileMetaData footer() {
+        return writer.getFileMetaData();
+    }
+}

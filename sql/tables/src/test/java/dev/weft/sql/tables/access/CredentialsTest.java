@@ -1,0 +1,75 @@
+package dev.weft.sql.tables.access;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.hash.Hashing;
+import dev.weft.cluster.catalog.Catalog;
+import dev.weft.cluster.catalog.Transaction;
+import dev.weft.cluster.rpc.Secret;
+import dev.weft.sql.tables.accounts.Account;
+import dev.weft.sql.tables.accounts.Accounts;
+import dev.weft.sql.tables.accounts.PasswordHash;
+import dev.weft.testkit.MemoryCatalog;
+import io.airlift.security.pem.PemReader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
+
+final class CredentialsTest {
+    private static final Secret SECRET = Secret.of("a secret that is the same in every run");
+
+    /** If another JDK made another key of the same secret, every client's copy of the certificate would stop working. */
+    @Test
+    void theAuthoritysKeyFollowsFromTheSecretAlone() throws Exception {
+        byte[] key = PemReader.readCertificateChain(new ClusterCertificate(SECRET).authority())
+                .getFirst()
+                .getPublicKey()
+                .getEncoded();
+        assertThat(Hashing.sha256().hashBytes(key).toString()).startsWith("8f1931717a3aa2f5");
+    }
+
+    /** The hash was made by Python's hashlib. */
+    @Test
+    void aHashFromElsewhereMatchesItsPasswordAlone() {
+        var hash = new PasswordHash("pbkdf2-sha256:100000:" + "ab".repeat(16)
+                + ":794db575b494ff8c99c31c438b30d4f9b018f6b5660031709d9ec1bbad3c43e4");
+        assertThat(hash.matches("open sésame")).isTrue();
+        assertThat(hash.matches("open sesame")).isFalse();
+    }
+
+    @Test
+    void aFloodOfGuessesIsTurnedAwayAndDoesNotStopThoseWhoHaveSignedIn() throws Exception {
+        Catalog catalog = new MemoryCatalog();
+        var cheap = new PasswordHash("pbkdf2-sha256:100000:" + "ab".repeat(16)
+                + ":794db575b494ff8c99c31c438b30d4f9b018f6b5660031709d9ec1bbad3c43e4");
+        catalog.update(snapshot -> {
+            Transaction.Builder change = Transaction.on(snapshot);
+            Accounts.create(change, Account.user("ann", cheap));
+            return change.build();
+        });
+        Logins logins = new Logins(catalog, SECRET, 2);
+        assertThat(logins.verify("ann", "open sésame")).isEqualTo(SignIn.CONFIRMED);
+
+        var turnedAway = new CountDownLatch(1);
+        List<Future<Boolean>> guesses = new ArrayList<>();
+        try (ExecutorService guessers = Executors.newCachedThreadPool()) {
+            while (turnedAway.getCount() > 0 && guesses.size() < 2000) {
+                guesses.add(guessers.submit(() -> {
+                    try {
+                        return logins.verify("ann", "a guess") != SignIn.REFUSED;
+                    } catch (Logins.Busy _) {
+                        turnedAway.countDown();
+                        return false;
+                    }
+                }));
+            }
+            assertThat(turnedAway.getCount()).isZero();
+            assertThat(logins.verify("ann", "open sésame")).isEqualTo(SignIn.CONFIRMED);
+        }
+        assertThat(guesses).noneMatch(Future::resultNow);
+    }
+}

@@ -1,0 +1,245 @@
+package dev.weft.sql.tables.catalog;
+
+import static io.trino.spi.type.BigintType.BIGINT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.reflect.Reflection;
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.catalog.CatalogUnavailable;
+import dev.weft.sql.tables.catalog.Relation.Table;
+import dev.weft.sql.tables.catalog.manifest.ColumnSummary;
+import dev.weft.sql.tables.catalog.manifest.DistinctCounts;
+import dev.weft.sql.tables.catalog.manifest.FileChanges;
+import dev.weft.sql.tables.catalog.manifest.ManifestEntry;
+import dev.weft.sql.tables.catalog.manifest.ManifestTree;
+import dev.weft.sql.tables.catalog.manifest.Subtree;
+import dev.weft.store.CopyPlacement;
+import dev.weft.store.FileId;
+import dev.weft.store.FileRef;
+import dev.weft.store.OpenLease;
+import dev.weft.store.Store;
+import dev.weft.store.node.StoreNode;
+import dev.weft.testkit.MemoryCluster;
+import io.trino.spi.connector.SchemaTableName;
+import io.trino.spi.predicate.Domain;
+import io.trino.spi.predicate.TupleDomain;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Commits against the real catalog and store in one process. File {@code n} holds the one value {@code n}. */
+final class TableCommitterTest {
+    private static final SchemaTableName NAME = new SchemaTableName("main", "t");
+
+    private final ClusterNode node = new MemoryCluster().addNode();
+    private final Store store;
+    private TableCommitter committer;
+    private final Map<Long, FileRef> files = new TreeMap<>();
+    private long written;
+
+    TableCommitterTest(@TempDir Path directory) {
+        store = StoreNode.start(node, directory);
+        committer = new TableCommitter(node.catalog(), store, new ManifestTree(store, 1 << 24));
+        create(false);
+    }
+
+    @AfterEach
+    void stop() {
+        store.close();
+        node.close();
+    }
+
+    @Test
+    void theTreeListsExactlyTheLiveFilesAndKeepsFewRoots() {
+        Random random = new Random(1);
+        for (int commit = 0; commit < 120; commit++) {
+            List<Long> removed = commit % 3 == 2
+                    ? files.keySet().stream()
+                            .filter(_ -> random.nextInt(200) == 0)
+                            .toList()
+                    : List.of();
+            change(table(), commit % 20 == 0 ? 700 : random.nextInt(1, 4), removed);
+        }
+
+        assertThat(list(TupleDomain.all())).containsExactlyInAnyOrderElementsOf(new HashSet<>(files.values()));
+        long last = written - 1;
+        assertThat(list(among(List.of(last)))).containsExactly(files.get(last));
+        assertThat(table().current().roots()).hasSizeLessThan(32);
+        assertThat(Tables.versions(node.catalog().snapshot(), table())).hasSize(3);
+    }
+
+    @Test
+    void anAppendSharesTheManifestsBeforeIt() {
+        change(table(), 2000, List.of());
+        List<Subtree> before = table().current().roots();
+
+        change(table(), 1, List.of());
+
+        assertThat(table().current().roots()).containsAll(before).hasSize(2);
+    }
+
+    @Test
+    void changesToOtherFilesDoNotConflict() {
+        change(table(), 3, List.of());
+        Table seen = table();
+        FileRef first = files.get(0L);
+        change(seen, 1, List.of(0L));
+        change(seen, 1, List.of(1L));
+
+        files.put(0L, first);
+        assertThatThrownBy(() -> change(seen, 1, List.of(0L, 2L))).hasMessageContaining("changed the same files");
+        assertThat(table().current().files()).isEqualTo(3);
+    }
+
+    @Test
+    void ofTwoMergesThatOnlyInsertTheLaterFailsHoweverManyVersionsAgoTheOtherWas() {
+        Table seen = table();
+        merge(seen);
+        for (int count = 0; count < 5; count++) {
+            insert();
+        }
+        assertThatThrownBy(() -> merge(seen)).hasMessageContaining("nothing was changed, try again");
+        assertThat(table().current().files()).isEqualTo(6);
+        merge(table());
+    }
+
+    @Test
+    void aMergeFailsIfTheRowsThatItReadAreGone() {
+        insert();
+        Table seen = table();
+        committer.truncate(NAME, seen);
+        assertThatThrownBy(() -> merge(seen)).hasMessageContaining("nothing was changed, try again");
+    }
+
+    @Test
+    void insertsDoNotMakeAMergeFail() {
+        merge(table());
+        Table seen = table();
+        insert();
+        merge(seen);
+        assertThat(table().current().files()).isEqualTo(3);
+    }
+
+    @Test
+    void rowsWrittenForATableThatWasReplacedAreRefused() {
+        Table seen = table();
+        create(true);
+
+        assertThatThrownBy(() -> change(seen, 1, List.of())).hasMessageContaining("replaced meanwhile");
+    }
+
+    @Test
+    void droppingATableLetsGoOfEveryVersion() {
+        change(table(), 1, List.of());
+        change(table(), 1, List.of());
+
+        committer.apply(change -> TableRules.drop(change, NAME));
+
+        assertThat(node.catalog().snapshot().scan("table")).isEmpty();
+    }
+
+    @Test
+    void aWriteWhoseRowsAreAllStoredOutlastsAnElection() {
+        AtomicInteger refusals = new AtomicInteger(2);
+        Store duringAnElection = Reflection.newProxy(Store.class, (_, method, arguments) -> {
+            if (method.getName().equals("pin") && refusals.getAndDecrement() > 0) {
+                throw new CatalogUnavailable("No majority answers");
+            }
+            return method.invoke(store, arguments);
+        });
+        committer = new TableCommitter(node.catalog(), duringAnElection, new ManifestTree(store, 1 << 24));
+
+        insert();
+
+        assertThat(table().current().files()).isEqualTo(1);
+    }
+
+    private void create(boolean replace) {
+        TableDefinition definition = new TableDefinition(
+                List.of(new TableColumn("n", "n", "bigint", true, Optional.empty())),
+                List.of(),
+                List.of(),
+                1,
+                Optional.empty());
+        committer.createEmpty(
+                NAME,
+                new Table(
+                        "id",
+                        1,
+                        0,
+                        3,
+                        new TableVersion(1, Instant.EPOCH, TableOperation.CREATE, definition, List.of())),
+                replace,
+                _ -> {});
+    }
+
+    private Table table() {
+        return Tables.table(node.catalog().snapshot(), NAME).orElseThrow();
+    }
+
+    private void change(Table seen, int added, List<Long> removed) {
+        change(seen, TableOperation.CHANGE, added, removed, among(removed));
+    }
+
+    /** Reads the whole table, matches nothing, and inserts a row. */
+    private void merge(Table seen) {
+        change(seen, TableOperation.CHANGE, 1, List.of(), TupleDomain.all());
+    }
+
+    private void insert() {
+        change(table(), TableOperation.INSERT, 1, List.of(), TupleDomain.none());
+    }
+
+    private void change(Table seen, TableOperation operation, int added, List<Long> removed, TupleDomain<String> read) {
+        try (OpenLease open = store.openLease("test")) {
+            int group = store.write(open.lease(), CopyPlacement.table(), ByteBuffer.allocate(1))
+                    .ref()
+                    .group();
+            List<ManifestEntry> entries = new ArrayList<>();
+            for (; entries.size() < added; written++) {
+                files.put(written, new FileRef(new FileId(open.lease().number(), written), group, 1, 0, false));
+                entries.add(ManifestEntry.ofFile(
+                        files.get(written),
+                        1,
+                        0,
+                        Map.of("n", ColumnSummary.between(BIGINT, written, written, 1, 0, 8))));
+            }
+            FileChanges changes = new FileChanges(
+                    entries,
+                    DistinctCounts.NONE,
+                    removed.stream().map(files::remove).toList());
+            committer.change(
+                    NAME,
+                    seen,
+                    operation,
+                    open.lease(),
+                    changes,
+                    new FileFilter(seen.current().definition(), read));
+        }
+    }
+
+    private static TupleDomain<String> among(List<Long> values) {
+        return values.isEmpty()
+                ? TupleDomain.none()
+                : TupleDomain.withColumnDomains(Map.of("n", Domain.multipleValues(BIGINT, values)));
+    }
+
+    private List<FileRef> list(TupleDomain<String> predicate) {
+        TableVersion version = table().current();
+        FileFilter filter = new FileFilter(version.definition(), predicate);
+        return new ManifestTree(store, 0)
+                .files(version.roots()).stream(filter).map(ManifestEntry::ref).toList();
+    }
+}

@@ -1,0 +1,70 @@
+package dev.weft.sql.trino;
+
+import static io.trino.spi.StandardErrorCode.NOT_SUPPORTED;
+
+import com.google.common.collect.ImmutableList;
+import dev.weft.sql.tables.connector.WeftConnector;
+import io.trino.metadata.CatalogManager;
+import io.trino.plugin.memory.MemoryPlugin;
+import io.trino.plugin.tpcds.TpcdsPlugin;
+import io.trino.plugin.tpch.TpchPlugin;
+import io.trino.spi.Plugin;
+import io.trino.spi.TrinoException;
+import io.trino.spi.catalog.CatalogName;
+import io.trino.spi.connector.Connector;
+import io.trino.spi.connector.ConnectorContext;
+import io.trino.spi.connector.ConnectorFactory;
+import io.trino.spi.connector.ConnectorName;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** The catalogs that every cluster has. */
+record Catalogs(Function<ConnectorContext, Connector> weft) implements Plugin {
+    private static final String MEMORY = "memory";
+
+    /** Only benchmarks ask for it: each gateway numbers memory tables by itself, and two would mix their rows on the workers. */
+    private static final Optional<String> MEMORY_SIZE =
+            Optional.ofNullable(System.getProperty("weft.memory-catalog-size"));
+
+    @Override
+    public Iterable<ConnectorFactory> getConnectorFactories() {
+        ConnectorFactory memory =
+                new MemoryPlugin().getConnectorFactories().iterator().next();
+
+        return ImmutableList.<ConnectorFactory>builder()
+                .add(new Factory(WeftConnector.NAME, weft))
+                .add(new Factory(
+                        MEMORY,
+                        context -> memory.create(
+                                MEMORY, Map.of("memory.max-data-per-node", MEMORY_SIZE.orElseThrow()), context)))
+                .addAll(new TpchPlugin().getConnectorFactories())
+                .addAll(new TpcdsPlugin().getConnectorFactories())
+                .build();
+    }
+
+    /** Workers create a catalog when their first task for it arrives. */
+    static void create(CatalogManager catalogs) {
+        Stream.concat(
+                        Stream.of(WeftConnector.NAME, "tpch", "tpcds"),
+                        MEMORY_SIZE.stream().map(_ -> MEMORY))
+                .forEach(name ->
+                        catalogs.createCatalog(new CatalogName(name), new ConnectorName(name), Map.of(), false));
+    }
+
+    private record Factory(String name, Function<ConnectorContext, Connector> connector) implements ConnectorFactory {
+        @Override
+        public String getName() {
+            return name;
+        }
+
+        @Override
+        public Connector create(String catalog, Map<String, String> properties, ConnectorContext context) {
+            if (!catalog.equals(name)) {
+                throw new TrinoException(NOT_SUPPORTED, "Catalogs cannot be added");
+            }
+            return connector.apply(context);
+        }
+    }
+}

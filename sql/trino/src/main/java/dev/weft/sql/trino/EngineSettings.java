@@ -1,0 +1,37 @@
+package dev.weft.sql.trino;
+
+import dev.weft.sql.trino.guard.ListenerSettings;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+
+/**
+ * @param directory the node's directory, of which the engine uses {@code sql/}, for scratch files only
+ * @param training whether the node is training just now
+ * @param overrides Trino's configuration properties, which replace those that the engine would choose
+ */
+public record EngineSettings(
+        Path directory, ListenerSettings exposure, BooleanSupplier training, Map<String, String> overrides) {
+    private static final String OVERRIDE_PREFIX = "weft.trino.";
+
+    public EngineSettings {
+        overrides = Map.copyOf(overrides);
+    }
+
+    /** Takes overrides from the JVM's properties, as in {@code -Dweft.trino.query.max-memory=10GB}. */
+    public static EngineSettings of(Path directory, ListenerSettings exposure, BooleanSupplier training) {
+        return new EngineSettings(
+                directory,
+                exposure,
+                training,
+                System.getProperties().stringPropertyNames().stream()
+                        .filter(name -> name.startsWith(OVERRIDE_PREFIX))
+                        .collect(Collectors.toMap(
+                                name -> name.substring(OVERRIDE_PREFIX.length()), System::getProperty)));
+    }
+
+    Path scratch() {
+        return directory.resolve("sql").toAbsolutePath();
+    }
+}

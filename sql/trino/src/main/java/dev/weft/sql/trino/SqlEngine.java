@@ -1,0 +1,192 @@
+package dev.weft.sql.trino;
+
+import com.google.inject.Injector;
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.membership.Membership;
+import dev.weft.sql.spi.Extension;
+import dev.weft.sql.spi.function.TableFunction;
+import dev.weft.sql.spi.query.InternalQueries;
+import dev.weft.sql.spi.table.TableProvider;
+import dev.weft.sql.tables.access.Access;
+import dev.weft.sql.tables.connector.WeftConnector;
+import dev.weft.sql.tables.connector.scope.OpenScopes;
+import dev.weft.sql.trino.admission.TokenBucketQuota;
+import dev.weft.sql.trino.command.CommandFunction;
+import dev.weft.sql.trino.command.Commands;
+import dev.weft.sql.trino.guard.SystemGuard;
+import dev.weft.sql.trino.internal.GatewayQueries;
+import dev.weft.sql.trino.nodes.LiveNodes;
+import dev.weft.sql.trino.task.host.TaskService;
+import dev.weft.sql.trino.task.placed.RunningTasks;
+import dev.weft.store.Store;
+import dev.weft.training.scoring.CpuQuota;
+import io.airlift.bootstrap.Bootstrap;
+import io.airlift.bootstrap.LifeCycleManager;
+import io.airlift.log.Logger;
+import io.airlift.stats.PauseMeter;
+import io.trino.connector.CatalogStoreManager;
+import io.trino.connector.ConnectorServicesProvider;
+import io.trino.dispatcher.DispatchManager;
+import io.trino.eventlistener.EventListenerManager;
+import io.trino.execution.QueryManagerStats;
+import io.trino.metadata.CatalogManager;
+import io.trino.security.AccessControlManager;
+import io.trino.server.PluginInstaller;
+import io.trino.server.StartupStatus;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/** The SQL engine of one node: a Trino worker and, on a gateway, a coordinator too. */
+public final class SqlEngine implements AutoCloseable {
+    static final String TRINO_VERSION = "483";
+    private static final Logger log = Logger.get(SqlEngine.class);
+    private static final long WATCH_MILLIS = 200;
+
+    private final Injector trino;
+    private final ScheduledExecutorService watcher = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().daemon().name("sql-nodes").factory());
+
+    /** Those that a gateway runs for the database itself count too. */
+    public record StatementCounts(long running, long queued, long ended, long failed) {}
+
+    private SqlEngine(Injector trino) {
+        this.trino = trino;
+    }
+
+    /**
+     * Returns once the node serves on its base port.
+     *
+     * @throws ClusterException if the port is taken or the directory cannot be used
+     */
+    public static SqlEngine start(
+            ClusterNode node, Store store, Access access, EngineSettings settings, List<Extension> extensions) {
+        Locale.setDefault(Locale.US);
+        prepare(node, settings);
+        OpenScopes scopes = new OpenScopes(store);
+        Commands commands = new Commands(extensions, store);
+        TokenBucketQuota ration = new TokenBucketQuota(node.self().cores(), settings.training(), System::nanoTime);
+        SqlEngine engine = new SqlEngine(
+                new Bootstrap(TrinoModules.of(node, settings.exposure(), commands, scopes, ration, extensions))
+                        .doNotInitializeLogging()
+                        .setRequiredConfigurationProperties(TrinoConfig.of(
+                                node, settings, Runtime.getRuntime().maxMemory()))
+                        .quiet()
+                        .initialize());
+
+        List<TableProvider> providers = extensions.stream()
+                .flatMap(extension -> extension.tableProviders().stream())
+                .toList();
+        List<TableFunction> functions = Stream.concat(
+                        extensions.stream().flatMap(extension -> extension.tableFunctions().stream()),
+                        Stream.of(new CommandFunction(commands)))
+                .toList();
+        PluginInstaller plugins = engine.part(PluginInstaller.class);
+        extensions.forEach(extension -> extension.plugins().forEach(plugins::installPlugin));
+        plugins.installPlugin(new Catalogs(context -> new WeftConnector(
+                node,
+                store,
+                scopes,
+                context.getTypeManager(),
+                providers,
+                functions,
+                Set.of(commands.procedure()),
+                access,
+                settings.exposure()::internalAddress)));
+
+        engine.part(TaskService.class).serve(node);
+        if (node.self().gateway()) {
+            engine.startGateway();
+            commands.gatewayStarted(engine.part(DispatchManager.class));
+            extensions.forEach(extension -> extension.gatewayStarted(engine.queries()));
+        }
+        // Trino turns every statement away until this is set. Any earlier, it would say that tables do not exist.
+        engine.part(AccessControlManager.class).setSystemAccessControls(List.of(new SystemGuard(access)));
+        // It wakes a hundred times a second, for a figure that nothing here reads.
+        engine.part(PauseMeter.class).stop();
+        engine.part(StartupStatus.class).startupComplete();
+        LiveNodes.announce(node.membership());
+        return engine;
+    }
+
+    /** On a gateway: whether a member is alive and has finished starting, so that statements use it. */
+    public static boolean isServing(Membership membership, String nodeId) {
+        return LiveNodes.isServing(membership, nodeId);
+    }
+
+    /** For work that clients' queries cause outside the engine. */
+    public CpuQuota ration() {
+        return part(TokenBucketQuota.class);
+    }
+
+    /** Only a gateway has them. */
+    public InternalQueries queries() {
+        return part(GatewayQueries.class);
+    }
+
+    /** Only a gateway has them. */
+    public StatementCounts statementCounts() {
+        DispatchManager dispatcher = part(DispatchManager.class);
+        QueryManagerStats totals = dispatcher.getStats();
+        return new StatementCounts(
+                dispatcher.getRunningQueries(),
+                dispatcher.getQueuedQueries(),
+                totals.getCompletedQueries().getTotalCount(),
+                totals.getFailedQueries().getTotalCount());
+    }
+
+    @Override
+    public void close() {
+        watcher.shutdownNow();
+        part(LifeCycleManager.class).stop();
+    }
+
+    private void startGateway() {
+        part(CatalogStoreManager.class).loadConfiguredCatalogStore();
+        part(ConnectorServicesProvider.class).loadInitialCatalogs();
+        part(EventListenerManager.class).loadEventListeners();
+        Catalogs.create(part(CatalogManager.class));
+        LiveNodes nodes = part(LiveNodes.class);
+        RunningTasks tasks = part(RunningTasks.class);
+        nodes.refreshNodes(true);
+        watcher.scheduleWithFixedDelay(
+                () -> {
+                    try {
+                        nodes.refreshNodes(true);
+                        tasks.failThoseOfDeadNodes();
+                    } catch (RuntimeException e) {
+                        log.error(e, "Cannot update the list of nodes");
+                    }
+                },
+                WATCH_MILLIS,
+                WATCH_MILLIS,
+                TimeUnit.MILLISECONDS);
+    }
+
+    private <T> T part(Class<T> type) {
+        return trino.getInstance(type);
+    }
+
+    /** Trino would report these failures several seconds later, and at great length. */
+    private static void prepare(ClusterNode node, EngineSettings settings) {
+        int port = node.self().address().port();
+        try {
+            new ServerSocket(port, 1, node.bindAddress()).close();
+        } catch (IOException e) {
+            throw new ClusterException("Cannot serve SQL on port %d: %s".formatted(port, e.getMessage()), e);
+        }
+        try {
+            Files.createDirectories(settings.scratch());
+        } catch (IOException e) {
+            throw new ClusterException("Cannot create %s: %s".formatted(settings.scratch(), e.getMessage()), e);
+        }
+    }
+}

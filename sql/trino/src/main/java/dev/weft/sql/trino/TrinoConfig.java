@@ -1,0 +1,128 @@
+package dev.weft.sql.trino;
+
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.membership.Member;
+import dev.weft.sql.spi.function.TableFunction;
+import dev.weft.sql.tables.catalog.Tables;
+import dev.weft.sql.tables.connector.WeftConnector;
+import dev.weft.sql.trino.admission.Admission;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Trino's configuration for one node. Its defaults suit a few large machines that do nothing else; ours are often the opposite. */
+final class TrinoConfig {
+    private final Map<String, String> properties = new TreeMap<>();
+
+    private TrinoConfig() {}
+
+    static Map<String, String> of(ClusterNode node, EngineSettings settings, long heapBytes) {
+        Member self = node.self();
+        TrinoConfig config = new TrinoConfig();
+        config.identity(node, settings.scratch());
+        config.properties.putAll(settings.exposure().prepare(node, settings.scratch()));
+        config.threads(self.cores());
+        config.memory(heapBytes, settings.scratch());
+        config.failures();
+        config.planning(self.computes());
+        if (self.gateway()) {
+            config.gateway(self.cores());
+        }
+        config.properties.putAll(settings.overrides());
+        return config.properties;
+    }
+
+    private void identity(ClusterNode node, Path scratch) {
+        set("coordinator", node.self().gateway());
+        set("node.environment", "weft");
+        set("node.id", node.self().id());
+        set("node.bind-ip", node.bindAddress().getHostAddress());
+        set("node.internal-address", node.self().address().host());
+
+        set("http-server.log.enabled", false);
+        set("http.include-exception-in-response", false);
+        set("internal-communication.shared-secret", node.secret().derive("trino " + node.clusterId()));
+        set("internal-communication.http2.enabled", false);
+        // It must exist, but is never scanned.
+        set("plugin.dir", scratch);
+        set("catalog.management", "dynamic");
+        set("sql.default-catalog", WeftConnector.NAME);
+        set("sql.default-schema", Tables.DEFAULT_SCHEMA);
+        set("sql.path", WeftConnector.NAME + "." + TableFunction.SCHEMA);
+    }
+
+    private void threads(int cores) {
+        int concurrency = Math.min(Integer.highestOneBit(cores), 16);
+        // The other scheduler wakes a hundred times a second even when it has nothing to do.
+        set("experimental.thread-per-driver-scheduler-enabled", false);
+        set("task.max-worker-threads", Math.max(4, 2 * cores));
+        // A join spills one partition at a time, and with only one it does not spill at all.
+        set("task.concurrency", Math.max(2, concurrency));
+        set("task.max-writer-count", Math.min(concurrency, 8));
+        set("task.task-notification-threads", 2 + cores / 4);
+        set("exchange.client-threads", 2 + cores);
+        // Each runnable thread gets as much of a core as training does.
+        set("http-server.threads.max", 12 + 4 * cores);
+    }
+
+    private void memory(long heapBytes, Path scratch) {
+        long buffer = Math.clamp(heapBytes / 128, 4 << 20, 32 << 20);
+        // On a small node, long-lived data must fit in two thirds of the heap, together with all that is not counted.
+        // Each running query also holds pages that it has yet to count, and those do not shrink with the heap.
+        setBytes("memory.heap-headroom-per-node", heapBytes * 45 / 100 + Math.min(heapBytes / 10, 64 << 20));
+        setBytes("query.max-memory-per-node", heapBytes * 40 / 100);
+        set("query.max-memory", "1PB");
+        setBytes("sink.max-buffer-size", buffer);
+        setBytes("sink.max-broadcast-buffer-size", 4 * buffer);
+        setBytes("exchange.max-buffer-size", buffer);
+        setBytes("exchange.max-response-size", buffer / 2);
+        setBytes("driver.max-page-partitioning-buffer-size", buffer);
+        setBytes("task.max-local-exchange-buffer-size", 2 * buffer);
+        setBytes("max-memory-per-partition-writer", 4 * buffer);
+        setBytes("join-max-broadcast-table-size", Math.min(heapBytes / 16, 100 << 20));
+        set("spill-enabled", true);
+        // Under a million rows, however wide, a join would have one partition, and so could not spill.
+        set("optimizer.join-partitioned-build-min-row-count", 0);
+        set("spiller-spill-path", scratch.resolve("spill"));
+        set("spiller-max-used-space-threshold", 0.98);
+        set("task.info.max-age", "1m");
+    }
+
+    private void failures() {
+        set("retry-policy", "QUERY");
+        set("retry-policy.allowed", "QUERY,NONE");
+        set("retry-initial-delay", "200ms");
+        set("retry-max-delay", "3s");
+        set("query-retry-attempts", 5);
+        // How long a task goes on when its gateway is there, but no longer asks after it.
+        set("task.client.timeout", "1m");
+    }
+
+    private void planning(boolean computes) {
+        set("node-scheduler.include-coordinator", computes);
+        set("query.max-hash-partition-count", 64);
+        set("query.max-writer-task-count", 1000);
+        set("query.max-stage-count", 300);
+        set("query.stage-count-warning-threshold", 300);
+        set("redistribute-writes", false);
+    }
+
+    private void gateway(int cores) {
+        set("catalog.store", "memory");
+        // The catalogs never change, so there is no need to ask the workers about them.
+        set("catalog.prune.enabled", false);
+        set("query.max-history", 100);
+        set("query.min-expire-age", "10s");
+        set("query.max-planning-time", Admission.WAIT_MINUTES_MAX + 10 + "m");
+        set("query.client.timeout", "2m");
+        set("http-server.threads.max", 200 + 16 * cores);
+    }
+
+    private void set(String name, Object value) {
+        properties.put(name, value.toString());
+    }
+
+    private void setBytes(String name, long bytes) {
+        set(name, bytes + "B");
+    }
+}

@@ -1,0 +1,199 @@
+package dev.weft.sql.trino;
+
+import static io.airlift.jaxrs.JaxrsBinder.jaxrsBinder;
+
+import com.google.inject.Binder;
+import com.google.inject.Module;
+import com.google.inject.Provider;
+import com.google.inject.Singleton;
+import com.google.inject.multibindings.Multibinder;
+import com.google.inject.multibindings.OptionalBinder;
+import com.google.inject.util.Modules;
+import dev.weft.cluster.ClusterNode;
+import dev.weft.sql.spi.Extension;
+import dev.weft.sql.tables.connector.scope.OpenScopes;
+import dev.weft.sql.trino.admission.AbandonedQueryReaper;
+import dev.weft.sql.trino.admission.Admission;
+import dev.weft.sql.trino.admission.FinishedQueryCleaner;
+import dev.weft.sql.trino.admission.LongStatements;
+import dev.weft.sql.trino.admission.QuotaTaskExecutor;
+import dev.weft.sql.trino.admission.RequestMeter;
+import dev.weft.sql.trino.admission.RestartYoungestQuery;
+import dev.weft.sql.trino.admission.TokenBucketQuota;
+import dev.weft.sql.trino.command.Commands;
+import dev.weft.sql.trino.command.Dialect;
+import dev.weft.sql.trino.command.LateColumns;
+import dev.weft.sql.trino.guard.EndpointFilter;
+import dev.weft.sql.trino.guard.ListenerSettings;
+import dev.weft.sql.trino.heap.BodyLimit;
+import dev.weft.sql.trino.heap.GuardedFunctions;
+import dev.weft.sql.trino.heap.HeapGuard;
+import dev.weft.sql.trino.heap.TpchTextRelease;
+import dev.weft.sql.trino.internal.GatewayQueries;
+import dev.weft.sql.trino.internal.InternalSessions;
+import dev.weft.sql.trino.nodes.LiveNodes;
+import dev.weft.sql.trino.nodes.NodeWarmup;
+import dev.weft.sql.trino.nodes.SmallStatements;
+import dev.weft.sql.trino.nodes.WarmNodeSelector;
+import dev.weft.sql.trino.plan.Optimizers;
+import dev.weft.sql.trino.plan.RepeatableProperty;
+import dev.weft.sql.trino.plan.RestartableProcedures;
+import dev.weft.sql.trino.plan.StreamingPlanner;
+import dev.weft.sql.trino.task.TaskModule;
+import dev.weft.sql.trino.web.Probes;
+import dev.weft.sql.trino.web.RetryAdvice;
+import dev.weft.sql.trino.web.StartupGate;
+import dev.weft.sql.trino.web.WebResource;
+import io.airlift.configuration.ConfigurationAwareModule;
+import io.airlift.configuration.ConfigurationFactory;
+import io.airlift.http.server.HttpServerModule;
+import io.airlift.jaxrs.JaxrsModule;
+import io.airlift.jmx.JmxModule;
+import io.airlift.json.JsonModule;
+import io.airlift.node.NodeModule;
+import io.airlift.tracing.TracingModule;
+import io.trino.SystemSessionPropertiesProvider;
+import io.trino.connector.CatalogManagerModule;
+import io.trino.eventlistener.EventListenerModule;
+import io.trino.exchange.ExchangeManagerModule;
+import io.trino.execution.QueryPreparer;
+import io.trino.execution.TableExecuteContextManager;
+import io.trino.execution.executor.TaskExecutor;
+import io.trino.execution.scheduler.NodeSelectorFactory;
+import io.trino.execution.scheduler.UniformNodeSelectorFactory;
+import io.trino.execution.warnings.WarningCollectorModule;
+import io.trino.memory.ClusterMemoryManager;
+import io.trino.metadata.FunctionManager;
+import io.trino.node.InternalNodeManager;
+import io.trino.node.WorkerInternalNodeManager;
+import io.trino.security.AccessControlModule;
+import io.trino.server.NodeStateManagerModule;
+import io.trino.server.PrefixObjectNameGeneratorModule;
+import io.trino.server.QuerySessionSupplier;
+import io.trino.server.ServerMainModule;
+import io.trino.server.SessionSupplier;
+import io.trino.server.security.ServerSecurityModule;
+import io.trino.spi.NodeVersion;
+import io.trino.sql.parser.SqlParser;
+import io.trino.sql.planner.LocalExecutionPlanner;
+import io.trino.sql.planner.PlanOptimizers;
+import io.trino.sql.planner.PlanOptimizersFactory;
+import io.trino.transaction.TransactionManagerModule;
+import jakarta.servlet.Filter;
+import java.util.List;
+import org.weakref.jmx.guice.MBeanModule;
+
+/** Trino's modules, with our parts in place of some of its own. */
+final class TrinoModules {
+    private TrinoModules() {}
+
+    static List<Module> of(
+            ClusterNode node,
+            ListenerSettings listenerSettings,
+            Commands commands,
+            OpenScopes scopes,
+            TokenBucketQuota ration,
+            List<Extension> extensions) {
+        Module replacements = binder -> {
+            binder.bind(SqlParser.class).toInstance(new Dialect(commands, binder.getProvider(HeapGuard.class)));
+            binder.bind(LocalExecutionPlanner.class).to(StreamingPlanner.class).in(Singleton.class);
+            Multibinder.newSetBinder(binder, SystemSessionPropertiesProvider.class)
+                    .addBinding()
+                    .to(RepeatableProperty.class);
+            Multibinder.newSetBinder(binder, SystemSessionPropertiesProvider.class)
+                    .addBinding()
+                    .to(SmallStatements.Property.class);
+            jaxrsBinder(binder).bindInstance(new Probes(extensions));
+            binder.bind(ClusterNode.class).toInstance(node);
+            binder.install(new TaskModule(node.self().gateway()));
+            binder.bind(TokenBucketQuota.class).toInstance(ration);
+            binder.bind(AbandonedQueryReaper.OfTasks.class).in(Singleton.class);
+            binder.bind(HeapGuard.class).in(Singleton.class);
+            binder.bind(TpchTextRelease.class).in(Singleton.class);
+            binder.bind(FunctionManager.class).to(GuardedFunctions.class).in(Singleton.class);
+            binder.bind(TaskExecutor.class).to(QuotaTaskExecutor.class).in(Singleton.class);
+            Multibinder.newSetBinder(binder, Filter.class)
+                    .addBinding()
+                    .to(RequestMeter.class)
+                    .in(Singleton.class);
+            if (listenerSettings.passwords()) {
+                binder.install(EndpointFilter.at(node));
+            }
+            if (node.self().gateway()) {
+                bindGateway(binder, node, listenerSettings, scopes);
+                binder.install(WebResource.serving(extensions));
+                jaxrsBinder(binder).bindInstance(new LateColumns(commands));
+                jaxrsBinder(binder).bindInstance(new RetryAdvice(scopes.outcomes()));
+                jaxrsBinder(binder).bind(StartupGate.class);
+            } else {
+                binder.bind(InternalNodeManager.class).toInstance(new WorkerInternalNodeManager());
+            }
+        };
+        return List.of(
+                new NodeModule(),
+                new HttpServerModule(),
+                new JsonModule(),
+                new JaxrsModule(),
+                new MBeanModule(),
+                new PrefixObjectNameGeneratorModule("io.trino"),
+                new JmxModule(),
+                new TracingModule("weft", SqlEngine.TRINO_VERSION),
+                new ServerSecurityModule(),
+                new AccessControlModule(),
+                new EventListenerModule(),
+                new ExchangeManagerModule(),
+                new CatalogManagerModule(),
+                new TransactionManagerModule(),
+                new NodeStateManagerModule(),
+                new WarningCollectorModule(),
+                new Replacing(new ServerMainModule(SqlEngine.TRINO_VERSION), replacements));
+    }
+
+    private static void bindGateway(
+            Binder binder, ClusterNode node, ListenerSettings listenerSettings, OpenScopes scopes) {
+        binder.bind(OpenScopes.class).toInstance(scopes);
+        Provider<GatewayQueries> queries = binder.getProvider(GatewayQueries.class);
+        var nodeWarmup = new NodeWarmup(node.clock(), query -> queries.get().rows(query));
+        binder.bind(NodeWarmup.class).toInstance(nodeWarmup);
+        binder.bind(LiveNodes.class)
+                .toInstance(
+                        new LiveNodes(node, listenerSettings, new NodeVersion(SqlEngine.TRINO_VERSION), nodeWarmup));
+        binder.bind(InternalNodeManager.class).to(LiveNodes.class);
+        binder.bind(ClusterMemoryManager.class).to(QuietMemoryManager.class).in(Singleton.class);
+        binder.bind(UniformNodeSelectorFactory.class).in(Singleton.class);
+        binder.bind(NodeSelectorFactory.class)
+                .to(WarmNodeSelector.Factory.class)
+                .in(Singleton.class);
+        binder.bind(QuerySessionSupplier.class).in(Singleton.class);
+        OptionalBinder.newOptionalBinder(binder, SessionSupplier.class)
+                .setBinding()
+                .to(InternalSessions.class)
+                .in(Singleton.class);
+        binder.bind(PlanOptimizersFactory.class).to(Optimizers.class).in(Singleton.class);
+        binder.bind(PlanOptimizers.class).in(Singleton.class);
+        binder.bind(TableExecuteContextManager.class)
+                .to(RestartableProcedures.class)
+                .in(Singleton.class);
+        binder.bind(SmallStatements.class).in(Singleton.class);
+        binder.bind(Admission.class).in(Singleton.class);
+        binder.bind(AbandonedQueryReaper.OfStatements.class).in(Singleton.class);
+        binder.bind(FinishedQueryCleaner.class).in(Singleton.class);
+        binder.bind(QueryPreparer.class).to(LongStatements.class).in(Singleton.class);
+        jaxrsBinder(binder).bind(BodyLimit.class);
+        binder.bind(RestartYoungestQuery.class).in(Singleton.class);
+        binder.bind(GatewayQueries.class).in(Singleton.class);
+    }
+
+    /** A bare override would hide the inner module from the bootstrap, which must hand it the configuration. */
+    private record Replacing(ServerMainModule server, Module replacements) implements ConfigurationAwareModule {
+        @Override
+        public void setConfigurationFactory(ConfigurationFactory factory) {
+            server.setConfigurationFactory(factory);
+        }
+
+        @Override
+        public void configure(Binder binder) {
+            binder.install(Modules.override(server).with(replacements));
+        }
+    }
+}

@@ -1,0 +1,112 @@
+package dev.weft.sql.trino.admission;
+
+import static io.airlift.units.DataSize.succinctBytes;
+import static io.trino.spi.StandardErrorCode.QUERY_QUEUE_FULL;
+import static io.trino.spi.StandardErrorCode.QUERY_TEXT_TOO_LARGE;
+import static java.util.concurrent.TimeUnit.MINUTES;
+
+import com.google.inject.Inject;
+import com.google.inject.Provider;
+import io.trino.Session;
+import io.trino.dispatcher.DispatchManager;
+import io.trino.dispatcher.DispatchQuery;
+import io.trino.execution.QueryPreparer;
+import io.trino.spi.QueryId;
+import io.trino.spi.TrinoException;
+import io.trino.sql.parser.SqlParser;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+
+/**
+ * Shares a part of the gateway's heap among clients' long statements. Trino counts none of the memory that parsing and
+ * planning take, which is hundreds of times that of the text.
+ */
+public final class LongStatements extends QueryPreparer {
+    private static final long BUDGET_BYTES = Runtime.getRuntime().maxMemory() / 3;
+    private static final long SHORT_BYTES = 512 << 10;
+
+    /** Each holds one of the fifty or more threads that also start the short statements. */
+    private static final int WAITING_MAX = 16;
+
+    private static final long PATIENCE_NANOS = MINUTES.toNanos(1);
+    private static final long RECHECK_MILLIS = 50;
+
+    private record Share(long bytes, long sinceNanos) {}
+
+    private final Provider<DispatchManager> dispatcher;
+    private final FinishedQueryCleaner finishedQueryCleaner;
+    private final Map<QueryId, Share> shares = new HashMap<>();
+    private int waiting;
+
+    @Inject
+    LongStatements(SqlParser parser, Provider<DispatchManager> dispatcher, FinishedQueryCleaner finishedQueryCleaner) {
+        super(parser);
+        this.dispatcher = dispatcher;
+        this.finishedQueryCleaner = finishedQueryCleaner;
+    }
+
+    @Override
+    public PreparedQuery prepareQuery(Session session, String text) {
+        if (QueryOrigin.isSystem(session)) {
+            return super.prepareQuery(session, text);
+        }
+        long toParse = StatementSize.ofText(text);
+        reserve(session.getQueryId(), toParse);
+        PreparedQuery prepared = super.prepareQuery(session, text);
+        long toPlan = StatementSize.ofTree(prepared.getStatement());
+        if (toPlan > toParse) {
+            reserve(session.getQueryId(), toPlan);
+        }
+        return prepared;
+    }
+
+    private void reserve(QueryId query, long bytes) {
+        if (bytes > BUDGET_BYTES) {
+            throw new TrinoException(
+                    QUERY_TEXT_TOO_LARGE,
+                    "Planning this statement would exceed the gateway's memory limit of %s; split it, or use weft load"
+                            .formatted(succinctBytes(BUDGET_BYTES)));
+        }
+        if (bytes > SHORT_BYTES) {
+            awaitRoom(query, bytes);
+        }
+    }
+
+    private synchronized void awaitRoom(QueryId query, long bytes) {
+        // Two that each waited for the other's share would wait in vain.
+        shares.remove(query);
+        long start = System.nanoTime();
+        waiting++;
+        try {
+            while (bytesHeld() + bytes > BUDGET_BYTES) {
+                if (waiting > WAITING_MAX || System.nanoTime() - start > PATIENCE_NANOS) {
+                    throw new TrinoException(
+                            QUERY_QUEUE_FULL,
+                            "Too many long statements are running; nothing was changed, and the statement can be retried");
+                }
+                wait(RECHECK_MILLIS);
+            }
+            shares.put(query, new Share(bytes, System.nanoTime()));
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new CancellationException("The statement ended while it was waiting");
+        } finally {
+            waiting--;
+        }
+    }
+
+    private long bytesHeld() {
+        shares.entrySet().removeIf(share -> letGo(share.getKey(), share.getValue()));
+        return shares.values().stream().mapToLong(Share::bytes).sum();
+    }
+
+    /** The dispatcher knows a statement only from when it has been parsed, and until it is forgotten. */
+    private boolean letGo(QueryId id, Share share) {
+        Optional<DispatchQuery> query = dispatcher.get().getQueryTracker().tryGetQuery(id);
+        return query.isPresent()
+                ? query.get().isDone() && finishedQueryCleaner.clear(id)
+                : System.nanoTime() - share.sinceNanos() > PATIENCE_NANOS / 2;
+    }
+}

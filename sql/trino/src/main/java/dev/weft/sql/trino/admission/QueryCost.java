@@ -1,0 +1,59 @@
+package dev.weft.sql.trino.admission;
+
+import dev.weft.sql.spi.statement.Command;
+import dev.weft.sql.tables.connector.handle.ScanHandle;
+import io.trino.cost.CostProvider;
+import io.trino.cost.TableStatsProvider;
+import io.trino.sql.planner.plan.JoinNode;
+import io.trino.sql.planner.plan.PlanNode;
+import io.trino.sql.planner.plan.TableFunctionProcessorNode;
+import io.trino.sql.planner.plan.TableScanNode;
+
+/** What a plan is expected to cost. The estimates only choose a queue; the limits on each node hold whatever they say. */
+enum QueryCost {
+    /** Lookups, small reads and writes, the system's tables, and statements such as TRAIN. */
+    LIGHT,
+    SCAN,
+    /** Its joins, groups or sorts will hold much memory. */
+    LARGE;
+
+    private static final double LIGHT_ROWS = 2_000_000;
+    private static final double LARGE_BYTES_PER_NODE = 32 << 20;
+
+    static QueryCost of(PlanNode plan, TableStatsProvider tables, CostProvider costs, int nodes) {
+        if (rows(plan, tables) <= LIGHT_ROWS) {
+            return LIGHT;
+        }
+        return costs.getCost(plan).getMaxMemory() > LARGE_BYTES_PER_NODE * nodes ? LARGE : SCAN;
+    }
+
+    /** How many rows it handles, before any filter that cannot skip files. */
+    private static double rows(PlanNode node, TableStatsProvider tables) {
+        return switch (node) {
+            case TableScanNode scan -> rowsScanned(scan, tables);
+            case TableFunctionProcessorNode function ->
+                function.getName().equals(Command.ROUTINE) ? 0 : Double.POSITIVE_INFINITY;
+            case JoinNode join
+            when join.getCriteria().isEmpty() ->
+                (1 + rows(join.getLeft(), tables)) * (1 + rows(join.getRight(), tables));
+            default ->
+                node.getSources().stream()
+                        .mapToDouble(source -> rows(source, tables))
+                        .sum();
+        };
+    }
+
+    /** The tables that have no statistics are those that describe the system. */
+    private static double rowsScanned(TableScanNode scan, TableStatsProvider tables) {
+        double rows = tables.getTableStatistics(scan.getTable()).getRowCount().getValue();
+        if (Double.isNaN(rows)) {
+            return 0;
+        }
+        if (scan.getTable().connectorHandle() instanceof ScanHandle handle
+                && handle.provider().isPresent()) {
+            // A model's row is a whole block, and its estimate ignores the filter.
+            return handle.isLookup() ? 1 : rows * 1000;
+        }
+        return rows;
+    }
+}

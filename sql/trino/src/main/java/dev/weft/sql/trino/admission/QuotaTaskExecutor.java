@@ -1,0 +1,201 @@
+package dev.weft.sql.trino.admission;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.util.concurrent.ListenableFuture;
+import com.google.common.util.concurrent.SettableFuture;
+import com.google.inject.Inject;
+import com.google.inject.Provider;
+import dev.weft.sql.spi.statement.CpuAccount;
+import dev.weft.sql.trino.heap.HeapGuard;
+import dev.weft.sql.trino.heap.SplitAllocation;
+import io.airlift.units.Duration;
+import io.opentelemetry.api.trace.Span;
+import io.trino.Session;
+import io.trino.execution.SplitRunner;
+import io.trino.execution.SqlTaskManager;
+import io.trino.execution.TaskId;
+import io.trino.execution.executor.RunningSplitInfo;
+import io.trino.execution.executor.TaskExecutor;
+import io.trino.execution.executor.TaskHandle;
+import io.trino.execution.executor.timesharing.TimeSharingTaskExecutor;
+import io.trino.memory.LocalMemoryManager;
+import io.trino.memory.MemoryPool;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.DoubleSupplier;
+import java.util.function.Predicate;
+
+/** Runs tasks in short turns, so that a new one soon gets a thread, and clients' tasks within the node's {@link TokenBucketQuota}. */
+public final class QuotaTaskExecutor implements TaskExecutor {
+    private static final Duration TURN = new Duration(50, MILLISECONDS);
+    private static final long BRIEF_TASK_NANOS = MILLISECONDS.toNanos(150);
+    private static final long NAP_NANOS_MAX = MILLISECONDS.toNanos(500);
+
+    /** Those who wake first take what has accrued, and no split should be unlucky for ever. */
+    private static final long HELD_NANOS_MAX = SECONDS.toNanos(5);
+
+    /** The older query may have a client that never reads on. */
+    private static final long YIELD_NANOS_MAX = SECONDS.toNanos(300);
+
+    private final TaskExecutor executor;
+    private final MemoryPool memory;
+    private final Provider<SqlTaskManager> tasks;
+    private final TokenBucketQuota ration;
+    private final HeapGuard heap;
+
+    private record Task(TaskId id, TaskHandle handle, boolean rationed, long bornNanos, AtomicLong cpuNanos)
+            implements TaskHandle {
+        @Override
+        public boolean isDestroyed() {
+            return handle.isDestroyed();
+        }
+    }
+
+    @Inject
+    QuotaTaskExecutor(
+            TimeSharingTaskExecutor executor,
+            Provider<SqlTaskManager> tasks,
+            TokenBucketQuota ration,
+            LocalMemoryManager memory,
+            HeapGuard heap) {
+        this.heap = heap;
+        this.memory = memory.getMemoryPool();
+        this.executor = executor;
+        this.tasks = tasks;
+        this.ration = ration;
+    }
+
+    @Override
+    public TaskHandle addTask(
+            TaskId id, DoubleSupplier utilization, int concurrency, Duration adjustEvery, OptionalInt driversMax) {
+        Session session = tasks.get()
+                .getQueryContext(id.queryId())
+                .getTaskContextByTaskId(id)
+                .getSession();
+        return new Task(
+                id,
+                executor.addTask(id, utilization, concurrency, adjustEvery, driversMax),
+                !QueryOrigin.isSystem(session),
+                System.nanoTime(),
+                new AtomicLong());
+    }
+
+    @Override
+    public void removeTask(TaskHandle handle) {
+        executor.removeTask(((Task) handle).handle());
+    }
+
+    @Override
+    public List<ListenableFuture<Void>> enqueueSplits(
+            TaskHandle handle, boolean intermediate, List<? extends SplitRunner> splits) {
+        Task task = (Task) handle;
+        return executor.enqueueSplits(
+                task.handle(),
+                intermediate,
+                splits.stream().map(split -> new Turns(task, split)).toList());
+    }
+
+    @Override
+    public Set<TaskId> getStuckSplitTaskIds(Duration threshold, Predicate<RunningSplitInfo> filter) {
+        return executor.getStuckSplitTaskIds(threshold, filter);
+    }
+
+    @Override
+    public void start() {
+        executor.start();
+    }
+
+    @Override
+    public void stop() {
+        executor.stop();
+    }
+
+    private static ListenableFuture<Void> nap(long nanos) {
+        SettableFuture<Void> awake = SettableFuture.create();
+        CompletableFuture.delayedExecutor(nanos, NANOSECONDS, Runnable::run).execute(() -> awake.set(null));
+        return awake;
+    }
+
+    private final class Turns implements SplitRunner {
+        private final Task task;
+        private final SplitRunner split;
+        private final SplitAllocation splitAllocation;
+        private long heldNanos;
+
+        Turns(Task task, SplitRunner split) {
+            this.task = task;
+            this.split = split;
+            this.splitAllocation = heap.watch(task.id(), task.rationed());
+        }
+
+        @Override
+        public ListenableFuture<Void> processFor(Duration offered) {
+            if (!task.rationed()) {
+                return takeTurn();
+            }
+            boolean brief = task.cpuNanos().get() < BRIEF_TASK_NANOS;
+            if (isYielding()) {
+                return nap(NAP_NANOS_MAX);
+            }
+            long age = System.nanoTime() - task.bornNanos();
+            long nap = Math.min(
+                    NAP_NANOS_MAX, ration.waitNanos(brief, task.cpuNanos().get(), age));
+            if (nap > 0 && heldNanos < HELD_NANOS_MAX) {
+                heldNanos += nap;
+                return nap(nap);
+            }
+            heldNanos = 0;
+            CpuAccount account = used -> {
+                task.cpuNanos().addAndGet(used);
+                ration.charge(used, brief);
+            };
+            return account.charging(this::takeTurn);
+        }
+
+        private ListenableFuture<Void> takeTurn() {
+            return heap.turn(splitAllocation, () -> split.processFor(TURN));
+        }
+
+        /** A query that was restarted to free memory would otherwise fill the node again at once. */
+        private boolean isYielding() {
+            return task.id().attemptId() > 0
+                    && System.nanoTime() - task.bornNanos() < YIELD_NANOS_MAX
+                    && RestartYoungestQuery.mustWait(task.id().queryId(), memory.getInfo());
+        }
+
+        @Override
+        public int getPipelineId() {
+            return split.getPipelineId();
+        }
+
+        @Override
+        public Span getPipelineSpan() {
+            return split.getPipelineSpan();
+        }
+
+        @Override
+        public boolean isFinished() {
+            return split.isFinished();
+        }
+
+        @Override
+        public String getInfo() {
+            return split.getInfo();
+        }
+
+        @Override
+        public void close() {
+            try {
+                split.close();
+            } finally {
+                heap.forget(splitAllocation);
+            }
+        }
+    }
+}

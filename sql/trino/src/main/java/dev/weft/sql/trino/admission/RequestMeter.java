@@ -1,0 +1,40 @@
+package dev.weft.sql.trino.admission;
+
+import com.google.inject.Inject;
+import jakarta.servlet.Filter;
+import jakarta.servlet.FilterChain;
+import jakarta.servlet.ServletException;
+import jakarta.servlet.ServletRequest;
+import jakarta.servlet.ServletResponse;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+
+/**
+ * Charges HTTP requests to the ration. A small query costs a node far more in requests than in rows. They are never
+ * delayed themselves: the debt holds the tasks back, and so the queries that would follow.
+ */
+public final class RequestMeter implements Filter {
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+    /** Most replies are written later by another thread, out of sight. */
+    private static final int WITH_REPLY = 2;
+
+    private final TokenBucketQuota ration;
+
+    @Inject
+    RequestMeter(TokenBucketQuota ration) {
+        this.ration = ration;
+    }
+
+    @Override
+    public void doFilter(ServletRequest request, ServletResponse response, FilterChain chain)
+            throws IOException, ServletException {
+        long before = THREADS.getCurrentThreadCpuTime();
+        try {
+            chain.doFilter(request, response);
+        } finally {
+            ration.charge(WITH_REPLY * (THREADS.getCurrentThreadCpuTime() - before), true);
+        }
+    }
+}

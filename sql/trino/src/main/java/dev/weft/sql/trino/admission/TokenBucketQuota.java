@@ -1,0 +1,106 @@
+package dev.weft.sql.trino.admission;
+
+import dev.weft.sql.spi.statement.CpuAccount;
+import dev.weft.training.scoring.CpuQuota;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+
+/**
+ * What clients' queries may take of a node's processors while it trains. Training is synchronous, so whatever one node
+ * loses, all lose. The ration is a balance of CPU time that refills steadily. Brief work may overdraw it, and long work
+ * then waits until the debt is repaid.
+ */
+public final class TokenBucketQuota implements CpuQuota {
+    private static final double SHARE = 0.2;
+
+    /** What long work gets even when brief work has taken the whole share. */
+    private static final double RESERVED_SHARE = 0.05;
+
+    private static final long SAVINGS_NANOS = 500_000_000;
+    private static final long OVERDRAFT_NANOS = 1_000_000_000;
+
+    /** Beyond this, debt is forgiven, so that one step that could not be interrupted does not stop all queries for long. */
+    private static final long DEBT_NANOS_MAX = 2 * OVERDRAFT_NANOS;
+
+    /** A task that has used less than this, and is older than that, is held no longer. */
+    private static final long TRIFLE_NANOS = 30_000_000;
+
+    private static final long TRIFLE_AGE_NANOS_MAX = 2_000_000_000;
+
+    private final BooleanSupplier training;
+    private final LongSupplier clock;
+    private final Balance shared;
+    private final Balance reserved;
+    private long refilledAt;
+
+    public TokenBucketQuota(int cores, BooleanSupplier training, LongSupplier nanoClock) {
+        this.training = training;
+        this.clock = nanoClock;
+        this.shared = new Balance(SHARE * cores);
+        this.reserved = new Balance(RESERVED_SHARE * cores);
+        this.refilledAt = nanoClock.getAsLong();
+    }
+
+    /** For starting, watching and ending tasks, which is charged but never held back. */
+    public CpuAccount forOverhead() {
+        return cpuNanos -> charge(cpuNanos, true);
+    }
+
+    @Override
+    public void charge(long cpuNanos) {
+        charge(cpuNanos, false);
+    }
+
+    @Override
+    public long waitNanos() {
+        return waitNanos(false);
+    }
+
+    synchronized void charge(long cpuNanos, boolean brief) {
+        refill();
+        shared.add(-cpuNanos);
+        if (!brief) {
+            reserved.add(-cpuNanos);
+        }
+    }
+
+    /** How long until more work may be done. Zero means now. */
+    synchronized long waitNanos(boolean brief) {
+        refill();
+        return brief ? shared.nanosUntil(-OVERDRAFT_NANOS) : Math.min(shared.nanosUntil(0), reserved.nanosUntil(0));
+    }
+
+    /**
+     * The same for one task. Requests are never held back, so a flood of them can keep the node in debt, and every query
+     * that needs a moment of it would wait at each of its stages.
+     */
+    long waitNanos(boolean brief, long usedNanos, long ageNanos) {
+        long wait = waitNanos(brief);
+        return usedNanos < TRIFLE_NANOS ? Math.clamp(TRIFLE_AGE_NANOS_MAX - ageNanos, 0, wait) : wait;
+    }
+
+    private void refill() {
+        long now = clock.getAsLong();
+        double elapsed = training.getAsBoolean() ? now - refilledAt : Double.POSITIVE_INFINITY;
+        shared.add(elapsed * shared.rate);
+        reserved.add(elapsed * reserved.rate);
+        refilledAt = now;
+    }
+
+    private static final class Balance {
+        private final double rate;
+        private double nanos = SAVINGS_NANOS;
+
+        Balance(double rate) {
+            this.rate = rate;
+        }
+
+        void add(double more) {
+            nanos = Math.clamp(nanos + more, -DEBT_NANOS_MAX, SAVINGS_NANOS);
+        }
+
+        long nanosUntil(long level) {
+            return (long) (Math.max(0, level - nanos) / rate);
+        }
+    }
+}

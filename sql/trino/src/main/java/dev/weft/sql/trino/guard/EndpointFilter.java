@@ -1,0 +1,68 @@
+package dev.weft.sql.trino.guard;
+
+import static io.airlift.jaxrs.JaxrsBinder.jaxrsBinder;
+
+import com.google.inject.Inject;
+import com.google.inject.Module;
+import com.google.inject.multibindings.MapBinder;
+import dev.weft.cluster.ClusterNode;
+import dev.weft.sql.tables.access.Logins;
+import io.trino.server.InternalAuthenticationManager;
+import io.trino.server.security.Authenticator;
+import jakarta.ws.rs.container.ContainerRequestContext;
+import jakarta.ws.rs.container.ContainerRequestFilter;
+import jakarta.ws.rs.container.PreMatching;
+import jakarta.ws.rs.core.MediaType;
+import jakarta.ws.rs.core.Response;
+import java.util.regex.Pattern;
+
+/**
+ * Sees every request to a node that asks for passwords. Trino has many endpoints, some open to all and some that show a
+ * query's whole plan, so rather than close those, this opens the few that clients need. The rest are for nodes.
+ */
+@PreMatching
+public final class EndpointFilter implements ContainerRequestFilter {
+    private static final Pattern FOR_CLIENTS = Pattern.compile("v1/info|(v1/statement|weft)(/.*)?");
+
+    private record Role(boolean gateway) {}
+
+    private final InternalAuthenticationManager nodes;
+    private final boolean gateway;
+
+    @Inject
+    EndpointFilter(InternalAuthenticationManager nodes, Role role) {
+        this.nodes = nodes;
+        this.gateway = role.gateway();
+    }
+
+    public static Module at(ClusterNode node) {
+        return binder -> {
+            binder.bind(Role.class).toInstance(new Role(node.self().gateway()));
+            jaxrsBinder(binder).bind(EndpointFilter.class);
+            MapBinder.newMapBinder(binder, String.class, Authenticator.class)
+                    .addBinding(PasswordCheck.NAME)
+                    .toInstance(new PasswordCheck(new Logins(
+                            node.catalog(), node.secret(), node.self().cores())));
+        };
+    }
+
+    @Override
+    public void filter(ContainerRequestContext request) {
+        String path = request.getUriInfo().getPath();
+        boolean forClients = FOR_CLIENTS.matcher(path).matches() && !path.contains("..");
+        if (InternalAuthenticationManager.isInternalRequest(request) && (!forClients || path.equals("v1/info"))) {
+            nodes.handleInternalRequest(request);
+        } else if (!gateway || !forClients || InternalAuthenticationManager.isInternalRequest(request)) {
+            refuse(request, "This is for the cluster's own nodes");
+        } else if (!request.getSecurityContext().isSecure()) {
+            refuse(request, "Clients must use https, on the gateway's base port");
+        }
+    }
+
+    private static void refuse(ContainerRequestContext request, String reason) {
+        request.abortWith(Response.status(Response.Status.FORBIDDEN)
+                .type(MediaType.TEXT_PLAIN)
+                .entity(reason)
+                .build());
+    }
+}

@@ -1,0 +1,109 @@
+package dev.weft.sql.trino.guard;
+
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.membership.Member;
+import dev.weft.sql.tables.access.ClusterCertificate;
+import io.airlift.security.pem.PemReader;
+import io.airlift.security.pem.PemWriter;
+import io.trino.spi.HostAddress;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * How the engine listens. Clients always use a gateway's base port. Trino has one plain port and one for TLS, so where
+ * only one of clients and nodes use TLS, a gateway hears the other nodes on its spare port.
+ *
+ * @param passwords whether clients must use TLS and sign in
+ * @param encrypt whether the nodes use TLS among themselves
+ * @param certificate the operator's own for the gateways, with its chain, in place of the cluster's
+ * @param key its private key, which only gateways read
+ */
+public record ListenerSettings(boolean passwords, boolean encrypt, Optional<Path> certificate, Optional<Path> key) {
+    /** Where the other nodes reach a member's engine. */
+    public URI internalUri(Member member) {
+        return URI.create((encrypt ? "https://" : "http://") + internalAddress(member));
+    }
+
+    public HostAddress internalAddress(Member member) {
+        return HostAddress.fromParts(member.address().host(), internalPort(member));
+    }
+
+    private int internalPort(Member member) {
+        return member.gateway() && passwords != encrypt
+                ? member.address().sparePort()
+                : member.address().port();
+    }
+
+    /** Trino's properties. It reads keys only from files, so they are written to the directory. */
+    public Map<String, String> prepare(ClusterNode node, Path directory) {
+        Member self = node.self();
+        Map<String, String> properties = new HashMap<>(Map.of("http-server.http.enabled", "false"));
+        listen(properties, encrypt, internalPort(self));
+        if (self.gateway()) {
+            listen(properties, passwords, self.address().port());
+        }
+        if (passwords) {
+            properties.put("http-server.authentication.type", PasswordCheck.NAME);
+            properties.put("http-server.authentication.allow-insecure-over-http", "false");
+        }
+        if (passwords && self.gateway()) {
+            properties.put("web-ui.enabled", "false");
+        }
+        try {
+            if (properties.containsKey("http-server.https.port")) {
+                properties.put("http-server.https.keystore.path", write(directory.resolve("key.pem"), ownKey(node)));
+            }
+            if (encrypt) {
+                String trusted = new ClusterCertificate(node.secret()).authority()
+                        + (certificate.isPresent() ? operatorsChain() : "");
+                properties.put("internal-communication.https.required", "true");
+                properties.put(
+                        "internal-communication.https.truststore.path",
+                        write(directory.resolve("trusted.pem"), trusted));
+            }
+        } catch (IOException | GeneralSecurityException e) {
+            throw new ClusterException("Cannot use the TLS certificate and key: " + e, e);
+        }
+        return properties;
+    }
+
+    private static void listen(Map<String, String> properties, boolean tls, int port) {
+        String protocol = tls ? "http-server.https" : "http-server.http";
+        properties.put(protocol + ".enabled", "true");
+        properties.put(protocol + ".port", String.valueOf(port));
+    }
+
+    private String ownKey(ClusterNode node) throws IOException, GeneralSecurityException {
+        if (certificate.isEmpty() || !node.self().gateway()) {
+            return new ClusterCertificate(node.secret())
+                    .issueTo(node.self().address().host());
+        }
+        Path keyFile = key.or(() -> certificate).orElseThrow();
+        // Fails in one line, where Trino would take pages.
+        PemReader.loadKeyStore(certificate.get().toFile(), keyFile.toFile(), Optional.empty());
+        return PemWriter.writePrivateKey(PemReader.loadPrivateKey(keyFile.toFile(), Optional.empty()))
+                + operatorsChain();
+    }
+
+    private String operatorsChain() throws IOException, GeneralSecurityException {
+        StringBuilder chain = new StringBuilder();
+        for (var link : PemReader.readCertificateChain(certificate.orElseThrow().toFile())) {
+            chain.append(PemWriter.writeCertificate(link));
+        }
+        return chain.toString();
+    }
+
+    private static String write(Path file, String text) throws IOException {
+        Files.deleteIfExists(file);
+        Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        return Files.writeString(file, text).toString();
+    }
+}

@@ -1,0 +1,98 @@
+package dev.weft.sql.trino.guard;
+
+import com.google.common.collect.Sets;
+import dev.weft.sql.tables.access.Access;
+import dev.weft.sql.tables.access.Permissions;
+import dev.weft.sql.tables.access.SignIn;
+import io.trino.plugin.base.security.DefaultSystemAccessControl;
+import io.trino.spi.connector.CatalogSchemaTableName;
+import io.trino.spi.connector.SchemaTableName;
+import io.trino.spi.security.AccessDeniedException;
+import io.trino.spi.security.Identity;
+import io.trino.spi.security.SystemSecurityContext;
+import java.util.Collection;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * The rules for what lies outside the catalog {@code weft}: other users' queries, and Trino's own catalogs. Trino applies
+ * them besides those of {@link dev.weft.sql.tables.access.TableGuard}. Nobody may act as another user.
+ */
+public final class SystemGuard extends DefaultSystemAccessControl {
+    /** Not {@code memory}, whose tables have no owners. */
+    private static final Set<String> OPEN_CATALOGS = Set.of("weft", "system", "tpch", "tpcds");
+
+    /** The others count the rows of everyone's queries. */
+    private static final Set<String> OPEN_RUNTIME_TABLES = Set.of("nodes", "queries");
+
+    private final Access access;
+
+    public SystemGuard(Access access) {
+        this.access = access;
+    }
+
+    /** The gateways would not agree on it, and a connector can read a node's files. */
+    @Override
+    public void checkCanCreateCatalog(SystemSecurityContext context, String catalog) {
+        AccessDeniedException.denyCreateCatalog(catalog);
+    }
+
+    @Override
+    public void checkCanDropCatalog(SystemSecurityContext context, String catalog) {
+        AccessDeniedException.denyDropCatalog(catalog);
+    }
+
+    @Override
+    public boolean canAccessCatalog(SystemSecurityContext context, String catalog) {
+        return OPEN_CATALOGS.contains(catalog) || isAdministrator(context.getIdentity());
+    }
+
+    @Override
+    public Set<String> filterCatalogs(SystemSecurityContext context, Set<String> catalogs) {
+        return Set.copyOf(Sets.filter(catalogs, catalog -> canAccessCatalog(context, catalog)));
+    }
+
+    @Override
+    public void checkCanSelectFromColumns(
+            SystemSecurityContext context, CatalogSchemaTableName table, Optional<String> branch, Set<String> columns) {
+        SchemaTableName name = table.getSchemaTableName();
+        if (table.getCatalogName().equals("system")
+                && name.getSchemaName().equals("runtime")
+                && !OPEN_RUNTIME_TABLES.contains(name.getTableName())) {
+            Permissions.require(isAdministrator(context.getIdentity()), "select from table " + table);
+        }
+    }
+
+    @Override
+    public void checkCanCreateViewWithSelectFromColumns(
+            SystemSecurityContext context, CatalogSchemaTableName table, Optional<String> branch, Set<String> columns) {
+        checkCanSelectFromColumns(context, table, branch, columns);
+    }
+
+    @Override
+    public void checkCanViewQueryOwnedBy(Identity identity, Identity owner) {
+        Permissions.require(isSelfOrAdministrator(identity, owner), "view another user's query");
+    }
+
+    @Override
+    public Collection<Identity> filterViewQueryOwnedBy(Identity identity, Collection<Identity> owners) {
+        return owners.stream()
+                .filter(owner -> isSelfOrAdministrator(identity, owner))
+                .toList();
+    }
+
+    @Override
+    public void checkCanKillQueryOwnedBy(Identity identity, Identity owner) {
+        Permissions.require(isSelfOrAdministrator(identity, owner), "kill another user's query");
+    }
+
+    private boolean isSelfOrAdministrator(Identity identity, Identity owner) {
+        return identity.getUser().equals(owner.getUser()) || isAdministrator(identity);
+    }
+
+    private boolean isAdministrator(Identity identity) {
+        return !access.enforced()
+                || (SignIn.isConfirmed(identity.getExtraCredentials())
+                        && access.viewer(identity.getUser()).isAdministrator());
+    }
+}

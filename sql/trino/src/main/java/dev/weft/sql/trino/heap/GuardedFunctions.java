@@ -1,0 +1,148 @@
+package dev.weft.sql.trino.heap;
+
+import static io.trino.operator.scalar.TryCastFunction.TRY_CAST_FUNCTION_NAME;
+import static io.trino.operator.scalar.json.JsonExistsFunction.JSON_EXISTS_FUNCTION_NAME;
+import static io.trino.operator.scalar.json.JsonQueryFunction.JSON_QUERY_FUNCTION_NAME;
+import static io.trino.operator.scalar.json.JsonValueFunction.JSON_VALUE_FUNCTION_NAME;
+import static java.lang.invoke.MethodType.methodType;
+
+import com.google.inject.Inject;
+import io.airlift.slice.Slice;
+import io.trino.connector.CatalogServiceProvider;
+import io.trino.metadata.FunctionManager;
+import io.trino.metadata.GlobalFunctionCatalog;
+import io.trino.metadata.LanguageFunctionProvider;
+import io.trino.metadata.ResolvedFunction;
+import io.trino.spi.TrinoException;
+import io.trino.spi.block.Block;
+import io.trino.spi.block.SqlMap;
+import io.trino.spi.function.FunctionProvider;
+import io.trino.spi.function.InvocationConvention;
+import io.trino.spi.function.ScalarFunctionImplementation;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * Makes every function that returns a string, an array, a map or a matrix look at the heap now and then. Trino counts
+ * nothing within a batch of rows, and lambdas let a single row grow without limit.
+ */
+public final class GuardedFunctions extends FunctionManager {
+    /** The chance of a check is in proportion to the result's size, which needs no counter for each thread. */
+    private static final int BYTES_PER_CHECK = 1 << 18;
+
+    /** These call other functions, and take any exception from them for a reason to return NULL or a default. */
+    private static final Set<String> FORGIVING = Set.of(
+            TRY_CAST_FUNCTION_NAME, JSON_VALUE_FUNCTION_NAME, JSON_QUERY_FUNCTION_NAME, JSON_EXISTS_FUNCTION_NAME);
+
+    private static final ThreadLocal<RuntimeException> LAST_REFUSAL = new ThreadLocal<>();
+
+    private final Map<Class<?>, MethodHandle> checks = new HashMap<>();
+    private final ParsedTexts texts = new ParsedTexts();
+    private final MethodHandle refusal;
+    private final MethodHandle forgetRefusal;
+    private final MethodHandle repeatRefusal;
+
+    @Inject
+    GuardedFunctions(
+            CatalogServiceProvider<FunctionProvider> providers,
+            GlobalFunctionCatalog catalog,
+            LanguageFunctionProvider languageFunctions,
+            HeapGuard guard)
+            throws ReflectiveOperationException {
+        super(providers, catalog, languageFunctions);
+        MethodHandles.Lookup lookup = MethodHandles.lookup();
+        for (Class<?> type : List.of(Slice.class, Block.class, SqlMap.class)) {
+            checks.put(
+                    type,
+                    lookup.findStatic(GuardedFunctions.class, "checked", methodType(type, HeapGuard.class, type))
+                            .bindTo(guard));
+        }
+        refusal = lookup.findStatic(GuardedFunctions.class, "refuse", methodType(Object.class, OutOfMemoryError.class));
+        forgetRefusal = lookup.findStatic(GuardedFunctions.class, "forgetRefusal", methodType(void.class));
+        repeatRefusal = lookup.findStatic(GuardedFunctions.class, "repeatRefusal", methodType(void.class));
+    }
+
+    @Override
+    public ScalarFunctionImplementation getScalarFunctionImplementation(
+            ResolvedFunction function, InvocationConvention convention) {
+        ScalarFunctionImplementation plain = super.getScalarFunctionImplementation(function, convention);
+        MethodHandle call = guarded(texts.limited(function, plain.getMethodHandle()));
+        return ScalarFunctionImplementation.builder()
+                .methodHandle(FORGIVING.contains(function.name().functionName()) ? unforgiving(call) : call)
+                .instanceFactory(plain.getInstanceFactory())
+                .lambdaInterfaces(plain.getLambdaInterfaces())
+                .build();
+    }
+
+    private MethodHandle guarded(MethodHandle call) {
+        Class<?> result = call.type().returnType();
+        if (!checks.containsKey(result)) {
+            return call;
+        }
+        MethodHandle refusing = MethodHandles.catchException(
+                call, OutOfMemoryError.class, refusal.asType(methodType(result, OutOfMemoryError.class)));
+        return MethodHandles.filterReturnValue(refusing, checks.get(result));
+    }
+
+    /** A want of memory must fail the query. It is no property of the value. */
+    private MethodHandle unforgiving(MethodHandle call) {
+        Class<?> result = call.type().returnType();
+        return MethodHandles.filterReturnValue(
+                MethodHandles.foldArguments(call, forgetRefusal),
+                result == void.class
+                        ? repeatRefusal
+                        : MethodHandles.foldArguments(MethodHandles.identity(result), repeatRefusal));
+    }
+
+    private static void forgetRefusal() {
+        LAST_REFUSAL.set(null);
+    }
+
+    private static void repeatRefusal() {
+        if (LAST_REFUSAL.get() != null) {
+            throw LAST_REFUSAL.get();
+        }
+    }
+
+    private static Slice checked(HeapGuard guard, Slice value) {
+        maybeCheck(guard, value == null ? 0 : value.length());
+        return value;
+    }
+
+    private static Block checked(HeapGuard guard, Block value) {
+        maybeCheck(guard, value == null ? 0 : value.getSizeInBytes());
+        return value;
+    }
+
+    private static SqlMap checked(HeapGuard guard, SqlMap value) {
+        maybeCheck(guard, value == null ? 0 : value.getSizeInBytes());
+        return value;
+    }
+
+    private static void maybeCheck(HeapGuard guard, long bytes) {
+        if (ThreadLocalRandom.current().nextInt(BYTES_PER_CHECK) < bytes) {
+            try {
+                guard.check();
+            } catch (TrinoException e) {
+                throw fatal(e);
+            }
+        }
+    }
+
+    /** The planner would swallow a bare {@link TrinoException} from a constant, and evaluate it again at each pass. */
+    private static RuntimeException fatal(TrinoException reason) {
+        LAST_REFUSAL.set(
+                SplitAllocation.CURRENT.isBound() ? reason : new RuntimeException(reason.getMessage(), reason));
+        return LAST_REFUSAL.get();
+    }
+
+    /** One call asked for more than is free. That harms nobody else, since it got none of it. */
+    private static Object refuse(OutOfMemoryError error) {
+        throw fatal(HeapGuard.tooLarge());
+    }
+}

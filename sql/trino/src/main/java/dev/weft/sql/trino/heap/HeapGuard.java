@@ -1,0 +1,172 @@
+package dev.weft.sql.trino.heap;
+
+import static io.airlift.units.DataSize.succinctBytes;
+import static io.trino.spi.StandardErrorCode.CLUSTER_OUT_OF_MEMORY;
+import static io.trino.spi.StandardErrorCode.EXCEEDED_LOCAL_MEMORY_LIMIT;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toMap;
+
+import com.google.inject.Inject;
+import com.google.inject.Provider;
+import dev.weft.cluster.base.Heap;
+import io.airlift.log.Logger;
+import io.trino.execution.SqlTaskManager;
+import io.trino.execution.TaskId;
+import io.trino.memory.LocalMemoryManager;
+import io.trino.memory.MemoryPool;
+import io.trino.spi.QueryId;
+import io.trino.spi.TrinoException;
+import io.trino.spi.memory.MemoryPoolInfo;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * The last line of defence: when the heap is nearly full of live objects, stops the hungriest query.
+ *
+ * <p>One expression can fill a heap in a fraction of a second, so a watching thread would be too late. The queries'
+ * own threads {@link #check} instead, and none of them goes on until there is room again.
+ */
+public final class HeapGuard {
+    private static final Logger LOG = Logger.get(HeapGuard.class);
+
+    /** Stopping a query that has less would not help. */
+    private static final long NEGLIGIBLE_BYTES = Heap.BYTES / 50;
+
+    private static final long LETTING_GO_NANOS_MAX = SECONDS.toNanos(5);
+    private static final long RECHECK_MILLIS = 20;
+
+    private record Suspect(QueryId query, List<SplitAllocation> splits, long bytes) {
+        boolean ofClient() {
+            return splits.getFirst().ofClient();
+        }
+    }
+
+    private final Set<SplitAllocation> splits = ConcurrentHashMap.newKeySet();
+    private final Provider<SqlTaskManager> tasks;
+    private final MemoryPool pool;
+    private long lastStopNanos;
+
+    @Inject
+    HeapGuard(Provider<SqlTaskManager> tasks, LocalMemoryManager memory) {
+        this.tasks = tasks;
+        this.pool = memory.getMemoryPool();
+    }
+
+    public SplitAllocation watch(TaskId task, boolean ofClient) {
+        SplitAllocation split = new SplitAllocation(task, ofClient);
+        splits.add(split);
+        return split;
+    }
+
+    public void forget(SplitAllocation split) {
+        split.whenIdle(() -> splits.remove(split));
+    }
+
+    public <T> T turn(SplitAllocation split, Supplier<T> work) {
+        check(Optional.of(split));
+        return split.during(work);
+    }
+
+    /** Returns when there is room, or throws if it is the caller's query that must go. */
+    public void check() {
+        check(SplitAllocation.CURRENT.isBound() ? Optional.of(SplitAllocation.CURRENT.get()) : Optional.empty());
+    }
+
+    /** @param caller empty while a statement is being planned, or its pages fetched */
+    private void check(Optional<SplitAllocation> caller) {
+        caller.ifPresent(SplitAllocation::throwIfStopped);
+        while (Heap.isCrowded()) {
+            makeRoom().ifPresent(this::failTasks);
+            caller.ifPresent(SplitAllocation::throwIfStopped);
+        }
+    }
+
+    private record Stop(Suspect suspect, TrinoException reason) {}
+
+    private synchronized Optional<Stop> makeRoom() {
+        if (!Heap.isCrowded()) {
+            return Optional.empty();
+        }
+        if (splits.stream().anyMatch(SplitAllocation::isStopped)
+                && System.nanoTime() - lastStopNanos < LETTING_GO_NANOS_MAX) {
+            pause();
+            return Optional.empty();
+        }
+        long live = Heap.liveBytes();
+        if (live <= Heap.LIVE_BYTES_MAX) {
+            return Optional.empty();
+        }
+        Suspect hungriest = hungriest().orElseThrow(HeapGuard::crowdedOut);
+        LOG.warn(
+                "%s of the heap are in use, and queries have counted %s. Stopping query %s, which has up to %s",
+                succinctBytes(live),
+                succinctBytes(pool.getReservedBytes() + pool.getReservedRevocableBytes()),
+                hungriest.query(),
+                succinctBytes(hungriest.bytes()));
+        TrinoException reason = hungriest.bytes() > Heap.BYTES / 2 ? tooLarge() : crowdedOut();
+        hungriest.splits().forEach(split -> split.stop(reason));
+        lastStopNanos = System.nanoTime();
+        return Optional.of(new Stop(hungriest, reason));
+    }
+
+    /** The system's own queries, which feed training, go last. */
+    private Optional<Suspect> hungriest() {
+        MemoryPoolInfo info = pool.getInfo();
+        Map<QueryId, Long> counted = Stream.of(
+                        info.getTaskMemoryReservations(), info.getTaskMemoryRevocableReservations())
+                .flatMap(holdings -> holdings.entrySet().stream())
+                .collect(toMap(holding -> TaskId.valueOf(holding.getKey()).queryId(), Map.Entry::getValue, Long::sum));
+        return splits.stream()
+                .filter(split -> !split.isStopped())
+                .collect(groupingBy(split -> split.task().queryId()))
+                .entrySet()
+                .stream()
+                .map(query -> new Suspect(
+                        query.getKey(),
+                        query.getValue(),
+                        counted.getOrDefault(query.getKey(), 0L)
+                                + query.getValue().stream()
+                                        .mapToLong(SplitAllocation::bytes)
+                                        .sum()))
+                .filter(suspect -> suspect.bytes() > NEGLIGIBLE_BYTES)
+                .max(Comparator.comparing(Suspect::ofClient).thenComparingLong(Suspect::bytes));
+    }
+
+    /** Splits that are blocked would never come to a check. */
+    private void failTasks(Stop stop) {
+        stop.suspect().splits().stream()
+                .map(SplitAllocation::task)
+                .distinct()
+                .forEach(task -> tasks.get().failTask(task, stop.reason()));
+    }
+
+    private void pause() {
+        try {
+            wait(RECHECK_MILLIS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new CancellationException("The query ended while it waited for memory");
+        }
+    }
+
+    static TrinoException tooLarge() {
+        return new TrinoException(
+                EXCEEDED_LOCAL_MEMORY_LIMIT,
+                "The statement exceeds the memory limit of a node, whose heap is " + succinctBytes(Heap.BYTES));
+    }
+
+    /** Trino restarts a query that fails with this code. */
+    private static TrinoException crowdedOut() {
+        return new TrinoException(
+                CLUSTER_OUT_OF_MEMORY,
+                "A node reached its memory limit; nothing was changed, and the statement can be retried");
+    }
+}

@@ -1,0 +1,81 @@
+package dev.weft.sql.trino.heap;
+
+import com.sun.management.ThreadMXBean;
+import io.trino.execution.TaskId;
+import java.lang.management.ManagementFactory;
+import java.util.function.Supplier;
+
+/**
+ * What one split may hold without having counted it. Operators count their pages between turns, so that is at most
+ * what the split has allocated in its current or latest turn.
+ */
+public final class SplitAllocation {
+    private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+    static final ScopedValue<SplitAllocation> CURRENT = ScopedValue.newInstance();
+
+    private record Turn(long thread, long allocatedBefore) {
+        long allocated() {
+            return THREADS.getThreadAllocatedBytes(thread) - allocatedBefore;
+        }
+    }
+
+    private final TaskId task;
+    private final boolean ofClient;
+    private volatile Turn turn;
+    private volatile long lastTurnBytes;
+    private volatile RuntimeException verdict;
+    private volatile Runnable afterTurn = () -> {};
+
+    SplitAllocation(TaskId task, boolean ofClient) {
+        this.task = task;
+        this.ofClient = ofClient;
+    }
+
+    <T> T during(Supplier<T> work) {
+        Turn current = new Turn(Thread.currentThread().threadId(), THREADS.getCurrentThreadAllocatedBytes());
+        turn = current;
+        try {
+            return ScopedValue.where(CURRENT, this).call(work::get);
+        } finally {
+            lastTurnBytes = THREADS.getCurrentThreadAllocatedBytes() - current.allocatedBefore();
+            turn = null;
+            afterTurn.run();
+        }
+    }
+
+    /** A split that is closed in the midst of a turn holds its memory until that ends. The action may run twice. */
+    void whenIdle(Runnable action) {
+        afterTurn = action;
+        if (turn == null) {
+            action.run();
+        }
+    }
+
+    TaskId task() {
+        return task;
+    }
+
+    boolean ofClient() {
+        return ofClient;
+    }
+
+    long bytes() {
+        Turn current = turn;
+        return current == null ? lastTurnBytes : current.allocated();
+    }
+
+    void stop(RuntimeException reason) {
+        verdict = reason;
+    }
+
+    boolean isStopped() {
+        return verdict != null;
+    }
+
+    void throwIfStopped() {
+        if (verdict != null) {
+            throw verdict;
+        }
+    }
+}

@@ -1,0 +1,194 @@
+package dev.weft.sql.trino.internal;
+
+import static io.trino.spi.StandardErrorCode.NOT_SUPPORTED;
+
+import com.google.inject.Inject;
+import com.google.inject.Injector;
+import dev.weft.sql.spi.query.InternalQueries;
+import dev.weft.sql.spi.query.InternalQuery;
+import dev.weft.sql.tables.connector.WeftConnector;
+import dev.weft.sql.tables.connector.scope.ConnectorScope;
+import dev.weft.sql.tables.connector.scope.OpenScopes;
+import io.opentelemetry.api.trace.Span;
+import io.trino.Session;
+import io.trino.client.ClientCapabilities;
+import io.trino.client.ProtocolHeaders;
+import io.trino.client.direct.DirectTrinoClient;
+import io.trino.connector.CatalogHandle;
+import io.trino.dispatcher.DispatchManager;
+import io.trino.dispatcher.DispatchQuery;
+import io.trino.execution.ExecutionFailureInfo;
+import io.trino.execution.QueryManager;
+import io.trino.execution.QueryManagerConfig;
+import io.trino.execution.QueryState;
+import io.trino.execution.querystats.PlanOptimizersStatsCollector;
+import io.trino.execution.warnings.WarningCollector;
+import io.trino.metadata.Metadata;
+import io.trino.operator.DirectExchangeClientSupplier;
+import io.trino.security.AccessControl;
+import io.trino.server.SessionContext;
+import io.trino.server.SessionSupplier;
+import io.trino.spi.Page;
+import io.trino.spi.TrinoException;
+import io.trino.spi.block.BlockEncodingSerde;
+import io.trino.spi.function.Description;
+import io.trino.spi.security.Identity;
+import io.trino.spi.security.SelectedRole;
+import io.trino.spi.session.ResourceEstimates;
+import io.trino.spi.type.Type;
+import io.trino.spi.type.TypeManager;
+import io.trino.sql.analyzer.Analysis;
+import io.trino.sql.analyzer.AnalyzerFactory;
+import io.trino.sql.parser.SqlParser;
+import io.trino.transaction.TransactionId;
+import io.trino.transaction.TransactionManager;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+
+/** Runs the system's own queries through the same dispatcher, limits and access checks as a client's. */
+public final class GatewayQueries implements InternalQueries {
+    private final OpenScopes scopes;
+    private final Injector trino;
+    private final DispatchManager dispatcher;
+
+    @Inject
+    GatewayQueries(OpenScopes scopes, Injector trino, DispatchManager dispatcher) {
+        this.scopes = scopes;
+        this.trino = trino;
+        this.dispatcher = dispatcher;
+    }
+
+    @Override
+    public Description describe(InternalQuery query) {
+        return scopes.withToken(query, token -> {
+            TransactionManager transactions = trino.getInstance(TransactionManager.class);
+            Metadata metadata = trino.getInstance(Metadata.class);
+            Session outside = trino.getInstance(SessionSupplier.class)
+                    .createSession(dispatcher.createQueryId(), Span.getInvalid(), context(query, token));
+            TransactionId transaction = transactions.beginTransaction(true);
+            Session session =
+                    outside.beginTransactionId(transaction, transactions, trino.getInstance(AccessControl.class));
+            metadata.beginQuery(session);
+            try {
+                if (!(trino.getInstance(SqlParser.class).createStatement(query.sql())
+                        instanceof io.trino.sql.tree.Query parsed)) {
+                    throw new TrinoException(NOT_SUPPORTED, "Expected a query, such as a SELECT");
+                }
+                Analysis analysis = trino.getInstance(AnalyzerFactory.class)
+                        .createAnalyzer(
+                                session,
+                                List.of(),
+                                Map.of(),
+                                WarningCollector.NOOP,
+                                PlanOptimizersStatsCollector.createPlanOptimizersStatsCollector())
+                        .analyze(parsed);
+                CatalogHandle catalog =
+                        metadata.getCatalogHandle(session, WeftConnector.NAME).orElseThrow();
+                ConnectorScope scope = (ConnectorScope) transactions.getConnectorTransaction(transaction, catalog);
+                return QueryDescriber.of(analysis, scope.frozen());
+            } finally {
+                metadata.cleanupQuery(session);
+                transactions.asyncAbort(transaction);
+            }
+        });
+    }
+
+    @Override
+    public List<List<Object>> rows(InternalQuery query) {
+        List<List<Object>> rows = new ArrayList<>();
+        execute(query, (types, page) -> {
+            for (int position = 0; position < page.getPositionCount(); position++) {
+                List<Object> row = new ArrayList<>();
+                for (int channel = 0; channel < types.size(); channel++) {
+                    row.add(types.get(channel).getObjectValue(page.getBlock(channel), position));
+                }
+                rows.add(row);
+            }
+        });
+        return rows;
+    }
+
+    @Override
+    public Type type(String name) {
+        return trino.getInstance(TypeManager.class).fromSqlType(name);
+    }
+
+    private void execute(InternalQuery query, BiConsumer<List<Type>, Page> consumer) {
+        DirectTrinoClient client = new DirectTrinoClient(
+                dispatcher,
+                trino.getInstance(QueryManager.class),
+                trino.getInstance(QueryManagerConfig.class),
+                trino.getInstance(DirectExchangeClientSupplier.class),
+                trino.getInstance(BlockEncodingSerde.class));
+        DispatchQuery done = scopes.withToken(query, token -> {
+            try {
+                return client.execute(context(query, token), query.sql(), new Results(consumer));
+            } catch (RuntimeException e) {
+                dispatcher.getQueryTracker().getAllQueries().stream()
+                        .filter(each -> each.getSession().getTraceToken().equals(Optional.of(token)))
+                        .forEach(DispatchQuery::cancel);
+                throw e;
+            }
+        });
+        if (done.getState() != QueryState.FINISHED) {
+            ExecutionFailureInfo failure = done.getFullQueryInfo().getFailureInfo();
+            throw new TrinoException(failure::errorCode, failure.message(), failure.toException());
+        }
+    }
+
+    private static SessionContext context(InternalQuery query, String token) {
+        Identity user = Identity.ofUser(query.user());
+        Optional<String> none = Optional.empty();
+        return new SessionContext(
+                ProtocolHeaders.TRINO_HEADERS,
+                Optional.of(query.catalog()),
+                Optional.of(query.schema()),
+                none,
+                Optional.empty(),
+                user,
+                user,
+                new SelectedRole(SelectedRole.Type.ALL, none),
+                Optional.of("weft"),
+                Optional.of(token),
+                none,
+                none,
+                Optional.of(query.timeZone()),
+                Optional.of(Locale.US.toLanguageTag()),
+                Set.of(),
+                Arrays.stream(ClientCapabilities.values()).map(Enum::name).collect(Collectors.toSet()),
+                new ResourceEstimates(Optional.empty(), Optional.empty(), Optional.empty()),
+                query.properties(),
+                Map.of(),
+                Map.of(),
+                Optional.empty(),
+                false,
+                none,
+                none);
+    }
+
+    private static final class Results implements DirectTrinoClient.QueryResultsListener {
+        private final BiConsumer<List<Type>, Page> consumer;
+        private volatile List<Type> types;
+
+        Results(BiConsumer<List<Type>, Page> consumer) {
+            this.consumer = consumer;
+        }
+
+        @Override
+        public void setOutputColumns(List<String> names, List<Type> columnTypes) {
+            types = columnTypes;
+        }
+
+        @Override
+        public void consumeOutputPage(Page page) {
+            consumer.accept(types, page);
+        }
+    }
+}

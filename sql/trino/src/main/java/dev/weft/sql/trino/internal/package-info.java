@@ -1,0 +1,2 @@
+/** Runs the queries that the system sends itself. */
+package dev.weft.sql.trino.internal;

@@ -1,0 +1,64 @@
+package dev.weft.sql.trino.nodes;
+
+import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Multiset;
+import dev.weft.cluster.base.Clock;
+import dev.weft.cluster.base.Deadline;
+import dev.weft.cluster.rpc.Address;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Pairs of nodes that have lately failed to reach each other, though both send heartbeats. A statement that is restarted
+ * must do without one of each pair, or it would fail in the same way. Not thread-safe.
+ */
+final class BrokenLinks {
+    static final Duration MEMORY = Duration.ofSeconds(20);
+
+    private final Address self;
+    private final Clock clock;
+    private final Map<Link, Deadline> links = new LinkedHashMap<>();
+
+    private record Link(Address caller, Address silent) {
+        List<Address> ends() {
+            return List.of(silent, caller);
+        }
+    }
+
+    BrokenLinks(Address self, Clock clock) {
+        this.self = self;
+        this.clock = clock;
+    }
+
+    void add(Address caller, Address silent) {
+        links.put(new Link(caller, silent), Deadline.after(MEMORY, clock));
+    }
+
+    /**
+     * Few nodes that between them are at an end of every link: never this one, and never the last that computes. A link
+     * to a node that is down needs no other explanation, and is forgotten.
+     */
+    Set<Address> toAvoid(Set<Address> alive, int computing) {
+        links.entrySet()
+                .removeIf(link -> link.getValue().passed()
+                        || !alive.containsAll(link.getKey().ends()));
+        List<Link> left = new ArrayList<>(links.keySet());
+        Set<Address> avoided = new HashSet<>();
+        while (!left.isEmpty() && avoided.size() < computing - 1) {
+            Multiset<Address> ends = LinkedHashMultiset.create();
+            left.forEach(link -> ends.addAll(link.ends()));
+            ends.setCount(self, 0);
+            Address worst = Collections.max(ends.elementSet(), Comparator.comparingInt(ends::count));
+            avoided.add(worst);
+            left.removeIf(link -> link.ends().contains(worst));
+        }
+        return avoided;
+    }
+}

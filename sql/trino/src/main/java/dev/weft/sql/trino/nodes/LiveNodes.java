@@ -1,0 +1,189 @@
+package dev.weft.sql.trino.nodes;
+
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.Listeners;
+import dev.weft.cluster.base.Registration;
+import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.membership.Membership;
+import dev.weft.cluster.membership.NodeReport;
+import dev.weft.cluster.rpc.Address;
+import dev.weft.sql.trino.guard.ListenerSettings;
+import io.trino.node.AllNodes;
+import io.trino.node.InternalNode;
+import io.trino.node.InternalNodeManager;
+import io.trino.spi.HostAddress;
+import io.trino.spi.NodeVersion;
+import java.net.InetAddress;
+import java.net.URI;
+import java.net.UnknownHostException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/** Trino's list of nodes on a gateway: the live members whose engines have said that they are up. */
+public final class LiveNodes implements InternalNodeManager {
+    private static final String REPORT = "sql";
+
+    private final ClusterNode node;
+    private final ListenerSettings listenerSettings;
+    private final NodeVersion version;
+    private final BrokenLinks brokenLinks;
+    private final NodeWarmup nodeWarmup;
+    private final Listeners<AllNodes> listeners = new Listeners<>();
+    private final Map<Consumer<AllNodes>, Registration> registrations = new ConcurrentHashMap<>();
+    private volatile Map<String, String> bootIds = Map.of();
+    private volatile AllNodes view;
+
+    public LiveNodes(ClusterNode node, ListenerSettings listenerSettings, NodeVersion version, NodeWarmup nodeWarmup) {
+        this.version = version;
+        this.nodeWarmup = nodeWarmup;
+        this.brokenLinks = new BrokenLinks(node.self().address(), node.clock());
+        this.node = node;
+        this.listenerSettings = listenerSettings;
+        refreshNodes(true);
+    }
+
+    /** A member is alive some seconds before its engine is, so the engine speaks for itself. */
+    public static void announce(Membership membership) {
+        membership.publish(REPORT, () -> true);
+    }
+
+    public static boolean isServing(Membership membership, String nodeId) {
+        return membership
+                .pulse(nodeId)
+                .filter(pulse -> pulse.reports().containsKey(REPORT))
+                .isPresent();
+    }
+
+    /** Tells one run of a node's process from the next. Empty while the node takes no tasks. */
+    public Optional<String> bootId(String nodeId) {
+        return Optional.ofNullable(bootIds.get(nodeId));
+    }
+
+    public Address self() {
+        return node.self().address();
+    }
+
+    public Address addressOf(InternalNode each) {
+        return each instanceof Other other ? other.member : self();
+    }
+
+    /** For a while, one of the two gets no new tasks. */
+    public synchronized void noteBrokenLink(Address caller, Address silent) {
+        if (!caller.equals(silent)) {
+            brokenLinks.add(caller, silent);
+            refreshNodes(true);
+        }
+    }
+
+    @Override
+    public synchronized boolean refreshNodes(boolean forceAndWait) {
+        Member self = node.self();
+        Map<String, String> boots = new HashMap<>(Map.of(self.id(), node.bootId()));
+        Set<InternalNode> active = new HashSet<>(Set.of(toTrino(self)));
+        Set<InternalNode> draining = new HashSet<>();
+        Set<InternalNode> down = new HashSet<>();
+        for (Member member : node.membership().members()) {
+            // A gateway that computes counts on all gateways to do so.
+            if (member.id().equals(self.id()) || (self.computes() && !member.computes())) {
+                continue;
+            }
+            Optional<NodeReport> pulse = node.membership()
+                    .pulse(member.id())
+                    .filter(last -> last.reports().containsKey(REPORT));
+            pulse.ifPresent(last -> boots.put(member.id(), last.bootId()));
+            (pulse.isEmpty() ? down : member.state() == Member.State.DRAINING ? draining : active).add(toTrino(member));
+        }
+        Consumer<InternalNode> setAside = each -> {
+            active.remove(each);
+            down.add(each);
+        };
+        cold(active, boots).forEach(setAside);
+        toAvoid(active).forEach(setAside);
+        Set<InternalNode> gateways =
+                active.stream().filter(InternalNode::isCoordinator).collect(Collectors.toSet());
+        AllNodes next = new AllNodes(active, down, draining, Set.of(), Set.of(), gateways);
+        bootIds = boots;
+        if (!next.equals(view)) {
+            view = next;
+            listeners.tell(next);
+        }
+        return true;
+    }
+
+    @Override
+    public AllNodes getAllNodes() {
+        return view;
+    }
+
+    @Override
+    public boolean isGone(HostAddress address) {
+        return view.inactiveNodes().stream()
+                .anyMatch(each -> each.getHostAndPort().equals(address));
+    }
+
+    @Override
+    public void addNodeChangeListener(Consumer<AllNodes> listener) {
+        registrations.put(listener, listeners.add(listener));
+        listener.accept(view);
+    }
+
+    @Override
+    public void removeNodeChangeListener(Consumer<AllNodes> listener) {
+        Optional.ofNullable(registrations.remove(listener)).ifPresent(Registration::close);
+    }
+
+    /** A cold node is better than none. */
+    private List<InternalNode> cold(Set<InternalNode> active, Map<String, String> boots) {
+        List<InternalNode> cold = computing(active).stream()
+                .filter(each -> !nodeWarmup.isReady(addressOf(each), boots.get(each.getNodeIdentifier()), each))
+                .toList();
+        return cold.size() < computing(active).size() ? cold : List.of();
+    }
+
+    private List<InternalNode> computing(Set<InternalNode> nodes) {
+        return nodes.stream()
+                .filter(each -> node.self().computes() || !each.isCoordinator())
+                .toList();
+    }
+
+    private List<InternalNode> toAvoid(Set<InternalNode> active) {
+        Set<Address> avoided = brokenLinks.toAvoid(
+                active.stream().map(this::addressOf).collect(Collectors.toSet()),
+                computing(active).size());
+        return active.stream().filter(each -> avoided.contains(addressOf(each))).toList();
+    }
+
+    private InternalNode toTrino(Member member) {
+        URI uri = listenerSettings.internalUri(member);
+        // Trino has its own record of this node, which would not equal a subclass.
+        return member.id().equals(node.self().id())
+                ? new InternalNode(member.id(), uri, version, member.gateway())
+                : new Other(member, uri, version);
+    }
+
+    private static final class Other extends InternalNode {
+        private final Address member;
+        private volatile InetAddress address;
+
+        Other(Member member, URI uri, NodeVersion version) {
+            super(member.id(), uri, version, member.gateway());
+            this.member = member.address();
+        }
+
+        /** Trino would look up every node's name for every stage of every query. */
+        @Override
+        public InetAddress getInternalAddress() throws UnknownHostException {
+            if (address == null) {
+                address = super.getInternalAddress();
+            }
+            return address;
+        }
+    }
+}

@@ -1,0 +1,103 @@
+package dev.weft.sql.trino.nodes;
+
+import com.google.inject.Inject;
+import dev.weft.sql.tables.connector.read.SmallScan;
+import io.trino.Session;
+import io.trino.SystemSessionPropertiesProvider;
+import io.trino.dispatcher.DispatchQuery;
+import io.trino.metadata.Metadata;
+import io.trino.spi.QueryId;
+import io.trino.spi.session.PropertyMetadata;
+import io.trino.sql.planner.plan.GroupIdNode;
+import io.trino.sql.planner.plan.JoinNode;
+import io.trino.sql.planner.plan.PlanNode;
+import io.trino.sql.planner.plan.TableFinishNode;
+import io.trino.sql.planner.plan.TableFunctionProcessorNode;
+import io.trino.sql.planner.plan.TableScanNode;
+import io.trino.sql.planner.plan.UnnestNode;
+import io.trino.sql.planner.plan.ValuesNode;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * The queries that the gateway runs by itself, because they cannot handle more than a few rows. Spread out, each of their
+ * stages would start a task on every node, and any one node that is slow, cold or silent would hold them up.
+ */
+public final class SmallStatements {
+    private static final String PROPERTY = "small_queries_on_gateway";
+
+    /** A row that a table function scores can cost millions of times more than any other. */
+    private static final double SCORED_ROWS_MAX = 10_000;
+
+    private final Metadata metadata;
+    private final Set<QueryId> running = ConcurrentHashMap.newKeySet();
+
+    public static final class Property implements SystemSessionPropertiesProvider {
+        @Override
+        public List<PropertyMetadata<?>> getSessionProperties() {
+            return List.of(PropertyMetadata.booleanProperty(
+                    PROPERTY, "Run queries that read at most 2 MB on the gateway alone", true, false));
+        }
+    }
+
+    /** Upper bounds, rather than estimates. */
+    private record Size(double rows, double bytes) {
+        static final Size UNKNOWN = new Size(Double.POSITIVE_INFINITY, Double.POSITIVE_INFINITY);
+
+        Size plus(Size other) {
+            return new Size(rows + other.rows, bytes + other.bytes);
+        }
+
+        Size withRows(double more) {
+            return new Size(more, bytes);
+        }
+    }
+
+    @Inject
+    SmallStatements(Metadata metadata) {
+        this.metadata = metadata;
+    }
+
+    /** Called once its plan is final, and before any node is chosen. */
+    public void consider(DispatchQuery query, Session session, PlanNode plan) {
+        if (session.getSystemProperty(PROPERTY, Boolean.class) && isSmall(size(plan, session))) {
+            running.add(query.getQueryId());
+            query.addStateChangeListener(state -> {
+                if (state.isDone()) {
+                    running.remove(query.getQueryId());
+                }
+            });
+        }
+    }
+
+    boolean contains(QueryId query) {
+        return running.contains(query);
+    }
+
+    private static boolean isSmall(Size size) {
+        return size.rows() <= SmallScan.ROWS_MAX && size.bytes() <= SmallScan.BYTES_MAX;
+    }
+
+    private Size size(PlanNode node, Session session) {
+        if (node instanceof TableFinishNode || node instanceof UnnestNode) {
+            return Size.UNKNOWN;
+        }
+        List<Size> inputs =
+                node.getSources().stream().map(source -> size(source, session)).toList();
+        Size all = inputs.stream().reduce(new Size(0, 0), Size::plus);
+        return switch (node) {
+            case TableScanNode scan
+            when metadata.getInfo(session, scan.getTable()).orElse(null) instanceof SmallScan(long rows, long bytes) ->
+                new Size(rows, bytes);
+            case ValuesNode values -> new Size(values.getRowCount(), 0);
+            case JoinNode _ ->
+                all.withRows(
+                        (1 + inputs.getFirst().rows()) * (1 + inputs.getLast().rows()));
+            case GroupIdNode sets ->
+                all.withRows(all.rows() * sets.getGroupingSets().size());
+            case TableFunctionProcessorNode _ when all.rows() > SCORED_ROWS_MAX -> Size.UNKNOWN;
+            default -> inputs.isEmpty() ? Size.UNKNOWN : all;
+        };
+    }
+}

@@ -1,0 +1,89 @@
+package dev.weft.sql.trino.nodes;
+
+import com.google.inject.Inject;
+import io.airlift.slice.XxHash64;
+import io.trino.Session;
+import io.trino.execution.RemoteTask;
+import io.trino.execution.scheduler.BucketNodeMap;
+import io.trino.execution.scheduler.NodeSelector;
+import io.trino.execution.scheduler.NodeSelectorFactory;
+import io.trino.execution.scheduler.SplitPlacementResult;
+import io.trino.execution.scheduler.UniformNodeSelectorFactory;
+import io.trino.metadata.Split;
+import io.trino.node.InternalNode;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Gathers results on the gateway, and runs narrow stages on the same few workers each time. A worker picked at random
+ * has cold code and no open connections, and can take seconds to collect what the scans produced in a fraction of one.
+ */
+public record WarmNodeSelector(NodeSelector uniform) implements NodeSelector {
+    private static final int WARM_NODES_MIN = 8;
+
+    public record Factory(
+            UniformNodeSelectorFactory uniform, SmallStatements small, NodeWarmup rehearsals, InternalNode gateway)
+            implements NodeSelectorFactory {
+        @Inject
+        public Factory {}
+
+        @Override
+        public NodeSelector createNodeSelector(Session session) {
+            Optional<InternalNode> only =
+                    small.contains(session.getQueryId()) ? Optional.of(gateway) : rehearsals.nodeFor(session.getUser());
+            return only.isPresent()
+                    ? new SingleNodeView(only.get(), gateway)
+                    : new WarmNodeSelector(uniform.createNodeSelector(session));
+        }
+    }
+
+    @Override
+    public List<InternalNode> selectRandomNodes(int limit) {
+        InternalNode gateway = selectCurrentNode();
+        if (limit == 1) {
+            return List.of(gateway);
+        }
+        // Each gateway has its own favourites.
+        List<InternalNode> warm = allNodes().stream()
+                .sorted(Comparator.comparingLong(node -> XxHash64.hash(node.longHashCode() ^ gateway.longHashCode())))
+                .limit(Math.max(limit, WARM_NODES_MIN))
+                .collect(Collectors.toCollection(ArrayList::new));
+        Collections.shuffle(warm);
+        return List.copyOf(warm.subList(0, Math.min(limit, warm.size())));
+    }
+
+    @Override
+    public List<InternalNode> selectRandomNodes(int limit, Set<InternalNode> excluded) {
+        return uniform.selectRandomNodes(limit, excluded);
+    }
+
+    @Override
+    public void lockDownNodes() {
+        uniform.lockDownNodes();
+    }
+
+    @Override
+    public List<InternalNode> allNodes() {
+        return uniform.allNodes();
+    }
+
+    @Override
+    public InternalNode selectCurrentNode() {
+        return uniform.selectCurrentNode();
+    }
+
+    @Override
+    public SplitPlacementResult computeAssignments(Set<Split> splits, List<RemoteTask> tasks) {
+        return uniform.computeAssignments(splits, tasks);
+    }
+
+    @Override
+    public SplitPlacementResult computeAssignments(Set<Split> splits, List<RemoteTask> tasks, BucketNodeMap buckets) {
+        return uniform.computeAssignments(splits, tasks, buckets);
+    }
+}

@@ -1,0 +1,2 @@
+/** Runs Trino inside a node. Only this package and those inside it use Trino's internals. */
+package dev.weft.sql.trino;

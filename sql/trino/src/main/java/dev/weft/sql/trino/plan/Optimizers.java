@@ -1,0 +1,72 @@
+package dev.weft.sql.trino.plan;
+
+import com.google.inject.Inject;
+import dev.weft.sql.spi.query.InternalQuery;
+import dev.weft.sql.trino.admission.Admission;
+import io.trino.cost.CostCalculator;
+import io.trino.cost.StatsCalculator;
+import io.trino.metadata.Metadata;
+import io.trino.sql.PlannerContext;
+import io.trino.sql.planner.PlanOptimizers;
+import io.trino.sql.planner.PlanOptimizersFactory;
+import io.trino.sql.planner.RuleStatsRecorder;
+import io.trino.sql.planner.iterative.IterativeOptimizer;
+import io.trino.sql.planner.optimizations.AdaptivePlanOptimizer;
+import io.trino.sql.planner.optimizations.PlanOptimizer;
+import io.trino.sql.planner.plan.PlanNode;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Trino's optimizers, with ours among them. */
+public final class Optimizers implements PlanOptimizersFactory {
+    /** Trino's first two remove sugar, prune columns and merge each LIMIT with its sort. */
+    private static final int CLEANING_OPTIMIZERS = 2;
+
+    private final PlanOptimizers trinos;
+    private final List<PlanOptimizer> all;
+
+    private record WhenRepeatable(PlanOptimizer optimizer) implements PlanOptimizer {
+        @Override
+        public PlanNode optimize(PlanNode plan, Context context) {
+            return context.session().getSystemProperty(InternalQuery.REPEATABLE, Boolean.class)
+                    ? optimizer.optimize(plan, context)
+                    : plan;
+        }
+    }
+
+    @Inject
+    Optimizers(
+            PlanOptimizers trinos,
+            Metadata metadata,
+            Admission admission,
+            PlannerContext planner,
+            RuleStatsRecorder ruleStats,
+            StatsCalculator statistics,
+            CostCalculator costs) {
+        this.trinos = trinos;
+        List<PlanOptimizer> optimizers = new ArrayList<>(trinos.getPlanOptimizers());
+        optimizers.add(CLEANING_OPTIMIZERS, new WhenRepeatable(new BreakTies()));
+        optimizers.addAll(
+                0,
+                List.of(
+                        new WhenRepeatable(new RefuseNondeterminism()),
+                        new WhenRepeatable(new MakeAggregatesExact(metadata)),
+                        new WhenRepeatable(new SortHistograms(metadata)),
+                        new SplitTimestampCasts(rules -> new IterativeOptimizer(
+                                "SplitTimestampCasts", planner, ruleStats, statistics, costs, rules)),
+                        new SplitTableFunctions(),
+                        new PassStubs()));
+        optimizers.add(admission);
+        all = List.copyOf(optimizers);
+    }
+
+    @Override
+    public List<PlanOptimizer> getPlanOptimizers() {
+        return all;
+    }
+
+    @Override
+    public List<AdaptivePlanOptimizer> getAdaptivePlanOptimizers() {
+        return trinos.getAdaptivePlanOptimizers();
+    }
+}

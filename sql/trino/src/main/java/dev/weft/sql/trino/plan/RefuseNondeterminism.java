@@ -1,0 +1,42 @@
+package dev.weft.sql.trino.plan;
+
+import io.trino.sql.ir.Call;
+import io.trino.sql.ir.IrUtils;
+import io.trino.sql.planner.ExpressionExtractor;
+import io.trino.sql.planner.optimizations.PlanOptimizer;
+import io.trino.sql.planner.plan.PatternRecognitionNode;
+import io.trino.sql.planner.plan.PlanNode;
+import io.trino.sql.planner.plan.SampleNode;
+import io.trino.sql.planner.plan.TableFunctionNode;
+import java.util.Set;
+
+/** Refuses whatever may give other rows when it is run again on the same tables. */
+record RefuseNondeterminism() implements PlanOptimizer {
+    private static final Set<String> REPEATABLE_TABLE_FUNCTIONS = Set.of("feed_scan", "sequence", "exclude_columns");
+
+    @Override
+    public PlanNode optimize(PlanNode plan, Context context) {
+        ExpressionExtractor.extractExpressions(plan).stream()
+                .flatMap(IrUtils::preOrder)
+                .forEach(expression -> {
+                    if (expression instanceof Call call && !call.function().deterministic()) {
+                        throw Unrepeatable.because(
+                                call.function().name().functionName() + "()",
+                                "training must be able to read the same rows again");
+                    }
+                });
+        return PlanRewrite.bottomUp(plan, node -> switch (node) {
+            case SampleNode _ ->
+                throw Unrepeatable.because(
+                        "TABLESAMPLE", "it picks other rows each time, and training takes its own sample anyway");
+            case PatternRecognitionNode _ ->
+                throw Unrepeatable.because("MATCH_RECOGNIZE", "its matches depend on the order of tied rows");
+            case TableFunctionNode function
+            when !REPEATABLE_TABLE_FUNCTIONS.contains(function.getName()) ->
+                throw Unrepeatable.because(
+                        function.getName() + "()",
+                        "its rows are no part of the snapshot; copy them into a table first");
+            default -> node;
+        });
+    }
+}

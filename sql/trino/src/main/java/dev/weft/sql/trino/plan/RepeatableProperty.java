@@ -1,0 +1,17 @@
+package dev.weft.sql.trino.plan;
+
+import dev.weft.sql.spi.query.InternalQuery;
+import io.trino.SystemSessionPropertiesProvider;
+import io.trino.spi.session.PropertyMetadata;
+import java.util.List;
+
+public final class RepeatableProperty implements SystemSessionPropertiesProvider {
+    @Override
+    public List<PropertyMetadata<?>> getSessionProperties() {
+        return List.of(PropertyMetadata.booleanProperty(
+                InternalQuery.REPEATABLE,
+                "Run queries as a model's source is run: with exact sums, ties broken, and chance refused",
+                false,
+                false));
+    }
+}

@@ -1,0 +1,33 @@
+package dev.weft.sql.trino.reflect;
+
+import java.lang.reflect.Field;
+
+/** A field that its class does not share. */
+public record PrivateField<T>(Field field) {
+    public static <T> PrivateField<T> of(Class<?> owner, String name) {
+        try {
+            Field field = owner.getDeclaredField(name);
+            field.setAccessible(true);
+            return new PrivateField<>(field);
+        } catch (NoSuchFieldException e) {
+            throw new IllegalStateException("This version of %s has no %s".formatted(owner.getName(), name), e);
+        }
+    }
+
+    @SuppressWarnings("unchecked")
+    public T get(Object owner) {
+        try {
+            return (T) field.get(owner);
+        } catch (IllegalAccessException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    public void set(Object owner, T value) {
+        try {
+            field.set(owner, value);
+        } catch (IllegalAccessException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+}

@@ -1,0 +1,59 @@
+package dev.weft.sql.trino.task.host;
+
+import com.google.inject.Inject;
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.rpc.Rpc;
+import dev.weft.cluster.rpc.RpcMessage;
+import dev.weft.sql.trino.task.host.TaskHost.Ending;
+import io.trino.execution.TaskId;
+import io.trino.server.TaskUpdateRequest;
+import java.util.function.Supplier;
+
+/** Lets other nodes use this one as a {@link TaskHost}. */
+public final class TaskService {
+    private final LocalTaskHost host;
+    private final TaskCalls taskCalls;
+    private final PlanningThreads heavy;
+    private final OrphanedTaskReaper orphanedTaskReaper;
+
+    @Inject
+    TaskService(LocalTaskHost host, TaskCalls taskCalls, PlanningThreads heavy, OrphanedTaskReaper orphanedTaskReaper) {
+        this.orphanedTaskReaper = orphanedTaskReaper;
+        this.host = host;
+        this.taskCalls = taskCalls;
+        this.heavy = heavy;
+    }
+
+    public void serve(ClusterNode node) {
+        Rpc rpc = node.rpc();
+        TaskCalls.Boot self = TaskCalls.Boot.of(node);
+        rpc.handleParcels(TaskCalls.UPDATE, call -> {
+            TaskId task = TaskId.valueOf(call.value().task());
+            orphanedTaskReaper.note(task, call.value().gateway());
+            return reply(() -> host.update(task, taskCalls.decode(call.data(), TaskUpdateRequest.class)));
+        });
+        rpc.handleParcels(TaskCalls.WATCH, call -> {
+            TaskId task = TaskId.valueOf(call.value().task());
+            host.awaitChange(task, call.value().seen());
+            return reply(() -> host.report(task, call.value().seen()));
+        });
+        rpc.handleParcels(TaskCalls.END, call -> {
+            host.end(TaskId.valueOf(call.value()), taskCalls.decode(call.data(), Ending.class));
+            return RpcMessage.of(null);
+        });
+        rpc.handleParcels(
+                TaskCalls.READ,
+                call -> TaskCalls.pack(host.read(
+                        TaskId.valueOf(call.value().task()), call.value().cursor())));
+        rpc.handle(TaskCalls.RELEASE, release -> {
+            host.release(TaskId.valueOf(release.task()), release.buffer());
+            return null;
+        });
+        rpc.handle(TaskCalls.PING, _ -> self);
+    }
+
+    /** All in one turn of a thread: on a node that trains, each hand-over waits for the core. */
+    private RpcMessage<Void> reply(Supplier<?> answer) {
+        return new RpcMessage<>(null, heavy.get(() -> taskCalls.encode(answer.get())));
+    }
+}

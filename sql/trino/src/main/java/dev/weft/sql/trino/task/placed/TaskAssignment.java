@@ -1,0 +1,40 @@
+package dev.weft.sql.trino.task.placed;
+
+import dev.weft.sql.trino.task.placed.Outbox.Letter;
+import io.opentelemetry.api.trace.Span;
+import io.trino.Session;
+import io.trino.execution.TaskId;
+import io.trino.server.DynamicFilterService;
+import io.trino.server.TaskUpdateRequest;
+import io.trino.spi.predicate.Domain;
+import io.trino.sql.planner.PlanFragment;
+import io.trino.sql.planner.plan.DynamicFilterId;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * What a task is for, which never changes.
+ *
+ * @param summary false if the statement will show each operator's statistics
+ */
+record TaskAssignment(
+        TaskId task, Session session, PlanFragment fragment, boolean summary, DynamicFilterService filters) {
+    TaskUpdateRequest request(Letter letter, boolean first) {
+        return new TaskUpdateRequest(
+                session.toSessionRepresentation(),
+                session.getIdentity().getExtraCredentials(),
+                Span.getInvalid(),
+                first ? Optional.of(fragment.withoutEmbeddedJsonRepresentation()) : Optional.empty(),
+                Map.of(),
+                letter.splits(),
+                letter.buffers(),
+                letter.filters(),
+                session.getExchangeEncryptionKey(),
+                false);
+    }
+
+    /** Passes on the join keys that the task has found, for other tasks to skip rows by. */
+    void collected(Map<DynamicFilterId, Domain> keys) {
+        filters.addTaskDynamicFilters(task, keys);
+    }
+}

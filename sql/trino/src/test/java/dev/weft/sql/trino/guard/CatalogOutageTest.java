@@ -1,0 +1,89 @@
+package dev.weft.sql.trino.guard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.reflect.Reflection;
+import dev.weft.cluster.catalog.Catalog;
+import dev.weft.cluster.catalog.CatalogUnavailable;
+import dev.weft.cluster.rpc.Secret;
+import dev.weft.sql.spi.statement.Command;
+import dev.weft.sql.spi.statement.StatementScope;
+import dev.weft.sql.tables.access.Access;
+import dev.weft.sql.tables.access.AccessExtension;
+import dev.weft.sql.tables.access.Logins;
+import dev.weft.sql.tables.access.SignIn;
+import dev.weft.sql.tables.access.TableGuard;
+import dev.weft.sql.tables.connector.scope.ConnectorScope;
+import dev.weft.testkit.MemoryCluster;
+import io.trino.spi.QueryId;
+import io.trino.spi.TrinoException;
+import io.trino.spi.connector.ConnectorSecurityContext;
+import io.trino.spi.connector.SchemaTableName;
+import io.trino.spi.security.ConnectorIdentity;
+import io.trino.spi.security.Identity;
+import java.lang.reflect.InvocationHandler;
+import java.util.Optional;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class CatalogOutageTest {
+    @ParameterizedTest
+    @CsvSource({"snapshot, CATALOG_UNAVAILABLE, can be retried", "commit, OUTCOME_UNKNOWN, may or may not"})
+    void aStatementSaysWhetherItCanBeSentAgain(String failingCall, String code, String advice) {
+        Catalog failing = failingAt(failingCall);
+        Command command = new AccessExtension(failing, new Access(failing, false))
+                .command("CREATE ROLE analysts")
+                .orElseThrow();
+        StatementScope ann = Reflection.newProxy(StatementScope.class, (_, _, _) -> "ann");
+
+        assertThatThrownBy(() -> command.run(new Command.Context(null, "weft", "main", ann)))
+                .hasMessageContaining(advice)
+                .isInstanceOfSatisfying(
+                        TrinoException.class,
+                        e -> assertThat(e.getErrorCode().getName()).isEqualTo(code));
+    }
+
+    @Test
+    void aPasswordThatMayHaveBeenChangedGivesNoRights() {
+        Secret secret = Secret.of("a secret that is the same in every run");
+        Catalog cutOff = failingAt("snapshot");
+        Logins logins = new Logins(cutOff, secret, 1);
+        assertThat(logins.verify("admin", "a guess")).isEqualTo(SignIn.REFUSED);
+
+        SignIn signIn = logins.verify("admin", Logins.firstPassword(secret));
+        var context = new ConnectorSecurityContext(
+                new ConnectorScope("id"),
+                ConnectorIdentity.forUser("admin")
+                        .withExtraCredentials(signIn.credentials())
+                        .build(),
+                new QueryId("query"));
+        var guard = new TableGuard(new Access(cutOff, true));
+
+        guard.checkCanSelectFromColumns(context, new SchemaTableName("system", "jobs"), Optional.empty(), Set.of());
+        assertThatThrownBy(() ->
+                        guard.checkCanInsertIntoTable(context, new SchemaTableName("main", "t"), Optional.empty()))
+                .hasMessageContainingAll("The password cannot be checked", "can be retried");
+
+        var others = new SystemGuard(new Access(cutOff, true));
+        Identity.Builder admin = Identity.forUser("admin");
+        others.checkCanKillQueryOwnedBy(admin.build(), Identity.ofUser("ann"));
+        assertThatThrownBy(() -> others.checkCanKillQueryOwnedBy(
+                        admin.withExtraCredentials(signIn.credentials()).build(), Identity.ofUser("ann")))
+                .hasMessageContaining("Access Denied");
+    }
+
+    private static Catalog failingAt(String failingCall) {
+        Catalog real = new MemoryCluster().catalog();
+        return Reflection.newProxy(Catalog.class, (proxy, method, arguments) -> {
+            if (method.getName().equals(failingCall)) {
+                throw new CatalogUnavailable("No majority");
+            }
+            return method.isDefault()
+                    ? InvocationHandler.invokeDefault(proxy, method, arguments)
+                    : method.invoke(real, arguments);
+        });
+    }
+}

@@ -1,0 +1,48 @@
+package dev.weft.store;
+
+import java.util.OptionalLong;
+
+/**
+ * How many copies a new file gets, and where. Two copies never share a machine.
+ *
+ * @param copies how many copies to make, if that many machines are up
+ * @param minCopies the write fails rather than make fewer. Only a cluster with fewer machines than {@code copies} up
+ *     ever makes fewer than {@code copies}, and it makes the rest when it can
+ * @param key if absent, the file goes to the writer's own copy group
+ */
+public record CopyPlacement(int copies, int minCopies, OptionalLong key) {
+    public CopyPlacement {
+        if (minCopies < 1 || copies < minCopies) {
+            throw new IllegalArgumentException("Cannot keep " + copies + " copies, and at least " + minCopies);
+        }
+    }
+
+    /** Three copies, and never fewer than two unless the cluster has only one machine. */
+    public static CopyPlacement table() {
+        return upTo(3);
+    }
+
+    /** As many copies as asked for or as there are machines up, but never just one if the cluster has two machines. */
+    public static CopyPlacement upTo(int copies) {
+        return new CopyPlacement(copies, 1, OptionalLong.empty());
+    }
+
+    /** Two copies on two machines, or an error. */
+    public static CopyPlacement modelVersion() {
+        return exactly(2);
+    }
+
+    public static CopyPlacement exactly(int copies) {
+        return new CopyPlacement(copies, copies, OptionalLong.empty());
+    }
+
+    /** One copy, on the writer's disk, of something that can be computed again. */
+    public static CopyPlacement scratch() {
+        return exactly(1);
+    }
+
+    /** Files with equal keys go to the same nodes, whoever writes them, while those nodes are up. */
+    public CopyPlacement byKey(long key) {
+        return new CopyPlacement(copies, minCopies, OptionalLong.of(key));
+    }
+}

@@ -1,0 +1,18 @@
+package dev.weft.store.lease;
+
+import dev.weft.cluster.rpc.Endpoint;
+import java.util.List;
+
+/**
+ * What one node still needs.
+ *
+ * @param leases the keys of the leases that it has open
+ * @param roots of its pinned snapshots, less some that the asker's snapshot has too
+ */
+public record NodeClaims(List<String> leases, List<String> roots) {
+    public static final Endpoint<Request, NodeClaims> ASK =
+            new Endpoint<>("store.claims", Request.class, NodeClaims.class);
+
+    /** @param leases the keys of the asked node's leases in the asker's snapshot, which has this revision */
+    public record Request(long revision, List<String> leases) {}
+}

@@ -1,0 +1,52 @@
+package dev.weft.store.lease;
+
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.catalog.Transaction;
+import dev.weft.store.Lease;
+import dev.weft.store.OpenLease;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The leases that this process has open. Closing one only forgets it: the steward notices, and ends it. */
+public final class OpenLeases {
+    private final ClusterNode cluster;
+    private final Set<String> open = ConcurrentHashMap.newKeySet();
+    private final AtomicLong opened = new AtomicLong();
+
+    public OpenLeases(ClusterNode cluster) {
+        this.cluster = cluster;
+    }
+
+    public OpenLease open(String purpose) {
+        return open(purpose, false);
+    }
+
+    OpenLease open(String purpose, boolean pins) {
+        String owner = cluster.self().id();
+        String key = "%s%s/%s/%d".formatted(LeaseRecord.PREFIX, owner, cluster.bootId(), opened.incrementAndGet());
+        // Listed before it is committed, so that the steward never finds it unclaimed.
+        open.add(key);
+        try {
+            Transaction transaction = Transaction.on(cluster.catalog().snapshot(key))
+                    .put(key, new LeaseRecord(owner, purpose, pins))
+                    .build();
+            return new Held(new Lease(key, cluster.catalog().commit(transaction).revision()), open);
+        } catch (RuntimeException e) {
+            open.remove(key);
+            throw e;
+        }
+    }
+
+    List<String> keys() {
+        return List.copyOf(open);
+    }
+
+    private record Held(Lease lease, Set<String> open) implements OpenLease {
+        @Override
+        public void close() {
+            open.remove(lease.key());
+        }
+    }
+}

@@ -1,0 +1,167 @@
+package dev.weft.store.lease;
+
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.catalog.Entry;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.catalog.Transaction;
+import dev.weft.store.Lease;
+import dev.weft.store.OpenLease;
+import dev.weft.store.PinnedSnapshot;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+
+/**
+ * This process's pinned snapshots. They live in memory; one lease in the catalog tells the steward to ask for them.
+ *
+ * <p>The steward takes a snapshot at some revision R and then asks. A pin that it misses must be at R or later, where
+ * every file is either known to the steward or under a lease that it respects. That holds because a pin is granted only
+ * if its snapshot contains our lease, which covers a steward that did not know to ask, and only if it is no older than
+ * the last R we answered, which covers one that asked too early.
+ */
+public final class SnapshotPins {
+    private final ClusterNode cluster;
+    private final OpenLeases leases;
+    private final AtomicReference<OpenLease> announcement = new AtomicReference<>();
+    private final Set<Pin> pins = new LinkedHashSet<>();
+    private long answeredRevision;
+
+    public SnapshotPins(ClusterNode cluster, OpenLeases leases) {
+        this.cluster = cluster;
+        this.leases = leases;
+        cluster.rpc().handle(NodeClaims.ASK, this::answer);
+    }
+
+    public PinnedSnapshot pin() {
+        while (true) {
+            OpenLease announced = announcement.get();
+            Snapshot snapshot = cluster.catalog().snapshot();
+            if (announced == null
+                    || announced.lease().predatesRecoveryIn(snapshot)
+                    || snapshot.get(announced.lease().key()).isEmpty()) {
+                announceInPlaceOf(announced);
+                continue;
+            }
+            synchronized (this) {
+                if (snapshot.revision() >= answeredRevision) {
+                    var pin = new Pin(snapshot, announced.lease());
+                    pins.add(pin);
+                    return pin;
+                }
+            }
+        }
+    }
+
+    private void announceInPlaceOf(OpenLease lapsed) {
+        if (announcement.get() == lapsed) {
+            OpenLease fresh = leases.open("pinned snapshots", true);
+            OpenLease spare = announcement.compareAndSet(lapsed, fresh) ? lapsed : fresh;
+            if (spare != null) {
+                spare.close();
+            }
+        }
+    }
+
+    private NodeClaims answer(NodeClaims.Request request) {
+        Map<Long, Snapshot> pinned = new TreeMap<>();
+        List<Entry> kept = new ArrayList<>();
+        synchronized (this) {
+            if (request.revision() < answeredRevision) {
+                throw new ClusterException("A steward with a later snapshot has asked already");
+            }
+            answeredRevision = request.revision();
+            pins.removeIf(pin -> pin.isSpentAt(request));
+            for (Pin pin : pins) {
+                pin.kept.ifPresentOrElse(kept::addAll, () -> pinned.put(pin.snapshot.revision(), pin.snapshot));
+            }
+        }
+        Snapshot latest = cluster.catalog().latest();
+        Set<String> roots = new LinkedHashSet<>();
+        Stream.concat(kept.stream(), pinned.values().stream().flatMap(snapshot -> snapshot.scan("").stream()))
+                .filter(entry -> !entry.roots().isEmpty() && !spans(entry, request.revision(), latest))
+                .forEach(entry -> roots.addAll(entry.roots()));
+        return new NodeClaims(leases.keys(), List.copyOf(roots));
+    }
+
+    /** Whether the entry was written by the revision and was still unchanged at or after it. */
+    private static boolean spans(Entry entry, long revision, Snapshot latest) {
+        return entry.revision() <= revision
+                && revision <= latest.revision()
+                && latest.covers(entry.key())
+                && latest.get(entry.key()).filter(entry::equals).isPresent();
+    }
+
+    private final class Pin implements PinnedSnapshot {
+        private final Snapshot snapshot;
+        private final Lease announced;
+
+        /** Fences the transactions that bring this snapshot's files back into the catalog, if there are any. */
+        private volatile OpenLease fence;
+
+        /** Absent while it keeps everything. */
+        private Optional<List<Entry>> kept = Optional.empty();
+
+        private boolean closed;
+
+        Pin(Snapshot snapshot, Lease announced) {
+            this.snapshot = snapshot;
+            this.announced = announced;
+        }
+
+        @Override
+        public Snapshot snapshot() {
+            return snapshot;
+        }
+
+        @Override
+        public Transaction.Builder guard(Transaction.Builder transaction) {
+            OpenLease opened = fence == null ? leases.open("files of a pinned snapshot") : null;
+            synchronized (SnapshotPins.this) {
+                if (fence == null && !closed) {
+                    fence = opened;
+                } else if (opened != null) {
+                    opened.close();
+                }
+                if (closed) {
+                    throw new IllegalStateException("The pin is closed");
+                }
+            }
+            return fence.lease().guard(announced.guard(transaction));
+        }
+
+        @Override
+        public void keepOnly(Set<String> keys) {
+            List<Entry> entries =
+                    keys.stream().flatMap(key -> snapshot.get(key).stream()).toList();
+            synchronized (SnapshotPins.this) {
+                kept = Optional.of(entries);
+            }
+        }
+
+        @Override
+        public void close() {
+            synchronized (SnapshotPins.this) {
+                closed = true;
+                if (fence == null) {
+                    pins.remove(this);
+                } else {
+                    fence.close();
+                }
+            }
+        }
+
+        /** Once the fence is gone from the steward's snapshot, that snapshot has every commit this pin will make. */
+        boolean isSpentAt(NodeClaims.Request request) {
+            return closed
+                    && fence.lease().number() <= request.revision()
+                    && !request.leases().contains(fence.lease().key());
+        }
+    }
+}

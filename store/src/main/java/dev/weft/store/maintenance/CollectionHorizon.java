@@ -1,0 +1,30 @@
+package dev.weft.store.maintenance;
+
+import dev.weft.cluster.catalog.Lineage;
+import dev.weft.store.FileRef;
+import java.util.Set;
+
+/**
+ * Which files the steward knows all about. Such a file is garbage unless the steward lists it, and stays garbage: its
+ * lease is over, so no commit can bring it in, and no entry or pin has it to pass on.
+ *
+ * @param revision of the steward's snapshot
+ * @param openLeases the numbers of the writers' leases in that snapshot
+ * @param uncertainUpTo files of leases up to this number may be alive though unlisted
+ */
+record CollectionHorizon(long revision, Set<Long> openLeases, long uncertainUpTo) {
+    /** Whether it covers the files of all leases that had begun by an earlier revision. */
+    boolean coversAllUpTo(long earlier) {
+        return uncertainUpTo == 0 && openLeases.stream().allMatch(lease -> lease > earlier);
+    }
+
+    /** Whether a group that was whole at an earlier horizon still is: no recovery has come between, and no more files are known. */
+    boolean upholds(CollectionHorizon earlier) {
+        return Lineage.startOf(revision) == Lineage.startOf(earlier.revision) && uncertainUpTo >= earlier.uncertainUpTo;
+    }
+
+    boolean covers(FileRef file) {
+        long lease = file.id().lease();
+        return uncertainUpTo < lease && lease <= revision && !openLeases.contains(lease);
+    }
+}

@@ -1,0 +1,105 @@
+package dev.weft.store.maintenance;
+
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.catalog.Transaction;
+import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.membership.NoMajority;
+import dev.weft.store.group.CopyGroup;
+import dev.weft.store.group.CopyGroup.Holder;
+import dev.weft.store.group.Regrouping;
+import io.airlift.log.Logger;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/** Starts and ends the moves of groups, retires groups that stay empty, and removes members that have drained. */
+final class GroupMover {
+    private static final Logger log = Logger.get(GroupMover.class);
+    private static final int GRACE_PERIODS_BEFORE_RETIRING = 10;
+
+    private final ClusterNode cluster;
+    private final StateTimers<String> silence;
+    private final StateTimers<Integer> emptiness;
+
+    GroupMover(ClusterNode cluster, Duration grace) {
+        this.cluster = cluster;
+        this.silence = new StateTimers<>(cluster.clock(), grace);
+        this.emptiness = new StateTimers<>(cluster.clock(), grace.multipliedBy(GRACE_PERIODS_BEFORE_RETIRING));
+    }
+
+    void act(Snapshot snapshot, List<CopyGroup> groups, CollectionHorizon horizon, MaintenanceFindings findings) {
+        List<Member> members = Member.allIn(snapshot);
+        Set<String> answered = findings.reports().keySet();
+        Set<String> givenUp = silence.overdue(members.stream()
+                .map(Member::id)
+                .filter(id -> !answered.contains(id))
+                .toList());
+        Set<Integer> idle = emptiness.overdue(
+                groups.stream().filter(findings::isEmpty).map(CopyGroup::id).toList());
+        var regrouping = new Regrouping(members, answered, givenUp, groups);
+        for (CopyGroup group : groups) {
+            CopyGroup next =
+                    idle.contains(group.id()) ? retiring(group) : regrouping.plan(withFinders(group, findings));
+            // A moving group has taken no file since its entry was written.
+            long changedAt = group.revisionIn(snapshot);
+            if (!next.equals(group)) {
+                change(snapshot, group, next);
+            } else if (group.moving() && findings.canSettle(group, horizon.coversAllUpTo(changedAt))) {
+                change(snapshot, group, group.settled());
+            }
+        }
+        members.stream()
+                // A gateway stays: it still has a vote.
+                .filter(member -> !member.gateway() && CopyGroup.hasDrained(snapshot, member.id()))
+                .forEach(this::remove);
+    }
+
+    /** They come in as holders who are leaving, so they are read from until those who stay have every file. */
+    private static CopyGroup withFinders(CopyGroup group, MaintenanceFindings findings) {
+        if (findings.isWhole(group)) {
+            return group;
+        }
+        List<Holder> holders = new ArrayList<>(group.holders());
+        findings.finders(group)
+                .forEach(finder -> holders.add(Holder.newcomer(finder).leaving(true)));
+        return group.with(holders);
+    }
+
+    private static CopyGroup retiring(CopyGroup group) {
+        return group.with(
+                group.holders().stream().map(holder -> holder.leaving(true)).toList());
+    }
+
+    private void change(Snapshot snapshot, CopyGroup group, CopyGroup next) {
+        String key = CopyGroup.key(group.id());
+        Transaction.Builder transaction = Transaction.on(snapshot).requireUnchanged(key);
+        // Do not count on a node that has since been removed or has begun to drain.
+        next.staying().forEach(holder -> transaction.requireUnchanged(Member.key(holder.node())));
+        if (next.holders().isEmpty()) {
+            transaction.delete(key);
+        } else {
+            transaction.put(key, next);
+        }
+        if (cluster.catalog().commit(transaction.build()).committed()) {
+            log.info(
+                    "Copy group %d %s %s",
+                    group.id(),
+                    next.moving() ? "is moving to" : "is now on",
+                    next.staying().map(Holder::machine).toList());
+        }
+    }
+
+    /** The drain may have been cancelled since the round began. */
+    private void remove(Member member) {
+        try {
+            cluster.membership().removeIf(member.id(), fresh -> CopyGroup.hasDrained(fresh, member.id()));
+            if (cluster.membership().member(member.id()).isEmpty()) {
+                log.info("Node %s on machine %s has drained and left", member.id(), member.machine());
+            }
+        } catch (NoMajority e) {
+            log.warn("Node %s has drained but cannot leave yet: %s", member.id(), e.getMessage());
+        }
+    }
+}

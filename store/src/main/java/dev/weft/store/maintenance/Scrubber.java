@@ -1,0 +1,134 @@
+package dev.weft.store.maintenance;
+
+import dev.weft.cluster.base.Clock;
+import dev.weft.cluster.base.Deadline;
+import dev.weft.store.FileRef;
+import dev.weft.store.disk.LocalCopies;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+
+/**
+ * Reads copies to find rot while another copy is still good: all of them slowly, and quickly those of a group in which
+ * another node is about to give up its own. A failed read does the rest.
+ */
+public final class Scrubber {
+    /** Between steps. */
+    public static final Duration PAUSE = Duration.ofSeconds(1);
+
+    private static final long PATROL_BYTES_PER_STEP_MIN = 2 << 20;
+    private static final long AUDIT_BYTES_PER_STEP = 256 << 20;
+    private static final int BYTES_PER_READ = 256 << 10;
+
+    /** What opening a file is charged as, however small it is. */
+    private static final int BYTES_PER_READ_MIN = 32 << 10;
+
+    private static final Duration PATROL_INTERVAL_MIN = Duration.ofSeconds(30);
+    private static final Duration PATROL_LENGTH_MAX = Duration.ofDays(7);
+
+    /** @param revision of the group's entry, so that no audit counts for a later move */
+    record Audit(int group, long revision) {}
+
+    private final LocalCopies copies;
+    private final Clock clock;
+    private final RandomGenerator random;
+    private final ByteBuffer buffer = ByteBuffer.allocate(BYTES_PER_READ);
+    private final Map<Audit, Pass> audits = new ConcurrentHashMap<>();
+    private Pass patrol = new Pass(List.of());
+    private Deadline nextPatrol;
+
+    /** A disk that has spoiled one copy has probably spoiled others, so the patrol after a loss is as quick as an audit. */
+    private boolean hurried;
+
+    private long lossesSeen;
+
+    public Scrubber(LocalCopies copies, Clock clock, RandomGenerator random) {
+        this.copies = copies;
+        this.clock = clock;
+        this.random = random;
+        this.nextPatrol = Deadline.after(Duration.ZERO, clock);
+    }
+
+    public void step() {
+        long budget = AUDIT_BYTES_PER_STEP;
+        for (Pass audit : audits.values()) {
+            budget = audit.advance(budget);
+        }
+        if (!hurried && copies.losses() > lossesSeen) {
+            hurried = true;
+            beginPatrol();
+        } else if (patrol.done && nextPatrol.passed()) {
+            beginPatrol();
+        }
+        long pace = Math.max(PATROL_BYTES_PER_STEP_MIN, patrol.bytes / PATROL_LENGTH_MAX.dividedBy(PAUSE));
+        patrol.advance(hurried ? Math.max(pace, budget) : pace);
+        if (hurried && patrol.done) {
+            hurried = false;
+            lossesSeen = copies.losses();
+        }
+    }
+
+    private void beginPatrol() {
+        nextPatrol = Deadline.after(PATROL_INTERVAL_MIN, clock);
+        List<FileRef> files = new ArrayList<>(copies.good());
+        // Otherwise a node that restarts often would never reach its last files.
+        Collections.shuffle(files, random);
+        patrol = new Pass(files);
+    }
+
+    /**
+     * Goes on with these audits and no others, and returns the groups of those that are done. Each copy that the node
+     * then has in such a group was read whole, or was made, after the audit was first asked for.
+     */
+    Set<Integer> audit(Set<Audit> wanted) {
+        audits.keySet().retainAll(wanted);
+        return wanted.stream()
+                .filter(audit -> audits.computeIfAbsent(audit, this::begin).done)
+                .map(Audit::group)
+                .collect(Collectors.toSet());
+    }
+
+    private Pass begin(Audit audit) {
+        return new Pass(copies.good().stream()
+                .filter(file -> file.group() == audit.group())
+                .toList());
+    }
+
+    /** One reading of some files, from the first byte to the last. */
+    private final class Pass {
+        private final List<FileRef> left;
+        private final long bytes;
+        private long position;
+        private volatile boolean done;
+
+        Pass(List<FileRef> files) {
+            left = new ArrayList<>(files);
+            bytes = files.stream().mapToLong(FileRef::size).sum();
+            done = files.isEmpty();
+        }
+
+        /** Returns what is left of the budget. */
+        long advance(long budget) {
+            while (budget > 0 && !left.isEmpty()) {
+                FileRef file = left.getLast();
+                int length = (int) Math.min(BYTES_PER_READ, file.size() - position);
+                boolean good = copies.read(file, position, buffer.clear().limit(length));
+                position += length;
+                budget -= Math.max(length, BYTES_PER_READ_MIN);
+                if (!good || position == file.size()) {
+                    left.removeLast();
+                    position = 0;
+                }
+            }
+            done = left.isEmpty();
+            return budget;
+        }
+    }
+}

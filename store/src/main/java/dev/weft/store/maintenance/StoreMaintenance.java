@@ -1,0 +1,164 @@
+package dev.weft.store.maintenance;
+
+import static java.util.stream.Collectors.toMap;
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ImmutableSetMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.catalog.Entry;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.membership.Member;
+import dev.weft.store.FileRef;
+import dev.weft.store.Manifest;
+import dev.weft.store.StoreStatus;
+import dev.weft.store.group.CopyGroup;
+import dev.weft.store.maintenance.Scrubber.Audit;
+import dev.weft.store.maintenance.SweepOrder.Report;
+import dev.weft.store.transfer.ParallelCalls;
+import io.airlift.log.Logger;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+
+/**
+ * Runs rounds of upkeep for the whole cluster. It keeps nothing that it could not work out again, and two stewards at
+ * once are safe: what is garbage at one revision stays garbage, and every change to a group is conditional.
+ */
+public final class StoreMaintenance {
+    private static final Logger log = Logger.get(StoreMaintenance.class);
+    private static final Duration SWEEP_TIMEOUT = Duration.ofSeconds(10);
+
+    private final ClusterNode cluster;
+    private final ParallelCalls parallelCalls;
+    private final Function<FileRef, Manifest> manifests;
+    private final Reachability live = new Reachability();
+    private final LeaseCensus census;
+    private final LiveListSender lists;
+    private final GroupMover mover;
+    private MaintenanceFindings lastFindings = new MaintenanceFindings(Map.of(), live, Map.of());
+    private CollectionHorizon lastHorizon = new CollectionHorizon(0, Set.of(), 0);
+
+    /** The groups that had every live file in the last round. */
+    private Set<Integer> wholeGroups = Set.of();
+
+    /** @param grace how long a node may be silent before its leases are ended and its copies made elsewhere */
+    public StoreMaintenance(
+            ClusterNode cluster,
+            ParallelCalls parallelCalls,
+            Function<FileRef, Manifest> manifests,
+            Duration grace,
+            RandomGenerator random) {
+        this.cluster = cluster;
+        this.parallelCalls = parallelCalls;
+        this.manifests = manifests;
+        this.census = new LeaseCensus(cluster, parallelCalls, grace);
+        this.lists = new LiveListSender(cluster.rpc(), live, random);
+        this.mover = new GroupMover(cluster, grace);
+    }
+
+    public StoreStatus round() {
+        Snapshot snapshot = cluster.catalog().snapshot();
+        LeaseCensus.Result claimed = census.take(snapshot);
+        lists.nextRound();
+        live.update(claimed.roots(), snapshot.revision(), this::childrenOf);
+        long uncertainUpTo = claimed.complete() ? live.uncertainUpTo() : Long.MAX_VALUE;
+        var horizon = new CollectionHorizon(snapshot.revision(), claimed.openLeases(), uncertainUpTo);
+
+        List<CopyGroup> groups = snapshot.scan(CopyGroup.PREFIX, CopyGroup.class);
+        Map<String, Member> members = Member.allIn(snapshot).stream().collect(toMap(Member::id, member -> member));
+        lastFindings = new MaintenanceFindings(members, live, sweep(snapshot, groups, horizon));
+        lastHorizon = horizon;
+        wholeGroups = groups.stream()
+                .filter(group -> lastFindings.isWhole(group) && !lastFindings.awaitsAudit(group))
+                .map(CopyGroup::id)
+                .collect(toSet());
+        StoreStatus status = lastFindings.status(groups);
+        mover.act(snapshot, groups, horizon, lastFindings);
+        return status;
+    }
+
+    private Map<String, Report> sweep(Snapshot snapshot, List<CopyGroup> groups, CollectionHorizon horizon) {
+        ListMultimap<String, CopyGroup> groupsByNode = ArrayListMultimap.create();
+        groups.forEach(group -> group.nodes().forEach(node -> groupsByNode.put(node, group)));
+        long groupsRevision = snapshot.scan(CopyGroup.PREFIX).stream()
+                .mapToLong(Entry::revision)
+                .max()
+                .orElse(0);
+        List<Member> nodes = Member.allIn(snapshot).stream()
+                .filter(member -> member.computes() || groupsByNode.containsKey(member.id()))
+                .filter(member -> cluster.membership().isAlive(member.id()))
+                .toList();
+        SetMultimap<String, Audit> audits = auditsByNode(snapshot, groups);
+        return parallelCalls.ask(
+                nodes,
+                node -> sweep(
+                        node,
+                        groupsByNode.get(node.id()),
+                        groupsRevision,
+                        horizon,
+                        doubtedGroups(horizon, node),
+                        audits.get(node.id())));
+    }
+
+    private SetMultimap<String, Audit> auditsByNode(Snapshot snapshot, List<CopyGroup> groups) {
+        var audits = ImmutableSetMultimap.<String, Audit>builder();
+        for (CopyGroup group : groups) {
+            if (lastFindings.needsAudit(group)) {
+                var audit = new Audit(group.id(), group.revisionIn(snapshot));
+                group.staying().forEach(holder -> audits.put(holder.node(), audit));
+            }
+        }
+        return audits.build();
+    }
+
+    /**
+     * A node may have the only sound copies of a group that it is not in: it was away for long, or a recovery has lost a
+     * move. It may let them go on the last round's word, if it took part in that round and so had the holders audited.
+     */
+    private Set<Integer> doubtedGroups(CollectionHorizon horizon, Member node) {
+        boolean judged = horizon.upholds(lastHorizon) && lastFindings.reports().containsKey(node.id());
+        return Sets.difference(live.groups(), judged ? wholeGroups : Set.of());
+    }
+
+    private Report sweep(
+            Member node,
+            List<CopyGroup> groups,
+            long groupsRevision,
+            CollectionHorizon horizon,
+            Set<Integer> doubted,
+            Set<Audit> audits) {
+        Set<Integer> doubtedElsewhere =
+                Sets.difference(doubted, Set.copyOf(ids(groups))).immutableCopy();
+        List<CopyGroup> moving = groups.stream().filter(CopyGroup::moving).toList();
+        List<FileRef> unlisted = moving.stream()
+                .flatMap(group -> lastFindings.unlisted(group).stream())
+                .toList();
+        return lists.sendThen(node, ids(groups), stamp -> {
+            var sweepOrder =
+                    new SweepOrder(stamp, horizon, groupsRevision, ids(moving), unlisted, doubtedElsewhere, audits);
+            return cluster.rpc().call(node, SweepOrder.RUN, sweepOrder, SWEEP_TIMEOUT);
+        });
+    }
+
+    private Optional<List<FileRef>> childrenOf(FileRef manifest) {
+        try {
+            return Optional.of(manifests.apply(manifest).children());
+        } catch (ClusterException e) {
+            log.debug("Cannot read a manifest: %s", e.getMessage());
+            return Optional.empty();
+        }
+    }
+
+    private static List<Integer> ids(List<CopyGroup> groups) {
+        return groups.stream().map(CopyGroup::id).toList();
+    }
+}

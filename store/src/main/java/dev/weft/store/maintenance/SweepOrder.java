@@ -1,0 +1,55 @@
+package dev.weft.store.maintenance;
+
+import dev.weft.cluster.rpc.Endpoint;
+import dev.weft.store.FileRef;
+import dev.weft.store.maintenance.Scrubber.Audit;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The steward's order to one node.
+ *
+ * @param listStamp names the list of live files, sent beforehand, that the order goes with
+ * @param groupsRevision when a group last changed
+ * @param movingGroups those of the node's groups that are moving
+ * @param unlisted files of those groups that another holder has and that may yet turn out to be alive
+ * @param doubtedGroups groups of other nodes, who are not known to have sound copies of all their files
+ * @param audits groups whose copies the node must read again, because another node is waiting to give up its own
+ */
+record SweepOrder(
+        long listStamp,
+        CollectionHorizon horizon,
+        long groupsRevision,
+        List<Integer> movingGroups,
+        List<FileRef> unlisted,
+        Set<Integer> doubtedGroups,
+        Set<Audit> audits) {
+    static final Endpoint<Edit, Void> EDIT = new Endpoint<>("store.list", Edit.class, Void.class);
+    static final Endpoint<SweepOrder, Report> RUN = new Endpoint<>("store.sweep", SweepOrder.class, Report.class);
+
+    /** The stamp of the empty list. */
+    static final long EMPTY_LIST = 0;
+
+    /** Turns one list of live files into another. It travels with the files to add, and then those to remove. */
+    record Edit(long fromStamp, long toStamp) {}
+
+    /**
+     * @param groups those in which the node has or lacks anything
+     * @param audited those of the order's audits that were done before the rest of the report was made
+     */
+    record Report(long files, long bytes, long freeBytes, Map<Integer, Holding> groups, Set<Integer> audited) {
+        Holding of(int group) {
+            return groups.getOrDefault(group, Holding.NONE);
+        }
+    }
+
+    /**
+     * @param kept how many copies the node has that are not garbage
+     * @param missing how many listed files it has no good copy of
+     * @param unlisted if the group is moving, the kept files that are not on the list
+     */
+    record Holding(long kept, long missing, List<FileRef> unlisted) {
+        static final Holding NONE = new Holding(0, 0, List.of());
+    }
+}

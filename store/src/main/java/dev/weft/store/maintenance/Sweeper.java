@@ -1,0 +1,142 @@
+package dev.weft.store.maintenance;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
+import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.rpc.Rpc;
+import dev.weft.cluster.rpc.RpcMessage;
+import dev.weft.store.FileRef;
+import dev.weft.store.disk.LocalCopies;
+import dev.weft.store.group.GroupView;
+import dev.weft.store.maintenance.SweepOrder.Edit;
+import dev.weft.store.maintenance.SweepOrder.Holding;
+import dev.weft.store.maintenance.SweepOrder.Report;
+import dev.weft.store.transfer.CopyReceiver;
+import dev.weft.store.transfer.FileRefs;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Compares this node's disk with the steward's list of the live files in the node's groups. */
+public final class Sweeper {
+    private static final int DELETIONS_PER_SWEEP_MAX = 10_000;
+
+    /** The stamps of real lists are odd. */
+    private static final long BROKEN_LIST = 2;
+
+    private final LocalCopies copies;
+    private final GroupView view;
+    private final CopyReceiver copyReceiver;
+    private final Repairer repairer;
+    private final Scrubber scrubber;
+
+    private Set<FileRef> listed = new HashSet<>();
+    private long listStamp = SweepOrder.EMPTY_LIST;
+    private long sweptRevision;
+
+    public Sweeper(
+            LocalCopies copies, GroupView view, CopyReceiver copyReceiver, Repairer repairer, Scrubber scrubber) {
+        this.copies = copies;
+        this.view = view;
+        this.copyReceiver = copyReceiver;
+        this.repairer = repairer;
+        this.scrubber = scrubber;
+    }
+
+    public void serve(Rpc rpc) {
+        rpc.handleParcels(SweepOrder.EDIT, edit -> {
+            edit(edit.value(), edit.data());
+            return RpcMessage.of(null);
+        });
+        rpc.handle(SweepOrder.RUN, this::run);
+    }
+
+    private synchronized void edit(Edit edit, ByteBuffer files) {
+        if (edit.fromStamp() == SweepOrder.EMPTY_LIST) {
+            listed = new HashSet<>();
+        } else {
+            requireList(edit.fromStamp());
+        }
+        // If this fails half way, no order may go with what is left.
+        listStamp = BROKEN_LIST;
+        listed.addAll(FileRefs.read(files));
+        FileRefs.read(files).forEach(listed::remove);
+        listStamp = edit.toStamp();
+    }
+
+    private Report run(SweepOrder sweepOrder) {
+        copyReceiver.fence(sweepOrder.groupsRevision());
+        long revisionAtStart = view.revisionAtStart();
+        synchronized (this) {
+            requireList(sweepOrder.listStamp());
+            // A delayed order may be from before we joined a group, and would take that group's files for strays.
+            if (sweepOrder.horizon().revision() < Math.max(sweptRevision, revisionAtStart)) {
+                throw new ClusterException("The order to sweep is out of date");
+            }
+            sweptRevision = sweepOrder.horizon().revision();
+            deleteGarbage(sweepOrder);
+            // First, so that whatever a finished audit has found is missing below.
+            Set<Integer> audited = scrubber.audit(sweepOrder.audits());
+            List<FileRef> missing =
+                    listed.stream().filter(file -> !copies.has(file)).toList();
+            List<FileRef> toFetch = new ArrayList<>(missing);
+            sweepOrder.unlisted().stream()
+                    .filter(file -> !isGarbage(file, sweepOrder))
+                    .forEach(toFetch::add);
+            repairer.assign(toFetch);
+            return report(sweepOrder, missing, audited);
+        }
+    }
+
+    private void deleteGarbage(SweepOrder sweepOrder) {
+        int deleted = 0;
+        for (FileRef file : Iterables.concat(copies.good(), copies.damaged())) {
+            if (isGarbage(file, sweepOrder) && deleted++ < DELETIONS_PER_SWEEP_MAX) {
+                copies.delete(file);
+            }
+        }
+    }
+
+    private boolean isGarbage(FileRef file, SweepOrder sweepOrder) {
+        boolean mayBeLastCopy = sweepOrder.doubtedGroups().contains(file.group());
+        return sweepOrder.horizon().covers(file) && !listed.contains(file) && !mayBeLastCopy;
+    }
+
+    private Report report(SweepOrder sweepOrder, List<FileRef> missingFiles, Set<Integer> audited) {
+        Multiset<Integer> missing = HashMultiset.create();
+        missingFiles.forEach(file -> missing.add(file.group()));
+        Multiset<Integer> kept = HashMultiset.create();
+        ListMultimap<Integer, FileRef> unlisted = ArrayListMultimap.create();
+        long files = 0;
+        long bytes = 0;
+        for (FileRef file : copies.good()) {
+            files++;
+            bytes += file.size();
+            if (!isGarbage(file, sweepOrder)) {
+                kept.add(file.group());
+                if (sweepOrder.movingGroups().contains(file.group()) && !listed.contains(file)) {
+                    unlisted.put(file.group(), file);
+                }
+            }
+        }
+        Map<Integer, Holding> groups = new TreeMap<>();
+        for (int group : Sets.union(kept.elementSet(), missing.elementSet())) {
+            groups.put(group, new Holding(kept.count(group), missing.count(group), unlisted.get(group)));
+        }
+        return new Report(files, bytes, copies.freeBytes(), groups, audited);
+    }
+
+    private void requireList(long stamp) {
+        if (stamp != listStamp) {
+            throw new ClusterException("This node has another list of live files");
+        }
+    }
+}

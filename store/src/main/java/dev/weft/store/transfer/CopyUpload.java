@@ -1,0 +1,111 @@
+package dev.weft.store.transfer;
+
+import static dev.weft.store.transfer.FileCalls.PIECE_BYTES;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.rpc.RpcException;
+import dev.weft.cluster.rpc.RpcMessage;
+import dev.weft.store.FileRef;
+import dev.weft.store.StoreException;
+import dev.weft.store.StoreException.Reason;
+import dev.weft.store.disk.DraftCopy;
+import dev.weft.store.transfer.FileCalls.Piece;
+import dev.weft.store.transfer.FileCalls.Receipt;
+import dev.weft.store.transfer.FileCalls.Verdict;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeoutException;
+
+/** A sealed draft on its way to one other node. */
+final class CopyUpload {
+    private static final Duration PIECE_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration SYNC_TIMEOUT = Duration.ofSeconds(10);
+    private static final long SLOWEST_DISK_BYTES_PER_SECOND = 10 << 20;
+    private static final long LIVENESS_CHECK_MILLIS = 250;
+
+    /** Native buffers save two copies of every byte, but are too costly to allocate for each file. */
+    private static final Queue<ByteBuffer> SPARE_BUFFERS = new ArrayBlockingQueue<>(8);
+
+    private final ClusterNode cluster;
+    private final Member peer;
+    private final FutureTask<Receipt> sending;
+
+    /** @param first the piece at position 0 */
+    CopyUpload(ClusterNode cluster, Executor executor, Member peer, DraftCopy draftCopy, Piece first) {
+        this.cluster = cluster;
+        this.peer = peer;
+        this.sending = new FutureTask<>(() -> send(draftCopy, first));
+        executor.execute(sending);
+    }
+
+    Member peer() {
+        return peer;
+    }
+
+    /** Waits as long as a slow disk may need, but no longer than it takes to hear that the peer is down. */
+    Receipt await() throws InterruptedException {
+        while (true) {
+            try {
+                return sending.get(LIVENESS_CHECK_MILLIS, MILLISECONDS);
+            } catch (TimeoutException _) {
+                if (!cluster.membership().isAlive(peer.id())) {
+                    return new Receipt(Verdict.FAILED, "Machine " + peer.machine() + " is down");
+                }
+            } catch (ExecutionException e) {
+                if (e.getCause() instanceof RpcException failure) {
+                    return new Receipt(Verdict.FAILED, failure.getMessage());
+                }
+                throw new StoreException(
+                        Reason.DISK_FAILED,
+                        "Machine %s cannot read back a file that it wrote: %s"
+                                .formatted(
+                                        cluster.self().machine(), e.getCause().getMessage()),
+                        e.getCause());
+            }
+        }
+    }
+
+    void cancel() {
+        sending.cancel(true);
+    }
+
+    private Receipt send(DraftCopy draftCopy, Piece first) throws IOException {
+        FileRef file = first.file();
+        ByteBuffer buffer = borrowBuffer(file.size());
+        long position = 0;
+        Receipt receipt;
+        do {
+            int length = (int) Math.min(PIECE_BYTES, file.size() - position);
+            draftCopy.read(file, position, buffer.clear().limit(length));
+            var piece = new Piece(file, first.attempt(), first.groupRevision(), position);
+            position += length;
+            Duration timeout = position < file.size()
+                    ? PIECE_TIMEOUT
+                    : SYNC_TIMEOUT.plusSeconds(file.size() / SLOWEST_DISK_BYTES_PER_SECOND);
+            receipt = cluster.rpc()
+                    .exchange(peer, FileCalls.APPEND, new RpcMessage<>(piece, buffer.flip()), timeout)
+                    .value();
+        } while (receipt.verdict() == Verdict.TAKEN && position < file.size());
+        // Not after an exception, when a call that timed out may still be reading it.
+        if (buffer.isDirect()) {
+            SPARE_BUFFERS.offer(buffer);
+        }
+        return receipt;
+    }
+
+    private static ByteBuffer borrowBuffer(long fileBytes) {
+        if (fileBytes < PIECE_BYTES) {
+            return ByteBuffer.allocate((int) fileBytes);
+        }
+        ByteBuffer spare = SPARE_BUFFERS.poll();
+        return spare == null ? ByteBuffer.allocateDirect(PIECE_BYTES) : spare;
+    }
+}

@@ -1,0 +1,49 @@
+package dev.weft.store.transfer;
+
+import dev.weft.cluster.rpc.Endpoint;
+import dev.weft.store.FileRef;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/** The calls that carry files. */
+final class FileCalls {
+    /** The most that one call carries. */
+    static final int PIECE_BYTES = 1 << 20;
+
+    static final Endpoint<Piece, Receipt> APPEND = new Endpoint<>("store.append", Piece.class, Receipt.class);
+    static final Endpoint<Range, Bytes> READ = new Endpoint<>("store.read", Range.class, Bytes.class);
+    static final Endpoint<Files, Files> HAS = new Endpoint<>("store.has", Files.class, Files.class);
+    static final Endpoint<FileRef, Void> DISCARD = new Endpoint<>("store.discard", FileRef.class, Void.class);
+
+    /** Travels with its bytes. The piece that reaches the file's end is answered only when the copy is synced. */
+    record Piece(FileRef file, int attempt, long groupRevision, long position) {}
+
+    /** @param problem one line, unless the piece was taken */
+    record Receipt(Verdict verdict, String problem) {
+        static final Receipt TAKEN = new Receipt(Verdict.TAKEN, "");
+        static final Receipt GROUP_CHANGED = new Receipt(Verdict.GROUP_CHANGED, "its copy group keeps changing");
+    }
+
+    enum Verdict {
+        TAKEN,
+        GROUP_CHANGED,
+        DISK_FULL,
+        FAILED
+    }
+
+    record Range(FileRef file, long position, int length) {}
+
+    /** @param checksum of the bytes that travel with it, since TCP's own is too weak */
+    record Bytes(boolean found, int checksum) {}
+
+    record Files(List<FileRef> files) {}
+
+    private FileCalls() {}
+
+    static int checksum(ByteBuffer bytes) {
+        var checksum = new CRC32C();
+        checksum.update(bytes.slice());
+        return (int) checksum.getValue();
+    }
+}

@@ -1,6 +1,0 @@
-/**
- * Collection and repair. The {@link dev.weft.store.upkeep.Steward}, on the leading gateway, works out which files are
- * alive and tells each node its share; the node's {@link dev.weft.store.upkeep.Sweeper} deletes what it should not have
- * and fetches what it should.
- */
-package dev.weft.store.upkeep;

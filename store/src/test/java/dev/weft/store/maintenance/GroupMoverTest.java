@@ -1,0 +1,40 @@
+package dev.weft.store.maintenance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.membership.Member;
+import dev.weft.testkit.MemoryCluster;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+final class GroupMoverTest {
+    private final MemoryCluster cluster = new MemoryCluster();
+    private final ClusterNode gateway = cluster.addNode();
+    private final String worker = cluster.addNode().self().id();
+
+    /** A round takes seconds, or as long as its gateway is paused, and the node may have been given files since. */
+    @Test
+    void aDrainThatIsCancelledDuringARoundRemovesNobody() {
+        gateway.membership().setState(worker, Member.State.DRAINING);
+        Snapshot whileDraining = cluster.catalog().snapshot();
+        gateway.membership().setState(worker, Member.State.ACTIVE);
+
+        actOn(whileDraining);
+        assertThat(gateway.membership().member(worker)).isPresent();
+
+        gateway.membership().setState(worker, Member.State.DRAINING);
+        actOn(cluster.catalog().snapshot());
+        assertThat(gateway.membership().member(worker)).isEmpty();
+    }
+
+    private void actOn(Snapshot snapshot) {
+        var horizon = new CollectionHorizon(snapshot.revision(), Set.of(), 0);
+        var findings = new MaintenanceFindings(Map.of(), new Reachability(), Map.of());
+        new GroupMover(gateway, Duration.ofMinutes(1)).act(snapshot, List.of(), horizon, findings);
+    }
+}

@@ -1,0 +1,144 @@
+package dev.weft.acceptance.clients;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.harness.Command;
+import dev.weft.harness.Distribution;
+import dev.weft.harness.LocalCluster;
+import dev.weft.harness.Sql;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DatabaseMetaData;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Trino's own clients, unchanged, each create, train, read and score a model. */
+final class ClientsTest {
+    private static final String SCHEMA = "clients";
+    private static final String CREATE = """
+            CREATE MODEL sides WITH (label = 'side', hidden = ARRAY[8], learning_rate = 0.05) AS SELECT x, side FROM points""";
+    private static final String TRAIN = "TRAIN MODEL sides FOR 40 ITERATIONS";
+    private static final List<String> SESSION = List.of(
+            CREATE,
+            TRAIN,
+            "SELECT layer, matrix_rows(block), matrix_cols(block) FROM sides.weights ORDER BY layer",
+            "SELECT block FROM sides.biases WHERE layer = 2",
+            "SELECT x, prediction FROM TABLE(predict('sides', TABLE(SELECT * FROM (VALUES -70, 70) t(x)))) ORDER BY x");
+
+    private static LocalCluster cluster;
+    private static Sql sql;
+
+    @BeforeAll
+    static void makeATable() {
+        cluster = LocalCluster.shared();
+        sql = cluster.connectToNewSchema(SCHEMA);
+        sql.execute(
+                "CREATE TABLE points AS SELECT x, if(x < 0, 'left', 'right') AS side FROM UNNEST(sequence(-99, 99)) t(x)");
+    }
+
+    @AfterEach
+    void dropTheModel() {
+        sql.execute("DROP MODEL IF EXISTS sides");
+    }
+
+    @AfterAll
+    static void disconnect() {
+        sql.close();
+    }
+
+    @Test
+    void theTrinoCli() {
+        String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+        assertTranscript(Command.run(
+                java,
+                "-jar",
+                Path.of("target/clients/trino-cli-executable.jar").toString(),
+                "--server=" + cluster.server(1),
+                "--catalog=weft",
+                "--schema=" + SCHEMA,
+                "--output-format=TSV",
+                "--execute=" + String.join(";", SESSION)));
+    }
+
+    @Test
+    void theNpmClient() {
+        Path folder = Distribution.sourceRoot().resolve("testing/acceptance/src/test/node");
+        Stream<String> start = Stream.of(
+                "node",
+                folder.resolve("run-sql.js").toString(),
+                cluster.server(2).toString(),
+                SCHEMA);
+        assertTranscript(Command.run(Stream.concat(start, SESSION.stream()).toList(), Map.of("no_proxy", "*")));
+    }
+
+    @Test
+    void jdbcWithPreparedStatementsAndMetadata() throws SQLException {
+        Connection connection = sql.connection();
+        try (PreparedStatement insert = connection.prepareStatement("INSERT INTO points VALUES (?, ?)");
+                PreparedStatement create = connection.prepareStatement(CREATE);
+                PreparedStatement train = connection.prepareStatement(TRAIN);
+                PreparedStatement read =
+                        connection.prepareStatement("SELECT block FROM sides.weights WHERE layer = ?");
+                PreparedStatement score = connection.prepareStatement(
+                        "WITH one AS (SELECT ? AS x) SELECT prediction FROM TABLE(predict(?, TABLE(one)))")) {
+            insert.setLong(1, 100);
+            insert.setString(2, "right");
+            insert.addBatch();
+            assertThat(insert.executeBatch()).containsExactly(1);
+            assertThat(create.executeUpdate()).isZero();
+            assertThat(train.getMetaData().getColumnName(2)).isEqualTo("version");
+            assertThat(values(train.executeQuery(), "version")).containsExactly("40");
+            assertThat(values(train.executeQuery(), "version")).containsExactly("80");
+
+            read.setInt(1, 2);
+            ResultSet blocks = read.executeQuery();
+            assertThat(blocks.next()).isTrue();
+            assertThat((byte[]) blocks.getObject("block")).hasSize(12 + 8 * 2 * Float.BYTES);
+
+            score.setString(2, "sides");
+            score.setInt(1, -70);
+            assertThat(values(score.executeQuery(), "prediction")).containsExactly("left");
+            score.setInt(1, 70);
+            assertThat(values(score.executeQuery(), "prediction")).containsExactly("right");
+            assertThatThrownBy(create::executeUpdate).hasMessageContaining("Model 'sides' already exists");
+        }
+
+        DatabaseMetaData metadata = connection.getMetaData();
+        assertThat(values(metadata.getCatalogs(), "TABLE_CAT")).contains("weft", "tpch");
+        assertThat(values(metadata.getSchemas("weft", null), "TABLE_SCHEM"))
+                .contains("main", SCHEMA, "sides", "system");
+        assertThat(values(metadata.getTables("weft", "sides", "%", null), "TABLE_NAME"))
+                .contains("weights", "biases", "versions", "history", "inputs");
+        assertThat(values(metadata.getColumns("weft", SCHEMA, "points", "%"), "TYPE_NAME"))
+                .containsExactly("bigint", "varchar(5)");
+        assertThat(values(metadata.getColumns("weft", null, "%", "block"), "TYPE_NAME"))
+                .containsOnly("matrix");
+        assertThat(values(metadata.getTypeInfo(), "TYPE_NAME")).contains("matrix");
+    }
+
+    private static void assertTranscript(Command client) {
+        assertThat(client.orThrow().out())
+                .contains("sides\t40\t40\t")
+                .contains((String) sql.value("SELECT fingerprint FROM sides.versions WHERE version = 40"))
+                .contains("\n1\t1\t8\n2\t8\t2\n")
+                .endsWith("\n-70\tleft\n70\tright\n");
+    }
+
+    private static List<String> values(ResultSet rows, String column) throws SQLException {
+        List<String> values = new ArrayList<>();
+        while (rows.next()) {
+            values.add(rows.getString(column));
+        }
+        return values;
+    }
+}

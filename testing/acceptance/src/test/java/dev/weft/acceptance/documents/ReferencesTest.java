@@ -1,0 +1,88 @@
+package dev.weft.acceptance.documents;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** What the documents point at must be there, also after a move or a new heading. */
+final class ReferencesTest {
+    private static final Pattern LINK = Pattern.compile("]\\((?!\\w+:)([^)\\s]+)\\)");
+    private static final Pattern HEADING = Pattern.compile("(?m)^#+ (.*)$");
+    /** A test, such as {@code ExecutorTest}, or a class with some of its package, such as {@code executor.run.Run}. */
+    private static final Pattern CLASS = Pattern.compile("`([A-Z]\\w+Test|(?:[a-z]+\\.)+[A-Z][a-z]\\w*)[`.]");
+
+    @Test
+    void linksLeadToAFileAndAHeading() throws IOException {
+        List<String> broken = new ArrayList<>();
+        for (Document document : Document.in(".", "docs", "journal")) {
+            document.find(LINK).stream()
+                    .filter(link -> !leadsSomewhere(document, link))
+                    .forEach(link -> broken.add(document + ": " + link));
+        }
+        assertThat(broken).isEmpty();
+    }
+
+    /** The journal is left out, since it also tells of code that is gone. */
+    @Test
+    void theClassesThatTheyNameExist() throws IOException {
+        List<Path> sources = sources();
+        List<String> missing = new ArrayList<>();
+        for (Document document : Document.in(".", "docs")) {
+            document.find(CLASS).stream()
+                    .filter(name -> sources.stream().noneMatch(file -> file.endsWith(name.replace('.', '/') + ".java")))
+                    .forEach(name -> missing.add(document + ": " + name));
+        }
+        assertThat(missing).isEmpty();
+    }
+
+    @Test
+    void everyPageIsInItsFoldersIndex() throws IOException {
+        for (String folder : List.of("docs", "journal")) {
+            var index = new Document(Path.of(folder, "README.md"));
+            List<String> pages = Document.in(folder).stream()
+                    .filter(page -> !page.equals(index))
+                    .map(page -> page.path().getFileName().toString())
+                    .toList();
+
+            assertThat(index.find(LINK).stream().map(link -> link.split("#")[0]))
+                    .as("the links in %s", index)
+                    .containsAll(pages);
+        }
+    }
+
+    private static boolean leadsSomewhere(Document from, String link) {
+        String[] parts = link.split("#", 2);
+        var target = parts[0].isEmpty() ? from : new Document(from.path().resolveSibling(parts[0]));
+        return Files.exists(Document.ROOT.resolve(target.path()))
+                && (parts.length == 1
+                        || target.find(HEADING).stream()
+                                .map(ReferencesTest::anchor)
+                                .anyMatch(parts[1]::equals));
+    }
+
+    /** As GitHub makes them. */
+    private static String anchor(String heading) {
+        return heading.toLowerCase().replaceAll("[^\\w -]", "").replace(' ', '-');
+    }
+
+    private static List<Path> sources() throws IOException {
+        List<Path> sources = new ArrayList<>();
+        try (Stream<Path> modules = Files.walk(Document.ROOT, 2)) {
+            for (Path folder : modules.map(module -> module.resolve("src"))
+                    .filter(Files::isDirectory)
+                    .toList()) {
+                try (Stream<Path> files = Files.walk(folder)) {
+                    files.filter(file -> file.toString().endsWith(".java")).forEach(sources::add);
+                }
+            }
+        }
+        return sources;
+    }
+}

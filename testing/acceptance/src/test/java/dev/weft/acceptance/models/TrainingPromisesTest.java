@@ -1,0 +1,263 @@
+package dev.weft.acceptance.models;
+
+import static dev.weft.acceptance.models.Models.awaitJob;
+import static dev.weft.acceptance.models.Models.digest;
+import static dev.weft.acceptance.models.Models.number;
+import static dev.weft.acceptance.models.Models.row;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.harness.LocalCluster;
+import dev.weft.harness.LocalNode;
+import dev.weft.harness.Sql;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The weights depend on the definition and the data alone: not on the cluster, nor on what befalls it. */
+final class TrainingPromisesTest {
+    private static final int NODES = 8;
+    private static final long NODE_MEGABYTES = 1792;
+    private static final int ITERATIONS = 40;
+
+    private static LocalCluster cluster;
+    private static Sql sql;
+    private static Bits reference;
+
+    private record Bits(Object fingerprint, Object weights, Object losses) {
+        static Bits of(Sql sql, String model) {
+            return new Bits(
+                    sql.value("SELECT max_by(fingerprint, version) FROM %s.versions".formatted(model)),
+                    digest(sql, model),
+                    sql.value("SELECT to_hex(checksum((iteration, loss))) FROM %s.history".formatted(model)));
+        }
+    }
+
+    @BeforeAll
+    static void trainOnOneNode() {
+        cluster = LocalCluster.of(NODES).memory(NODE_MEGABYTES + "M").threads(1).start();
+        sql = cluster.connect(0);
+        makeSource(sql);
+        create(sql, "reference", "geometry = 'nodes = 1'");
+        sql.run("TRAIN MODEL reference TO VERSION " + ITERATIONS);
+        reference = Bits.of(sql, "reference");
+    }
+
+    @AfterAll
+    static void stop() {
+        sql.close();
+        cluster.close();
+    }
+
+    private static void makeSource(Sql sql) {
+        sql.execute("""
+                CREATE TABLE readings AS
+                SELECT i % 997 AS sensor, 1e0 / i AS level, (i * i) % 101 AS load FROM UNNEST(sequence(1, 9000)) t(i)""");
+    }
+
+    /** Standardised inputs, an average of doubles, dropout, Adam, and widths that no block size divides. */
+    private static void create(Sql sql, String model, String options) {
+        sql.execute("""
+                CREATE OR REPLACE MODEL %s WITH (
+                    label = 'kind', hidden = ARRAY[211, 157, 97], dropout = 0.1, batch_size = 96, seed = 5, %s)
+                AS SELECT avg(level) AS level, max(load) AS load, CAST(sensor %% 7 AS VARCHAR) AS site, sensor %% 3 AS kind
+                FROM readings GROUP BY sensor""".formatted(model, options));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, pipeline, 1", "3, grid, 7", "3, data, 40", "8, pipeline, 3", "8, grid, 16"})
+    void anyLayoutAndCommitIntervalInTwoRuns(int nodes, String layout, int commitEvery) {
+        create(sql, "spread", "geometry = 'block = 32, micro_batch = 32, layout = %s'".formatted(layout));
+        String options = " WITH (nodes = %d, commit_every = %d)".formatted(nodes, commitEvery);
+        sql.run("TRAIN MODEL spread FOR 13 ITERATIONS" + options);
+        String analysis = (String)
+                sql.value("EXPLAIN ANALYZE (FORMAT JSON) TRAIN MODEL spread TO VERSION " + ITERATIONS + options);
+
+        assertThat(Bits.of(sql, "spread")).isEqualTo(reference);
+        assertThat(sql.longValue("""
+                SELECT count_if(CAST(json_extract(node, '$.profile.flops') AS DOUBLE) > 0)
+                FROM UNNEST(CAST(json_extract('%s', '$.profiles') AS ARRAY(JSON))) t(node)""".formatted(analysis)))
+                .as("nodes that multiplied")
+                .isEqualTo(nodes);
+    }
+
+    @Test
+    void anotherClusterWithFourThreadsAndNarrowerVectors() {
+        try (LocalCluster other = LocalCluster.of(2)
+                        .gateways(1)
+                        .threads(4)
+                        .javaOptions("-XX:+IgnoreUnrecognizedVMOptions -XX:UseAVX=2")
+                        .start();
+                Sql client = other.connect(0)) {
+            makeSource(client);
+            create(client, "elsewhere", "geometry = 'nodes = 2'");
+            client.run("TRAIN MODEL elsewhere TO VERSION " + ITERATIONS);
+            assertThat(Bits.of(client, "elsewhere")).isEqualTo(reference);
+        }
+    }
+
+    @Test
+    void aWorkerKilledAnotherPausedAndTheLeaderKilled() {
+        int leader = sql.column("SELECT address FROM system.nodes WHERE leader").stream()
+                .mapToInt(this::indexOf)
+                .findFirst()
+                .orElseThrow();
+        try (Sql client = cluster.connect((leader + 1) % cluster.gateways())) {
+            create(client, "battered", "geometry = 'block = 32', keep_versions = 1000");
+            client.run(
+                    "TRAIN MODEL battered FOR 1000000000 ITERATIONS WITH (nodes = 8, commit_every = 10, wait = false)");
+            awaitCommitBy(client, NODES);
+            cluster.node(7).kill();
+            awaitCommitBy(client, NODES - 1);
+            cluster.node(4).pause();
+            awaitCommitBy(client, NODES - 2);
+            cluster.node(4).resume();
+            long attempt = number(Models.latestJob(client, "battered"), "attempt");
+            cluster.node(leader).kill();
+            awaitJob(client, "battered", "taken over", job -> number(job, "attempt") > attempt);
+            cluster.startAll();
+            awaitCommitBy(client, NODES);
+            long version = number(row(client, "STOP TRAINING battered"), "version");
+
+            create(client, "unharmed", "geometry = 'nodes = 1'");
+            client.run("TRAIN MODEL unharmed TO VERSION " + version);
+            assertThat(Bits.of(client, "battered")).isEqualTo(Bits.of(client, "unharmed"));
+            assertThat(client.rows("""
+                    SELECT count_if(version %% 10 <> 0 AND version <> %d), min(min_copies), max(gap)
+                    FROM (SELECT *, version - lag(version) OVER (ORDER BY version) AS gap FROM battered.versions)""".formatted(version))).containsExactly(List.of(0L, 2L, 10L));
+        } finally {
+            heal();
+        }
+    }
+
+    private static void awaitCommitBy(Sql client, int nodes) {
+        long seen = number(
+                awaitJob(client, "battered", "on " + nodes + " nodes", job -> number(job, "nodes") == nodes),
+                "iteration");
+        awaitJob(client, "battered", "committing", job -> number(job, "committed_version") > seen);
+    }
+
+    @Test
+    void aMinorityCommitsNothingAndSaysWhy() {
+        create(sql, "outvoted", "geometry = 'nodes = 2'");
+        sql.run("TRAIN MODEL outvoted TO VERSION 5");
+        // The gateways have their quorum, but with one worker they are only half of the cluster.
+        cluster.nodes().subList(4, NODES).forEach(LocalNode::pause);
+        try {
+            sql.run("TRAIN MODEL outvoted TO VERSION %d WITH (wait = false)".formatted(ITERATIONS));
+            assertThat(awaitStall("outvoted", "not a majority")).containsEntry("committed_version", 5L);
+            cluster.nodes().subList(1, 3).forEach(LocalNode::pause);
+            assertThat(awaitStall("outvoted", "gateways")).containsEntry("committed_version", 5L);
+        } finally {
+            heal();
+        }
+        sql.run("TRAIN MODEL outvoted TO VERSION " + ITERATIONS);
+        assertThat(Bits.of(sql, "outvoted")).isEqualTo(reference);
+    }
+
+    @Test
+    void aVersionOutOfReachIsWaitedFor() {
+        create(sql, "stranded", "geometry = 'block = 32, layout = grid, nodes = 8'");
+        sql.run("TRAIN MODEL stranded TO VERSION 5");
+        List<Object> holders = sql.column("""
+                WITH held AS (
+                    SELECT file, array_agg(DISTINCT address) AS addresses, count(DISTINCT IF(gateway, address)) AS gateways
+                    FROM system.placement JOIN system.nodes ON contains(nodes, node_id)
+                    WHERE model = 'stranded' AND version = 5 GROUP BY file)
+                SELECT address FROM UNNEST((SELECT min(addresses) FROM held WHERE gateways = 0)) t(address)""");
+        assertThat(holders).hasSize(2);
+        holders.forEach(address -> cluster.node(indexOf(address)).pause());
+        try {
+            sql.run("TRAIN MODEL stranded TO VERSION %d WITH (wait = false)".formatted(ITERATIONS));
+            assertThat(awaitStall("stranded", "Version 5 cannot be read")).containsEntry("committed_version", 5L);
+        } finally {
+            heal();
+        }
+        sql.run("TRAIN MODEL stranded TO VERSION " + ITERATIONS);
+        assertThat(Bits.of(sql, "stranded")).isEqualTo(reference);
+    }
+
+    @Test
+    void lostVersionsAreComputedAgainByTheRecipesThatMadeThem() throws IOException {
+        create(sql, "restored", "geometry = 'block = 32, nodes = 3'");
+        sql.run("TRAIN MODEL restored TO VERSION 20");
+        sql.run("TRAIN MODEL restored TO VERSION %d WITH (commit_every = 1000)".formatted(ITERATIONS));
+        sql.execute("ALTER MODEL restored SET (learning_rate = 0.5)");
+        for (Object version : sql.column("SELECT version FROM restored.versions")) {
+            for (Path copy : copiesOfOneFile("restored", version)) {
+                Files.delete(copy);
+            }
+        }
+        assertThatThrownBy(() -> digest(sql, "restored")).hasMessageContainingAll("of version 40", "is lost");
+
+        assertThat(row(sql, "TRAIN MODEL restored TO VERSION " + ITERATIONS)).containsEntry("version", 40L);
+        assertThat(Bits.of(sql, "restored")).isEqualTo(reference);
+    }
+
+    @Test
+    void aVersionThatIsLostForGoodIsAnErrorThatNamesIt() throws IOException {
+        create(sql, "ruined", "keep_versions = 1");
+        sql.run("TRAIN MODEL ruined TO VERSION 2");
+        sql.run("TRAIN MODEL ruined TO VERSION 4");
+        for (Path copy : copiesOfOneFile("ruined", 4)) {
+            byte[] bytes = Files.readAllBytes(copy);
+            bytes[bytes.length / 2] ^= 1;
+            Files.write(copy, bytes);
+        }
+        assertThatThrownBy(() -> sql.run("TRAIN MODEL ruined FOR 1 ITERATION"))
+                .hasMessageContainingAll("Version 4 has lost every copy of", "stays at version 4");
+        assertThat(sql.column("SELECT version FROM ruined.versions")).containsExactly(4L);
+        sql.execute("DROP MODEL ruined");
+    }
+
+    @Test
+    void aModelHalfAsLargeAgainAsANodesMemory() {
+        sql.execute("""
+                CREATE MODEL large WITH (
+                    label = 'kind', hidden = ARRAY[26600, 26600], optimizer = 'sgd', batch_size = 16, keep_versions = 1)
+                AS SELECT level, load, sensor % 3 AS kind FROM readings""");
+        sql.run("TRAIN MODEL large TO VERSION 2 WITH (commit_every = 2)");
+
+        assertThat(sql.longValue("SELECT 4 * sum(matrix_rows(block) * matrix_cols(block)) FROM large.weights"))
+                .isGreaterThan((NODE_MEGABYTES << 20) * 3 / 2);
+        assertThat(sql.doubleValue("SELECT sum(norm(block)) FROM large.biases WHERE layer = 1"))
+                .isPositive();
+        assertThat(cluster.nodes())
+                .allSatisfy(node -> assertThat(node.peakResidentBytes()).isBetween(1L, NODE_MEGABYTES << 20));
+        sql.execute("DROP MODEL large");
+    }
+
+    private static Map<String, Object> awaitStall(String model, String reason) {
+        return awaitJob(
+                sql,
+                model,
+                "stalled because of " + reason,
+                job -> job.get("state").equals("stalled") && ((String) job.get("stalled_because")).contains(reason));
+    }
+
+    private static List<Path> copiesOfOneFile(String model, Object version) {
+        String file = (String) sql.value(
+                "SELECT min(file) FROM system.placement WHERE model = '%s' AND version = %s AND family = 'weights'"
+                        .formatted(model, version));
+        List<Path> copies = Copies.of(cluster, file);
+        assertThat(copies).hasSize(2);
+        return copies;
+    }
+
+    private int indexOf(Object address) {
+        return Integer.parseInt(address.toString().replaceFirst(".*:", "")) - cluster.port();
+    }
+
+    private static void heal() {
+        cluster.nodes().stream().filter(LocalNode::isPaused).forEach(LocalNode::resume);
+        cluster.startAll();
+        cluster.awaitHealthy();
+    }
+}

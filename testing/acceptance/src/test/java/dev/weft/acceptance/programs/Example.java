@@ -1,0 +1,27 @@
+package dev.weft.acceptance.programs;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A script in {@code examples}: it creates a model, trains it and reads it. */
+record Example(List<String> statements) {
+    private static final String RECURSIVE = "USING RECURSIVE";
+
+    static Example named(String name) {
+        try {
+            String script = Files.readString(Path.of("..", "..", "examples", name + ".sql"));
+            return new Example(Stream.of(script.split(";\n")).map(String::strip).toList());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    String program() {
+        String create = statements.getFirst();
+        return create.substring(create.indexOf(RECURSIVE) + RECURSIVE.length());
+    }
+}

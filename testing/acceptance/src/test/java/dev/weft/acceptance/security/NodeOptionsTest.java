@@ -1,0 +1,109 @@
+package dev.weft.acceptance.security;
+
+import static dev.weft.acceptance.security.GuardedCluster.passwordOf;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.cluster.rpc.Address;
+import dev.weft.cluster.rpc.Secret;
+import dev.weft.harness.LocalCluster;
+import dev.weft.harness.Sql;
+import dev.weft.sql.tables.access.ClusterCertificate;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import javax.net.ssl.SSLHandshakeException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Small clusters beyond loopback, under the options that change who is let in and what is encrypted. */
+final class NodeOptionsTest {
+    @Test
+    void trustingClientsAsksThemNothingButStillRefusesStrangeNodes() throws Exception {
+        try (var cluster = new GuardedCluster()) {
+            cluster.launch(2, 1, "--trust-clients");
+            Sql anyone = Sql.connect("jdbc:trino://" + cluster.host + ":" + cluster.port(0) + "/weft/main", "anyone");
+            cluster.awaitAllNodes(anyone);
+            assertThat(anyone.execute("CREATE TABLE t AS SELECT * FROM tpch.tiny.nation"))
+                    .isEqualTo(25);
+            for (int node = 0; node < 2; node++) {
+                assertThat(cluster.http("http", cluster.port(node), "GET", "/v1/task")
+                                .statusCode())
+                        .isEqualTo(403);
+                Strangers.assertNeedsTheSecret(
+                        cluster.host,
+                        new Address(cluster.host, cluster.port(node)).rpcPort(),
+                        Secret.read(cluster.secret),
+                        false);
+            }
+        }
+    }
+
+    @Test
+    void whatWasPreparedWithoutPasswordsIsRestoredBehindThem(@TempDir Path backup) throws Exception {
+        try (var open = LocalCluster.start(1);
+                Sql maker = Sql.connect(open.jdbcUrl(0), "maker")) {
+            maker.execute("CREATE TABLE t AS SELECT 42 AS n");
+            maker.execute("CREATE VIEW v AS TABLE t");
+            maker.execute("CREATE USER ann PASSWORD '%s'".formatted(passwordOf("ann")));
+            maker.execute("GRANT SELECT ON v TO ann");
+            open.weft("backup", backup.toString()).orThrow();
+        }
+        try (var cluster = new GuardedCluster()) {
+            cluster.launch(1, 1);
+            cluster.weft("admin", cluster.adminPassword, "restore", backup.toString())
+                    .orThrow();
+            Sql ann = cluster.connect(0, "ann", passwordOf("ann"), "");
+
+            assertThatThrownBy(
+                            () -> cluster.connect(0, "ann", "a-wrong-one", "").run("SELECT 1"))
+                    .hasMessageContaining("Authentication failed");
+            assertThatThrownBy(() -> ann.run("TABLE v"), "its owner is no user yet")
+                    .hasMessageContaining("Access Denied");
+            cluster.admin(0).execute("CREATE USER maker PASSWORD 'long enough'");
+            assertThat(ann.value("TABLE v")).isEqualTo(42);
+            assertThatThrownBy(() -> ann.run("TABLE t")).hasMessageContaining("Access Denied");
+        }
+    }
+
+    @Test
+    void anEncryptedClusterWithTheOperatorsCertificateTrainsAndLeavesNoPortInTheClear() throws Exception {
+        try (var cluster = new GuardedCluster()) {
+            var elsewhere = new ClusterCertificate(Secret.of("stands in for the operator's own authority"));
+            Path certificate = Files.writeString(
+                    cluster.dir.resolve("operator.pem"), elsewhere.issueTo(cluster.host) + elsewhere.authority());
+            cluster.launch(3, 1, "--encrypt", "--tls-certificate=" + certificate);
+            assertThatThrownBy(() -> cluster.http("https", cluster.port(0), "GET", "/v1/info"))
+                    .isInstanceOf(SSLHandshakeException.class);
+            cluster.trust(Files.writeString(cluster.dir.resolve("authority.pem"), elsewhere.authority()));
+
+            Sql admin = cluster.admin(0);
+            cluster.awaitAllNodes(admin);
+            admin.execute("CREATE TABLE t AS SELECT signal, label FROM TABLE(generate_examples(rows => 2000))");
+            assertThat(admin.longValue(
+                            "SELECT sum(n) FROM (SELECT count(*) n FROM tpch.tiny.lineitem GROUP BY partkey)"))
+                    .isEqualTo(60175);
+            List<Object> fingerprints = new ArrayList<>();
+            for (int nodes : List.of(1, 3)) {
+                admin.execute(
+                        "CREATE OR REPLACE MODEL m WITH (label = 'label', hidden = ARRAY[256, 256]) AS SELECT * FROM t");
+                admin.run("TRAIN MODEL m FOR 5 ITERATIONS WITH (nodes = " + nodes + ")");
+                fingerprints.add(admin.value("SELECT fingerprint FROM m.versions WHERE version = 5"));
+            }
+            assertThat(fingerprints.getLast()).isEqualTo(fingerprints.getFirst());
+
+            Address gateway = new Address(cluster.host, cluster.port(0));
+            Address worker = new Address(cluster.host, cluster.port(1));
+            for (int port : List.of(
+                    gateway.rpcPort(), gateway.raftPort(), gateway.blockPort(), worker.rpcPort(), worker.blockPort())) {
+                Strangers.assertNeedsTheSecret(cluster.host, port, Secret.read(cluster.secret), true);
+            }
+            for (int port : List.of(gateway.port(), gateway.sparePort(), worker.port(), worker.sparePort())) {
+                assertThatThrownBy(() -> cluster.http("http", port, "GET", "/v1/info"))
+                        .isInstanceOf(IOException.class);
+            }
+        }
+    }
+}

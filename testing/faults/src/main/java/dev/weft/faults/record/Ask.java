@@ -1,0 +1,82 @@
+package dev.weft.faults.record;
+
+/** The kinds of statement in a record, each with the columns of its answer. */
+public enum Ask {
+    /** {@code version, part, count, checksum} of all the model's tables. The argument is the version asked for, if any. */
+    BLOCKS,
+    /** {@code version, part, count, checksum} of the predictions for some fixed rows. */
+    PREDICT,
+    /** The same, of one block of the weights. */
+    BLOCK,
+    /** The same, of the tensors in an exported file. */
+    EXPORT,
+    /** {@code version, fingerprint, min_copies, committed_at} of every kept version; if nightly, {@code best_version, stopped_early}. */
+    VERSIONS,
+    /** {@code iteration, loss} of every committed iteration; if nightly, {@code holdout_loss}. */
+    LOSSES,
+    /** {@code version}, and the fewest distinct machines that say they hold one of its files. */
+    PLACEMENT,
+    /** {@code version}, and the fewest disks on which one of its files was found by looking. */
+    DISKS,
+    /** How many files all the nodes hold, or nothing while one of them has not said. */
+    FILES,
+    /** {@code job_id, state, stalled_because, activity, iteration, committed_version, attempt, error}. */
+    JOBS,
+    /** TRAIN without waiting. */
+    START,
+    /** TRAIN with waiting: {@code model, version, iterations, loss, seconds, samples_per_second, fingerprint, job_id}. */
+    TRAIN,
+    /** STOP TRAINING: the same, if it stopped a job. */
+    STOP,
+    /** {@code job_id, state, query_id, start_version, committed_version, error} of a nightly model's jobs. */
+    RUNS,
+    /** {@code model, schedule, time_zone, trains, next_run, last_run, last_job_id, skipped_because}. */
+    SCHEDULES,
+    /** Writes the batch of rows that the argument numbers. It is sent once only. */
+    APPEND,
+    /** Deletes the batch that the argument numbers, once it has been confirmed. */
+    DELETE,
+    /** {@code batch, rows, distinct ids, intact rows} for batch 0 and all batches above the argument. */
+    BATCHES,
+    /** {@code id, label} of the row of batch 0 whose id is the argument. */
+    LOOKUP,
+    /** Adds the argument to the end of its key's row, or makes that row. It is sent once only. */
+    MARK,
+    /** {@code key, marks} for the key that is the argument, or for all. */
+    MARKS,
+    /** {@code weft backup}. What a restore of it shows is recorded as having been read while it ran. */
+    BACKUP,
+    /** Gives the user who is the subject the right to read and write a table. It is sent once only. */
+    ADMIT,
+    /** Takes that right away for good. */
+    EXPEL,
+    /** A read of that table by that user or, with an argument, a write of that number. */
+    VISIT,
+    /** All the numbers in that table. */
+    SIGNATURES,
+    DROP,
+    /** Any other statement. No rule reads its answer. */
+    OTHER;
+
+    /** Whether it is SQL that only reads. */
+    public boolean isQuery() {
+        return switch (this) {
+            case BLOCKS,
+                    PREDICT,
+                    BLOCK,
+                    VERSIONS,
+                    LOSSES,
+                    PLACEMENT,
+                    FILES,
+                    JOBS,
+                    RUNS,
+                    SCHEDULES,
+                    SIGNATURES,
+                    BATCHES,
+                    LOOKUP,
+                    MARKS -> true;
+            case EXPORT, DISKS, START, TRAIN, STOP, APPEND, DELETE, MARK, BACKUP, ADMIT, EXPEL, VISIT, DROP, OTHER ->
+                false;
+        };
+    }
+}

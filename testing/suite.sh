@@ -1,0 +1,137 @@
+# Sourced by ./weft test, whose $root, $build, maven, build_if_stale and fail it uses.
+#
+# Maven tests a module only after all that it depends on, and skips it if one of those fails. So everything is compiled
+# once, and the suite then runs as independent parts, each a Maven run with a log of its own, several at a time.
+#
+#   WEFT_TEST_PARTS   how many parts run at once (default: what the cores and the memory allow)
+#   WEFT_TEST_PORTS   where clusters may listen (default: 10000-19999)
+#   WEFT_TEST_DIR     where their files go (default: the temporary folder)
+
+logs=$build/test-logs
+
+# These start clusters of their own, and each is a part by itself, longest first. The others share a few clusters.
+long_tests=(PromisesTest TrainingPromisesTest DurabilityTest GuardedClusterTest UnattendedTest SharingTest
+    NodeOptionsTest WorkerLossTest MillionFilesTest FeedFaultsTest HungryQueriesTest LostDisksTest IdleMemoryTest SmallNodesTest)
+
+# The tests train on Fashion-MNIST, open the console in Chromium, and run Trino's npm client.
+install_test_tools() {
+    local missing=()
+    [ -d /usr/share/datasets/fashion-mnist ] || missing+=(dataset-fashion-mnist)
+    [ -x /usr/bin/chromium ] && [ -x /usr/bin/chromedriver ] || missing+=(chromium chromium-driver)
+    command -v npm >/dev/null || missing+=(npm)
+    if [ ${#missing[@]} != 0 ]; then
+        [ "$(id -u)" = 0 ] && command -v apt-get >/dev/null ||
+            fail "the tests need some Debian packages. Install them with: sudo apt-get install ${missing[*]}"
+        echo "weft: installing the Debian packages that the tests need: ${missing[*]}" >&2
+        apt-get install -qy "${missing[@]}" || { apt-get update -q && apt-get install -qy "${missing[@]}"; }
+    fi
+    (cd "$root/testing/acceptance/src/test/node" && { npm ls >/dev/null 2>&1 || npm install --ignore-scripts --no-audit --no-fund; })
+}
+
+# A part with a cluster keeps about three cores and 8 GB busy.
+parts_at_once() {
+    local cores gigabytes parts
+    cores=$(nproc 2>/dev/null || echo 4)
+    gigabytes=$(awk '/^MemAvailable/ { print int($2 / 1048576) }' /proc/meminfo 2>/dev/null || echo 8)
+    parts=$((cores / 3 < gigabytes / 8 ? cores / 3 : gigabytes / 8))
+    echo $((parts < 1 ? 1 : parts > 10 ? 10 : parts))
+}
+
+# Runs Maven in the background, as soon as it would make no more than $width JVMs test at once.
+start_part() {
+    local name=$1 jvms=$2
+    shift 2
+    while (($(jvms_busy) + jvms > width)); do sleep 1; done
+    echo "$jvms" >"$logs/$name.running"
+    (
+        local began=$SECONDS verdict=ok
+        maven --no-transfer-progress "-Dtest.forks=$jvms" "$@" >"$logs/$name.log" 2>&1 || verdict=FAILED
+        printf '%-6s %4d s  %s\n' $verdict $((SECONDS - began)) "$name" | tee -a "$logs/parts.txt"
+        rm "$logs/$name.running"
+    ) &
+}
+
+# Goes by files, because the id of a part that has ended may soon be another process's.
+jvms_busy() {
+    cat "$logs"/*.running 2>/dev/null | awk '{ sum += $1 } END { print sum + 0 }'
+}
+
+# The compile phase does nothing here, but without it Maven would not find the other modules' classes.
+start_tests() {
+    local name=$1 jvms=$2 classes=$3
+    shift 3
+    start_part "$name" "$jvms" compile surefire:test -Dmaven.main.skip -Dmaven.resources.skip "-Dtest=$classes" \
+        "-Dtest.tmp=$WEFT_TEST_DIR" "$@"
+}
+
+classes_in() {
+    (cd "$1" && find dev -name '*Test.java' | paste -sd,)
+}
+
+start_all_parts() {
+    local test tests module
+    start_tests acceptance $(((width + 1) / 2)) "dev/weft/acceptance/**/*Test$(printf ',!%s' "${long_tests[@]}")"
+    for test in "${long_tests[@]}"; do
+        start_tests "$test" 1 "dev/weft/acceptance/**/$test"
+    done
+    for tests in "$root"/{*,*/*}/src/test/java; do
+        module=${tests#"$root"/}
+        module=${module%/src/test/java}
+        [ "$module" = testing/acceptance ] || start_tests "${module/\//-}" 1 "$(classes_in "$tests")" -pl "$module" -am
+    done
+    start_part format 1 spotless:check
+}
+
+# Nodes detach from their parents, but every process of this run has the run's folder in its environment.
+processes_of_this_run() {
+    grep -lszxF "WEFT_TEST_DIR=$WEFT_TEST_DIR" /proc/[0-9]*/environ | cut -d/ -f3 || true
+}
+
+clean_up() {
+    local pid
+    export -n WEFT_TEST_DIR
+    for pid in $(jobs -pr) $(processes_of_this_run); do kill -9 "$pid" 2>/dev/null || true; done
+    rm -rf "$WEFT_TEST_DIR"
+}
+
+# Prints what failed, and last the count. A part that failed without a failing test, by a crash, say, counts as one.
+report() {
+    local passed failed=0 name count
+    for name in $(awk '$1 == "FAILED" { print $NF }' "$logs/parts.txt"); do
+        printf '\n--- %s (all of it is in %s)\n' "$name" "${logs#"$root"/}/$name.log"
+        grep -v '^\[INFO\]\|^WARNING\|^\s*at \(org\.junit\|java\.base\)' "$logs/$name.log" | tail -n 150 | cut -c1-400
+        count=$(awk -F'[ ,]+' '/^\[ERROR\] Tests run:.*Skipped: [0-9]+$/ { sum += $6 + $8 } END { print sum + 0 }' "$logs/$name.log")
+        failed=$((failed + (count > 0 ? count : 1)))
+    done
+    if ((failed > 0)); then
+        (cd "$WEFT_TEST_DIR" && find . -type f \( -path '*/logs/*' -o -name '*.jsonl' \) -print0 |
+            tar --null -T - -czf "$logs/nodes.tar.gz") || true
+        printf '\nThe logs of the nodes are in %s.\n' "${logs#"$root"/}/nodes.tar.gz"
+    fi
+    passed=$(awk -F'[ ,]+' '/^\[[A-Z]+\] Tests run:.* -- in / { sum += $4 - $6 - $8 - $10 } END { print sum + 0 }' "$logs"/*.log)
+    echo "$passed passed, $failed failed"
+    ((passed > 0 && failed == 0))
+}
+
+run_suite() {
+    install_test_tools
+    build_if_stale
+    rm -rf "$logs"
+    mkdir -p "$logs" "${WEFT_TEST_DIR:=${TMPDIR:-/tmp}}"
+    WEFT_HOME=$(readlink -f "$build/current")
+    WEFT_TEST_DIR=$(mktemp -d "$WEFT_TEST_DIR/weft-test-XXXXXX")
+    export WEFT_HOME WEFT_TEST_DIR WEFT_TEST_KEEP=1
+    trap clean_up EXIT
+    width=${WEFT_TEST_PARTS:-$(parts_at_once)}
+
+    # One quick test makes Maven fetch what it needs for testing now, and not in several parts at once.
+    echo "weft: testing, with up to $width parts at once (the logs are in ${logs#"$root"/})"
+    maven --no-transfer-progress -T1C test -Dtest=MatrixTest >"$logs/compile.txt" 2>&1 || {
+        grep -m 40 '^\[ERROR\]\|^\[WARNING\].*\.java' "$logs/compile.txt" || true
+        echo "0 passed, 1 failed"
+        exit 1
+    }
+    if (($#)); then start_tests chosen 1 "$@"; else start_all_parts; fi
+    wait
+    report
+}

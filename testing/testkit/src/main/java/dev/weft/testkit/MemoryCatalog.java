@@ -1,0 +1,60 @@
+package dev.weft.testkit;
+
+import dev.weft.cluster.base.Listeners;
+import dev.weft.cluster.base.Registration;
+import dev.weft.cluster.catalog.Catalog;
+import dev.weft.cluster.catalog.CatalogState;
+import dev.weft.cluster.catalog.Lineage;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.catalog.Transaction;
+import dev.weft.cluster.catalog.TransactionOutcome;
+import java.time.Instant;
+import java.util.function.Consumer;
+
+/** The real state machine in one process, for tests and simulation. Listeners run on the committing thread. */
+public final class MemoryCatalog implements Catalog {
+    private final CatalogState state = new CatalogState();
+    private final Listeners<Snapshot> changes = new Listeners<>();
+
+    @Override
+    public Snapshot snapshot(String... prefixes) {
+        return state.snapshot();
+    }
+
+    @Override
+    public Snapshot latest() {
+        return state.snapshot();
+    }
+
+    @Override
+    public void follow(String prefix) {}
+
+    @Override
+    public TransactionOutcome commit(Transaction transaction) {
+        transaction.encode(); // Refuses one that is too large for the real log.
+        TransactionOutcome outcome;
+        synchronized (state) {
+            outcome = state.apply(transaction).orElseThrow(CatalogState::forgotten);
+        }
+        changes.tell(state.snapshot());
+        return outcome;
+    }
+
+    @Override
+    public Registration onChange(Consumer<Snapshot> listener) {
+        return changes.add(listener);
+    }
+
+    @Override
+    public boolean isLeader() {
+        return true;
+    }
+
+    /** Begins the next lineage, as a forced recovery does, but loses nothing by itself. */
+    public void beginLineage() {
+        synchronized (state) {
+            state.enter(Lineage.after(state.snapshot().revision(), Instant.EPOCH));
+        }
+        changes.tell(state.snapshot());
+    }
+}

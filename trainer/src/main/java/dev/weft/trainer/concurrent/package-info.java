@@ -1,2 +1,0 @@
-/** Running several calls at once. */
-package dev.weft.trainer.concurrent;

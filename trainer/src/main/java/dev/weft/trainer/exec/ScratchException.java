@@ -1,8 +1,0 @@
-package dev.weft.trainer.exec;
-
-/** This node's disk would not take a spilled block, or did not give it back as it was. */
-public final class ScratchException extends RuntimeException {
-    public ScratchException(String problem, Throwable cause) {
-        super("its memory is short and its scratch disk failed (" + problem + ")", cause);
-    }
-}

@@ -1,2 +1,0 @@
-/** The executor's threads: they plan frames, call kernels, and trade blocks directly with the other nodes. */
-package dev.weft.trainer.exec.run;

@@ -1,2 +1,0 @@
-/** Makes spools on a gateway, and reads batches out of them on any node. */
-package dev.weft.trainer.feed.spool;

@@ -1,2 +1,0 @@
-/** Each node's side of training: it runs the executor as far as the driver permits, saves versions and reports. */
-package dev.weft.trainer.job.agent;

@@ -1,2 +1,0 @@
-/** Jobs, the feed, the block executor, commits, recovery and scoring. */
-package dev.weft.trainer;

@@ -1,2 +1,0 @@
-/** Evaluates a model's {@code PREDICT} at one version, with the same bits wherever its weights are. */
-package dev.weft.trainer.score;

@@ -1,0 +1,122 @@
+package dev.weft.training.encoding;
+
+import dev.weft.training.encoding.Feature.Scaling;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+
+/**
+ * How a model turns rows into numbers. It is fitted once, by {@code CREATE MODEL}, and stored as JSON: about 70 bytes
+ * for each input, so it belongs in a file rather than in the catalog.
+ *
+ * @param rows how many rows it was fitted to
+ * @param skippedRows how many more were left out for their NULL label
+ * @param storedRows how many the source's tables held then, from which its later size can be guessed
+ */
+public record Encoding(
+        List<Feature> features,
+        Optional<PredictionTarget> target,
+        Optional<Id> id,
+        long rows,
+        long skippedRows,
+        long storedRows,
+        Optional<Holdout> holdout) {
+    /** Stands for rare, unseen and NULL values in {@link #inputs}. */
+    public static final String OTHER = "(other)";
+
+    /** The column by which batches are audited, and its SQL type. */
+    public record Id(String column, String type) {}
+
+    /**
+     * A row of {@code m.inputs}. A value x is fed as {@code (x - mean) / scale}.
+     *
+     * @param position from 0, like a weight's row offset
+     * @param category the value, term, element (from 1) or cycle that this input stands for
+     */
+    public record Input(int position, String column, Optional<String> category, double mean, double scale) {}
+
+    public Encoding holdingOut(Optional<Holdout> split) {
+        return new Encoding(features, target, id, rows, skippedRows, storedRows, split);
+    }
+
+    /** About how many of the fitted rows are trained on. */
+    public long trainingRows() {
+        return Math.round(rows * (1 - holdout.map(Holdout::share).orElse(0.0)));
+    }
+
+    public int featureWidth() {
+        return features.stream().mapToInt(Feature::width).sum();
+    }
+
+    /** The number of classes, 1 for a regression, or 0 without a label. */
+    public int labelWidth() {
+        return target.map(PredictionTarget::width).orElse(0);
+    }
+
+    /** The names of the columns that training reads: the features, the label and the id. */
+    public List<String> columns() {
+        List<String> names =
+                new ArrayList<>(features.stream().map(Feature::column).toList());
+        target.ifPresent(label -> names.add(label.column()));
+        id.map(Id::column).filter(name -> !names.contains(name)).ifPresent(names::add);
+        return names;
+    }
+
+    /** For weights that were learned under another encoding of the same columns. */
+    public Encoding withFeaturesOf(Encoding other) {
+        if (!outline().equals(other.outline())) {
+            throw new EncodingException(
+                    "These weights were trained on %s, but the model has %s".formatted(other.outline(), outline()));
+        }
+        return new Encoding(other.features, target, id, rows, skippedRows, storedRows, holdout);
+    }
+
+    private List<String> outline() {
+        List<String> outline = new ArrayList<>();
+        features.forEach(feature -> outline.add(
+                feature.column() + " " + feature.getClass().getSimpleName().toLowerCase(Locale.ROOT)));
+        if (target.orElse(null) instanceof PredictionTarget.Classes classes) {
+            outline.add("classes " + classes.values());
+        }
+        return outline;
+    }
+
+    public List<Input> inputs() {
+        List<Input> inputs = new ArrayList<>();
+        for (Feature feature : features) {
+            switch (feature) {
+                case Feature.Numeric(var column, var scaling) -> addScaled(inputs, column, Optional.empty(), scaling);
+                case Feature.Moment(var column, var scaling, var cycles) -> {
+                    addScaled(inputs, column, Optional.empty(), scaling);
+                    for (CalendarCycle cycle : cycles) {
+                        String name = cycle.name().toLowerCase(Locale.ROOT);
+                        addPlain(inputs, column, List.of("sin(" + name + ")", "cos(" + name + ")"));
+                    }
+                }
+                case Feature.Vector(var column, var elements) -> {
+                    for (int element = 0; element < elements.size(); element++) {
+                        addScaled(inputs, column, Optional.of(Integer.toString(element + 1)), elements.get(element));
+                    }
+                }
+                case Feature.Category(var column, var values) -> {
+                    addPlain(inputs, column, values);
+                    addPlain(inputs, column, List.of(OTHER));
+                }
+                case Feature.Bag(var column, var terms) -> {
+                    addPlain(inputs, column, terms);
+                    addPlain(inputs, column, List.of(OTHER));
+                }
+            }
+        }
+        return inputs;
+    }
+
+    private static void addScaled(List<Input> inputs, String column, Optional<String> category, Scaling scaling) {
+        inputs.add(new Input(inputs.size(), column, category, scaling.mean(), scaling.scale()));
+    }
+
+    private static void addPlain(List<Input> inputs, String column, List<String> categories) {
+        categories.forEach(category -> inputs.add(new Input(inputs.size(), column, Optional.of(category), 0, 1)));
+    }
+}

@@ -1,0 +1,16 @@
+package dev.weft.training.encoding;
+
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * The options of {@code CREATE MODEL} that shape the encoding.
+ *
+ * @param classWeights by the text of a class; classes that are left out weigh 1
+ */
+public record EncodingOptions(
+        Optional<String> label,
+        Optional<String> id,
+        boolean regression,
+        boolean standardize,
+        Map<String, Double> classWeights) {}

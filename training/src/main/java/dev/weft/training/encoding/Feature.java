@@ -1,0 +1,70 @@
+package dev.weft.training.encoding;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+
+/** How one column becomes one or more inputs of the network. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "kind")
+@JsonSubTypes({
+    @Type(Feature.Numeric.class),
+    @Type(Feature.Moment.class),
+    @Type(Feature.Vector.class),
+    @Type(Feature.Category.class),
+    @Type(Feature.Bag.class)
+})
+public sealed interface Feature {
+    String column();
+
+    int width();
+
+    /**
+     * A number x becomes {@code (x - mean) / scale}, and a missing one becomes {@code (fill - mean) / scale}.
+     *
+     * @param fill the mean of the data, even when the model does not standardise
+     */
+    record Scaling(double mean, double scale, double fill) {
+        public float apply(double value) {
+            return (float) (((Double.isFinite(value) ? value : fill) - mean) / scale);
+        }
+    }
+
+    record Numeric(String column, Scaling scaling) implements Feature {
+        @Override
+        public int width() {
+            return 1;
+        }
+    }
+
+    /** A date or a time: its place on the time line, then a sine and a cosine for each cycle that it has. */
+    record Moment(String column, Scaling scaling, List<CalendarCycle> cycles) implements Feature {
+        @Override
+        public int width() {
+            return 1 + 2 * cycles.size();
+        }
+    }
+
+    record Vector(String column, List<Scaling> elements) implements Feature {
+        @Override
+        public int width() {
+            return elements.size();
+        }
+    }
+
+    /** One input for each known value, and a last one for rare, unseen and NULL values. */
+    record Category(String column, List<String> values) implements Feature {
+        @Override
+        public int width() {
+            return values.size() + 1;
+        }
+    }
+
+    /** The total weight of each known term, and last that of all other terms. */
+    record Bag(String column, List<String> terms) implements Feature {
+        @Override
+        public int width() {
+            return terms.size() + 1;
+        }
+    }
+}

@@ -1,0 +1,149 @@
+package dev.weft.training.encoding;
+
+import dev.weft.training.encoding.Feature.Scaling;
+import dev.weft.training.encoding.SourceColumn.Kind;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Applies an encoding's features to rows, whose columns it finds by name. For one thread. */
+public final class FeatureEncoder {
+    /** Writes one feature into its place in a row of zeros. */
+    private interface Writer {
+        void write(Cells cells, int row, float[] into, int offset);
+    }
+
+    private record Binding(int column, int offset, Writer writer) {}
+
+    private final List<Binding> bindings = new ArrayList<>();
+    private final float[] encoded;
+
+    public FeatureEncoder(Encoding encoding, List<SourceColumn> columns) {
+        check(encoding, columns);
+        int offset = 0;
+        for (Feature feature : encoding.features()) {
+            int position = SourceColumn.positionOf(feature.column(), columns);
+            bindings.add(new Binding(position, offset, writer(feature)));
+            offset += feature.width();
+        }
+        encoded = new float[offset];
+    }
+
+    /** Throws unless every feature has a column of its kind. */
+    public static void check(Encoding encoding, List<SourceColumn> columns) {
+        for (Feature feature : encoding.features()) {
+            checkKind(feature, columns.get(SourceColumn.positionOf(feature.column(), columns)));
+        }
+    }
+
+    /** The array is overwritten by the next call. */
+    public float[] encode(RowPage rowPage, int row) {
+        Arrays.fill(encoded, 0);
+        for (Binding binding : bindings) {
+            binding.writer().write(rowPage.column(binding.column()), row, encoded, binding.offset());
+        }
+        return encoded;
+    }
+
+    private static void checkKind(Feature feature, SourceColumn column) {
+        Kind kind = column.kind();
+        String needed = switch (feature) {
+            case Feature.Numeric _ -> kind == Kind.NUMBER ? "" : "a number";
+            case Feature.Moment moment
+            when moment.cycles().equals(List.of(CalendarCycle.DAY)) -> kind == Kind.TIME ? "" : "a time";
+            case Feature.Moment _ -> kind == Kind.DATE || kind == Kind.TIMESTAMP ? "" : "a date or a timestamp";
+            case Feature.Vector _ -> kind == Kind.VECTOR ? "" : "an array of numbers";
+            case Feature.Category _ -> kind == Kind.CATEGORY ? "" : "text or a boolean";
+            case Feature.Bag _ -> kind == Kind.BAG ? "" : "an array of text or a map to numbers";
+        };
+        if (!needed.isEmpty() && !column.type().equals("unknown")) {
+            throw new EncodingException(
+                    "The model needs column '%s' to be %s, not %s".formatted(column.name(), needed, column.type()));
+        }
+    }
+
+    private static Writer writer(Feature feature) {
+        return switch (feature) {
+            case Feature.Numeric numeric ->
+                (cells, row, into, offset) -> into[offset] = numeric.scaling().apply(numberOrNaN(cells, row));
+            case Feature.Moment moment -> momentWriter(moment);
+            case Feature.Vector vector -> vectorWriter(vector);
+            case Feature.Category category -> {
+                Map<String, Integer> positions = positionsOf(category.values());
+                int other = positions.size();
+                yield (cells, row, into, offset) ->
+                        into[offset + (cells.isNull(row) ? other : positions.getOrDefault(cells.text(row), other))] = 1;
+            }
+            case Feature.Bag bag -> bagWriter(bag);
+        };
+    }
+
+    private static Writer momentWriter(Feature.Moment moment) {
+        return (cells, row, into, offset) -> {
+            double days = numberOrNaN(cells, row);
+            into[offset] = moment.scaling().apply(days);
+            for (int cycle = 0; cycle < moment.cycles().size() && !Double.isNaN(days); cycle++) {
+                double angle = moment.cycles().get(cycle).angle(days);
+                // Math's sine may differ in the last bit between processors.
+                into[offset + 1 + 2 * cycle] = (float) StrictMath.sin(angle);
+                into[offset + 2 + 2 * cycle] = (float) StrictMath.cos(angle);
+            }
+        };
+    }
+
+    private static Writer vectorWriter(Feature.Vector vector) {
+        Scaling[] scalings = vector.elements().toArray(Scaling[]::new);
+        double[] values = new double[scalings.length];
+        return (cells, row, into, offset) -> {
+            if (cells.isNull(row)) {
+                Arrays.fill(values, Double.NaN);
+            } else if (cells.length(row) == values.length) {
+                cells.vector(row, values);
+            } else {
+                throw new EncodingException("The model needs vectors of %d elements in column '%s', but one has %d"
+                        .formatted(values.length, vector.column(), cells.length(row)));
+            }
+            for (int element = 0; element < values.length; element++) {
+                into[offset + element] = scalings[element].apply(values[element]);
+            }
+        };
+    }
+
+    private static Writer bagWriter(Feature.Bag bag) {
+        Map<String, Integer> positions = positionsOf(bag.terms());
+        List<Double> others = new ArrayList<>();
+        return (cells, row, into, offset) -> {
+            if (cells.isNull(row)) {
+                return;
+            }
+            others.clear();
+            cells.terms(row, (term, weight) -> {
+                Integer position = positions.get(term);
+                if (position == null) {
+                    others.add(weight);
+                } else {
+                    into[offset + position] += (float) weight;
+                }
+            });
+            // A map's entries come in any order, and the sum must not show it.
+            others.sort(null);
+            double total = 0;
+            for (double weight : others) {
+                total += weight;
+            }
+            into[offset + positions.size()] = (float) total;
+        };
+    }
+
+    private static double numberOrNaN(Cells cells, int row) {
+        return cells.isNull(row) ? Double.NaN : cells.number(row);
+    }
+
+    static Map<String, Integer> positionsOf(List<String> values) {
+        Map<String, Integer> positions = HashMap.newHashMap(values.size());
+        values.forEach(value -> positions.put(value, positions.size()));
+        return positions;
+    }
+}

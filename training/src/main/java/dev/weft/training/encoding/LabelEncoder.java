@@ -1,0 +1,64 @@
+package dev.weft.training.encoding;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Reads a row's label as the position of its class, or as a regression's quantity. */
+public final class LabelEncoder {
+    /** Stands for a class that the model was not created with. */
+    public static final float UNKNOWN_CLASS = Float.NEGATIVE_INFINITY;
+
+    private static final Set<String> WHOLE_NUMBERS = Set.of("tinyint", "smallint", "integer", "bigint");
+    private static final int NUMBERED_CLASSES = 256;
+
+    private final int column;
+    private final boolean regression;
+    private final Map<String, Integer> classes;
+    /** Every row of a scan is looked up, and most labels are small numbers, which need not become text for that. */
+    private final double[] byNumber;
+
+    public LabelEncoder(PredictionTarget target, List<SourceColumn> columns) {
+        check(target, columns);
+        column = SourceColumn.positionOf(target.column(), columns);
+        regression = target instanceof PredictionTarget.Quantity;
+        classes = target instanceof PredictionTarget.Classes all ? FeatureEncoder.positionsOf(all.values()) : Map.of();
+        byNumber = new double
+                [!regression && WHOLE_NUMBERS.contains(columns.get(column).type()) ? NUMBERED_CLASSES : 0];
+        Arrays.setAll(byNumber, number -> positionOf(Integer.toString(number)));
+    }
+
+    /** Throws unless the label has a column that can hold it. */
+    public static void check(PredictionTarget target, List<SourceColumn> columns) {
+        SourceColumn label = columns.get(SourceColumn.positionOf(target.column(), columns));
+        boolean fits = switch (label.kind()) {
+            case NUMBER -> true;
+            case CATEGORY, DATE -> target instanceof PredictionTarget.Classes;
+            case TIMESTAMP, TIME, VECTOR, BAG, UNSUPPORTED -> false;
+        };
+        if (!fits) {
+            throw new EncodingException(
+                    "The model needs label '%s' to be %s, not %s".formatted(label.name(), target.type(), label.type()));
+        }
+    }
+
+    /** NaN if the label is missing. Only a finite result can be trained on. */
+    public double encode(RowPage rowPage, int row) {
+        Cells labels = rowPage.column(column);
+        if (labels.isNull(row)) {
+            return Double.NaN;
+        }
+        if (regression) {
+            double quantity = labels.number(row);
+            return Float.isFinite((float) quantity) ? quantity : Double.NaN;
+        }
+        double number = byNumber.length > 0 ? labels.number(row) : -1;
+        return number >= 0 && number < byNumber.length ? byNumber[(int) number] : positionOf(labels.text(row));
+    }
+
+    private double positionOf(String label) {
+        Integer position = classes.get(label);
+        return position == null ? UNKNOWN_CLASS : position;
+    }
+}

@@ -1,0 +1,41 @@
+package dev.weft.training.encoding;
+
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** A column of a source or of an input to score, with its SQL type and what the encoding makes of that type. */
+public record SourceColumn(String name, String type, Kind kind) {
+    public enum Kind {
+        NUMBER,
+        DATE,
+        TIMESTAMP,
+        TIME,
+        /** Text and booleans. */
+        CATEGORY,
+        VECTOR,
+        BAG,
+        UNSUPPORTED
+    }
+
+    public static int positionOf(String name, List<SourceColumn> columns) {
+        int[] found = IntStream.range(0, columns.size())
+                .filter(position -> columns.get(position).name().equalsIgnoreCase(name))
+                .toArray();
+        if (found.length == 1) {
+            return found[0];
+        }
+        if (found.length > 1) {
+            throw new EncodingException(
+                    "The model needs one column '%s', but there are %d".formatted(name, found.length));
+        }
+        throw new EncodingException("The model needs a column '%s', but there are only: %s"
+                .formatted(
+                        name,
+                        String.join(
+                                ", ",
+                                columns.stream()
+                                        .map(SourceColumn::name)
+                                        .limit(20)
+                                        .toList())));
+    }
+}

@@ -1,0 +1,165 @@
+package dev.weft.training.encoding.exact;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.MathContext;
+import java.nio.ByteBuffer;
+
+/**
+ * A sum of doubles without rounding, so that it does not depend on their order. It is a fixed-point number in digits
+ * of 32 bits, which are held in longs so that carries can wait. Only the few digits in use are stored.
+ */
+public final class ExactSum {
+    /** The unit is 2^-1074, the smallest double. */
+    private static final int UNIT_EXPONENT = 1074;
+
+    private static final long DIGIT_MASK = 0xFFFF_FFFFL;
+    private static final int ADDS_BETWEEN_CARRIES = 1 << 30;
+
+    private long[] digits = {};
+
+    /** The place of {@code digits[0]}. */
+    private int lowest;
+
+    private int addsSinceCarry;
+
+    /** The sum of the infinities and NaNs, which is the same in any order. */
+    private double nonFinite;
+
+    public void add(double value) {
+        long bits = Double.doubleToRawLongBits(value);
+        int exponent = (int) (bits >>> 52) & 0x7FF;
+        if (exponent == 0x7FF) {
+            nonFinite += value;
+            return;
+        }
+        if (value == 0) {
+            return;
+        }
+        long mantissa = bits & ((1L << 52) - 1) | (exponent == 0 ? 0 : 1L << 52);
+        int position = Math.max(exponent - 1, 0);
+        cover(position >>> 5, 3);
+        int digit = (position >>> 5) - lowest;
+        int shift = position & 31;
+        long sign = bits >> 63 | 1;
+        long upper = mantissa >>> (32 - shift);
+        digits[digit] += sign * ((mantissa << shift) & DIGIT_MASK);
+        digits[digit + 1] += sign * (upper & DIGIT_MASK);
+        digits[digit + 2] += sign * (upper >>> 32);
+        if (++addsSinceCarry == ADDS_BETWEEN_CARRIES) {
+            carry();
+        }
+    }
+
+    /** Exact unless the product overflows or underflows; even then it does not depend on order. */
+    public void addProduct(double left, double right) {
+        double product = left * right;
+        add(product);
+        double lost = Math.fma(left, right, -product);
+        if (lost != 0 && Double.isFinite(product)) {
+            add(lost);
+        }
+    }
+
+    public void add(ExactSum other) {
+        carry();
+        cover(other.lowest, other.digits.length);
+        for (int digit = 0; digit < other.digits.length; digit++) {
+            digits[other.lowest - lowest + digit] += other.digits[digit];
+        }
+        nonFinite += other.nonFinite;
+        carry();
+    }
+
+    public boolean isFinite() {
+        return nonFinite == 0;
+    }
+
+    /** The sum of the finite values. */
+    public BigDecimal exact() {
+        BigInteger units = units();
+        if (units.signum() == 0) {
+            return BigDecimal.ZERO;
+        }
+        int zeros = Math.min(units.getLowestSetBit(), UNIT_EXPONENT);
+        int scale = UNIT_EXPONENT - zeros;
+        return new BigDecimal(
+                units.shiftRight(zeros).multiply(BigInteger.valueOf(5).pow(scale)), scale);
+    }
+
+    public double value() {
+        return isFinite() ? exact().doubleValue() : nonFinite;
+    }
+
+    public double dividedBy(long count) {
+        return isFinite()
+                ? exact().divide(BigDecimal.valueOf(count), MathContext.DECIMAL128)
+                        .doubleValue()
+                : nonFinite;
+    }
+
+    @JsonValue
+    public byte[] toBytes() {
+        BigInteger units = units();
+        int zeroDigits = Math.max(units.getLowestSetBit(), 0) / 32;
+        byte[] significant = units.shiftRight(32 * zeroDigits).toByteArray();
+        return ByteBuffer.allocate(Float.BYTES + 1 + significant.length)
+                .putFloat((float) nonFinite)
+                .put((byte) zeroDigits)
+                .put(significant)
+                .array();
+    }
+
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+    public static ExactSum fromBytes(byte[] bytes) {
+        ByteBuffer buffer = ByteBuffer.wrap(bytes);
+        ExactSum sum = new ExactSum();
+        sum.nonFinite = buffer.getFloat();
+        int lowest = buffer.get();
+        BigInteger units = new BigInteger(bytes, buffer.position(), buffer.remaining());
+        sum.cover(lowest, units.bitLength() / 32 + 1);
+        int digit = 0;
+        for (BigInteger rest = units.abs(); rest.signum() != 0; rest = rest.shiftRight(32)) {
+            sum.digits[digit++] = units.signum() * (rest.longValue() & DIGIT_MASK);
+        }
+        return sum;
+    }
+
+    private BigInteger units() {
+        BigInteger units = BigInteger.ZERO;
+        for (int digit = digits.length - 1; digit >= 0; digit--) {
+            units = units.shiftLeft(32).add(BigInteger.valueOf(digits[digit]));
+        }
+        return units.shiftLeft(32 * lowest);
+    }
+
+    /** Makes room for some digits, from a place upwards. */
+    private void cover(int place, int count) {
+        if (count == 0 || place >= lowest && place + count <= lowest + digits.length) {
+            return;
+        }
+        if (digits.length == 0) {
+            lowest = place;
+        }
+        int from = Math.min(place, lowest);
+        long[] wider = new long[Math.max(place + count, lowest + digits.length) - from];
+        System.arraycopy(digits, 0, wider, lowest - from, digits.length);
+        digits = wider;
+        lowest = from;
+    }
+
+    /** Brings every digit back to 32 bits. Digits may be negative, so the sign needs no care. */
+    private void carry() {
+        for (int digit = 0; digit < digits.length; digit++) {
+            long carried = digits[digit] / (DIGIT_MASK + 1);
+            if (carried != 0) {
+                cover(lowest + digit + 1, 1);
+                digits[digit + 1] += carried;
+                digits[digit] -= carried << 32;
+            }
+        }
+        addsSinceCarry = 0;
+    }
+}

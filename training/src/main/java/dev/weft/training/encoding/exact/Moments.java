@@ -1,0 +1,73 @@
+package dev.weft.training.encoding.exact;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.math.BigDecimal;
+import java.math.MathContext;
+
+/** The count, mean and variance of some numbers, the same in whatever order they are added or merged. */
+public final class Moments {
+    @JsonProperty
+    private long count;
+
+    @JsonProperty
+    private final ExactSum sum;
+
+    @JsonProperty
+    private final ExactSum squares;
+
+    public Moments() {
+        this(0, new ExactSum(), new ExactSum());
+    }
+
+    @JsonCreator
+    public Moments(
+            @JsonProperty("count") long count,
+            @JsonProperty("sum") ExactSum sum,
+            @JsonProperty("squares") ExactSum squares) {
+        this.count = count;
+        this.sum = sum;
+        this.squares = squares;
+    }
+
+    public void add(double value) {
+        count++;
+        sum.add(value);
+        squares.addProduct(value, value);
+    }
+
+    public void add(Moments other) {
+        count += other.count;
+        sum.add(other.sum);
+        squares.add(other.squares);
+    }
+
+    public long count() {
+        return count;
+    }
+
+    public ExactSum sum() {
+        return sum;
+    }
+
+    public ExactSum squares() {
+        return squares;
+    }
+
+    public double mean() {
+        return count == 0 ? 0 : sum.dividedBy(count);
+    }
+
+    /** The squared distances from the mean, summed and divided by the count or, for a sample, by one less. */
+    public double variance(long divisor) {
+        if (!squares.isFinite()) {
+            return Double.NaN;
+        }
+        BigDecimal n = BigDecimal.valueOf(count);
+        BigDecimal scatter = squares.exact().multiply(n).subtract(sum.exact().pow(2));
+        return Math.max(
+                0,
+                scatter.divide(n.multiply(BigDecimal.valueOf(divisor)), MathContext.DECIMAL128)
+                        .doubleValue());
+    }
+}

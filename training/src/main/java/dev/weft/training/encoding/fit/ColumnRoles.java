@@ -1,0 +1,80 @@
+package dev.weft.training.encoding.fit;
+
+import dev.weft.training.encoding.EncodingException;
+import dev.weft.training.encoding.EncodingOptions;
+import dev.weft.training.encoding.SourceColumn;
+import dev.weft.training.encoding.SourceColumn.Kind;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Which of a source's columns is the label, which the id, and so which are features. */
+public record ColumnRoles(List<SourceColumn> columns, int label, int id, boolean regression) {
+    private static final int NONE = -1;
+    private static final Set<Kind> LABEL_KINDS = Set.of(Kind.NUMBER, Kind.CATEGORY, Kind.DATE);
+
+    public static ColumnRoles assign(List<SourceColumn> columns, EncodingOptions options) {
+        Set<String> names = new HashSet<>();
+        for (SourceColumn column : columns) {
+            if (!names.add(column.name().toLowerCase(Locale.ROOT))) {
+                throw new EncodingException("The model's query has two columns named '%s'".formatted(column.name()));
+            }
+        }
+        int label = options.label()
+                .map(name -> SourceColumn.positionOf(name, columns))
+                .orElse(NONE);
+        int id =
+                options.id().map(name -> SourceColumn.positionOf(name, columns)).orElse(NONE);
+        ColumnRoles roles = new ColumnRoles(columns, label, id, options.regression());
+        roles.check();
+        return roles;
+    }
+
+    boolean hasLabel() {
+        return label != NONE;
+    }
+
+    boolean hasId() {
+        return id != NONE;
+    }
+
+    int[] features() {
+        return IntStream.range(0, columns.size())
+                .filter(column -> column != label && column != id)
+                .toArray();
+    }
+
+    private void check() {
+        if (features().length == 0) {
+            throw new EncodingException("The model's query has no feature: every column is the label or the id");
+        }
+        for (int feature : features()) {
+            if (columns.get(feature).kind() == Kind.UNSUPPORTED) {
+                throw wrongType("a feature", columns.get(feature), "cast it to a number, text or an array of either");
+            }
+        }
+        if (hasLabel() && regression && columns.get(label).kind() != Kind.NUMBER) {
+            throw wrongType("the label of a regression", columns.get(label), "it must be a number");
+        }
+        if (hasLabel() && !LABEL_KINDS.contains(columns.get(label).kind())) {
+            throw wrongType("a label", columns.get(label), "it must be text, a boolean, a number or a date");
+        }
+        if (hasId()) {
+            checkedId(columns.get(id));
+        }
+    }
+
+    public static SourceColumn checkedId(SourceColumn id) {
+        if (Set.of(Kind.VECTOR, Kind.BAG, Kind.UNSUPPORTED).contains(id.kind())) {
+            throw wrongType("an id", id, "cast it to text or a number");
+        }
+        return id;
+    }
+
+    private static EncodingException wrongType(String role, SourceColumn column, String advice) {
+        return new EncodingException(
+                "Column '%s' of type %s cannot be %s: %s".formatted(column.name(), column.type(), role, advice));
+    }
+}

@@ -1,0 +1,167 @@
+package dev.weft.training.encoding.fit;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.weft.training.encoding.Cells;
+import dev.weft.training.encoding.EncodingException;
+import dev.weft.training.encoding.RowPage;
+import dev.weft.training.encoding.SourceColumn;
+import dev.weft.training.encoding.exact.Moments;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** What has been seen of a source's columns. Profiles of any parts of the source merge into the same whole. */
+public final class SourceProfile {
+    static final int CLASSES_MAX = 1 << 16;
+    private static final int TALLIED_VALUES_MAX = 8192;
+    private static final int VECTOR_LENGTH_MAX = 1 << 16;
+
+    /** @param moments one for a number, one for each element of a vector, or none before the first value */
+    record Summary(List<Moments> moments, ValueCounts values) {}
+
+    @JsonProperty
+    private final ColumnRoles roles;
+
+    @JsonProperty
+    private final List<Summary> summaries;
+
+    @JsonProperty
+    private long rows;
+
+    @JsonProperty
+    private long skippedRows;
+
+    @JsonCreator
+    private SourceProfile(
+            @JsonProperty("roles") ColumnRoles roles, @JsonProperty("summaries") List<Summary> summaries) {
+        this.roles = roles;
+        this.summaries = summaries;
+    }
+
+    public static SourceProfile empty(ColumnRoles roles) {
+        List<Summary> summaries = new ArrayList<>();
+        for (int column = 0; column < roles.columns().size(); column++) {
+            int limit = column == roles.label() ? CLASSES_MAX : TALLIED_VALUES_MAX;
+            summaries.add(new Summary(new ArrayList<>(), new ValueCounts(limit)));
+        }
+        return new SourceProfile(roles, summaries);
+    }
+
+    public void add(RowPage page) {
+        int[] labelled = labelledRows(page);
+        rows += labelled.length;
+        skippedRows += page.size() - labelled.length;
+        for (int column : roles.features()) {
+            addFeature(column, page.column(column), labelled);
+        }
+        if (roles.hasLabel() && !roles.regression()) {
+            ValueCounts classes = summaries.get(roles.label()).values();
+            for (int row : labelled) {
+                classes.add(page.column(roles.label()).text(row), 1);
+            }
+        }
+    }
+
+    public void add(SourceProfile other) {
+        rows += other.rows;
+        skippedRows += other.skippedRows;
+        for (int column = 0; column < summaries.size(); column++) {
+            Summary theirs = other.summaries.get(column);
+            summaries.get(column).values().add(theirs.values());
+            if (!theirs.moments().isEmpty()) {
+                List<Moments> ours = momentsOfLength(column, theirs.moments().size());
+                for (int element = 0; element < ours.size(); element++) {
+                    ours.get(element).add(theirs.moments().get(element));
+                }
+            }
+        }
+    }
+
+    ColumnRoles roles() {
+        return roles;
+    }
+
+    Summary summary(int column) {
+        return summaries.get(column);
+    }
+
+    long rows() {
+        return rows;
+    }
+
+    long skippedRows() {
+        return skippedRows;
+    }
+
+    private int[] labelledRows(RowPage page) {
+        int[] labelled = new int[page.size()];
+        int count = 0;
+        for (int row = 0; row < page.size(); row++) {
+            if (!roles.hasLabel() || isLabel(page.column(roles.label()), row)) {
+                labelled[count++] = row;
+            }
+        }
+        return Arrays.copyOf(labelled, count);
+    }
+
+    private boolean isLabel(Cells labels, int row) {
+        return !labels.isNull(row) && (!roles.regression() || Float.isFinite((float) labels.number(row)));
+    }
+
+    private void addFeature(int column, Cells cells, int[] labelled) {
+        SourceColumn.Kind kind = roles.columns().get(column).kind();
+        ValueCounts values = summaries.get(column).values();
+        double[] vector = new double[0];
+        for (int row : labelled) {
+            if (cells.isNull(row)) {
+                continue;
+            }
+            switch (kind) {
+                case NUMBER, DATE, TIMESTAMP, TIME ->
+                    addIfFinite(momentsOfLength(column, 1).getFirst(), cells.number(row));
+                case CATEGORY -> {
+                    if (!values.overflowed()) {
+                        values.add(cells.text(row), 1);
+                    }
+                }
+                case BAG -> cells.terms(row, (term, _) -> values.add(term, 1));
+                case VECTOR -> {
+                    List<Moments> elements = momentsOfLength(column, cells.length(row));
+                    vector = vector.length == elements.size() ? vector : new double[elements.size()];
+                    cells.vector(row, vector);
+                    for (int element = 0; element < vector.length; element++) {
+                        addIfFinite(elements.get(element), vector[element]);
+                    }
+                }
+                case UNSUPPORTED -> throw new IllegalStateException("Roles admits no such feature");
+            }
+        }
+    }
+
+    private static void addIfFinite(Moments moments, double value) {
+        if (Double.isFinite(value)) {
+            moments.add(value);
+        }
+    }
+
+    private List<Moments> momentsOfLength(int column, int length) {
+        List<Moments> moments = summaries.get(column).moments();
+        if (moments.size() == length && length > 0) {
+            return moments;
+        }
+        String name = roles.columns().get(column).name();
+        if (!moments.isEmpty()) {
+            throw new EncodingException("Column '%s' has vectors of different lengths, such as %d and %d"
+                    .formatted(name, Math.min(length, moments.size()), Math.max(length, moments.size())));
+        }
+        if (length == 0 || length > VECTOR_LENGTH_MAX) {
+            throw new EncodingException("Column '%s' has a vector of %d elements; the lengths allowed are 1 to %d"
+                    .formatted(name, length, VECTOR_LENGTH_MAX));
+        }
+        for (int element = 0; element < length; element++) {
+            moments.add(new Moments());
+        }
+        return moments;
+    }
+}

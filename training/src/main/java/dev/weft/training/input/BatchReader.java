@@ -1,0 +1,25 @@
+package dev.weft.training.input;
+
+import dev.weft.language.Operator.BatchPart;
+import dev.weft.tensor.Matrix;
+import dev.weft.tensor.Rect;
+
+/** A node's side of one job's feed. It is thread-safe, and holds no memory until it is asked for a batch. */
+public interface BatchReader extends AutoCloseable {
+    /** Makes a spool's iterations readable. Cheap and idempotent; where spools overlap, the one added last is read. */
+    void add(Spool spool);
+
+    /** Starts to fetch an iteration's batch in the background. Reads fetch ahead by themselves. */
+    void prefetch(long iteration);
+
+    /**
+     * Copies a rectangle of a batch into a matrix of the same size. Iterations count from 1.
+     *
+     * @throws dev.weft.store.StoreException if no copy of a spool file can be read; the driver should then {@linkplain
+     *     Feed#discard discard} the spool
+     */
+    void read(long iteration, BatchPart part, Rect rect, Matrix into);
+
+    @Override
+    void close();
+}

@@ -1,0 +1,22 @@
+package dev.weft.training.input;
+
+/** The driver's side of one job's feed. Its spools stay readable until they are released or the feed is closed. */
+public interface Feed extends AutoCloseable {
+    /**
+     * Returns a spool that covers iteration {@code from}, scanning the source unless it has one. Blocks; an interrupt
+     * cancels the scan.
+     *
+     * @param until the last iteration that the run is expected to need, or {@link Long#MAX_VALUE} if that is not known.
+     *     The spool may end before or after it. Every new spool costs a scan of the whole source, so guess high
+     */
+    Spool spool(long from, long until);
+
+    /** Forgets a spool that could not be read, so that the next request for its iterations makes another. */
+    void discard(Spool spool);
+
+    /** Frees the spools that end before an iteration. */
+    void releaseBefore(long iteration);
+
+    @Override
+    void close();
+}

@@ -1,0 +1,73 @@
+package dev.weft.training.input.order;
+
+import dev.weft.tensor.SplitMix;
+import dev.weft.training.encoding.RowHashes;
+
+/**
+ * The endless order of a source's rows. Batch i is positions {@code (i - 1) * size} up to {@code i * size} of it.
+ *
+ * <p>The order is a series of <em>passes</em>, each holding every row once. A hash of a row's content deals it to one of
+ * a pass's <em>segments</em>, so a scan can pick out some segments without talking to anyone. A segment is small enough
+ * for one node to sort by content and then shuffle. A small source is a single segment, which serves every pass.
+ *
+ * <p>Identical rows hash alike, and would all land in one segment. So they are dealt in <em>groups</em>, each small
+ * against a segment and hashed with its number. Only rows with more copies than one group holds have to be counted, and
+ * those are common enough to show in a small {@link RepeatFinder}.
+ *
+ * @param segmentBits a pass has two to this power segments
+ */
+public record Shuffle(long seed, int segmentBits, long groupSize) {
+    private static final long SINGLE_SEGMENT_BYTES_MAX = 256L << 20;
+    private static final long SEGMENT_BYTES_MAX = 32L << 20;
+
+    /** Narrow rows count as this wide, which bounds the arrays that sort a segment. */
+    private static final int ROW_BYTES_MIN = 128;
+
+    private static final int GROUPS_MIN = 1 << 14;
+    private static final int GROUPS_MAX = 1 << 18;
+    private static final int GROUPS_IN_SEGMENT_MIN = 8;
+
+    /** Nearly equal row counts mostly give the same shuffle, so a scan can start from an estimate. */
+    public static Shuffle of(long seed, long rows, int rowBytes) {
+        long bytes = rows * Math.max(rowBytes, ROW_BYTES_MIN);
+        if (bytes <= SINGLE_SEGMENT_BYTES_MAX) {
+            return new Shuffle(seed, 0, Long.MAX_VALUE);
+        }
+        int segmentBits = Long.SIZE - Long.numberOfLeadingZeros(Math.ceilDiv(bytes, SEGMENT_BYTES_MAX) - 1);
+        long groups = Math.clamp((long) GROUPS_IN_SEGMENT_MIN << segmentBits, GROUPS_MIN, GROUPS_MAX);
+        return new Shuffle(seed, segmentBits, Math.max(1, Long.highestOneBit(rows / groups)));
+    }
+
+    /** No source with more rows than this is shuffled like one with the given number. */
+    public static long rowsMaxAlike(long rows, int rowBytes) {
+        return Math.max(2 * rows, SINGLE_SEGMENT_BYTES_MAX / Math.max(rowBytes, ROW_BYTES_MIN));
+    }
+
+    public int segments() {
+        return 1 << segmentBits;
+    }
+
+    public boolean singleSegment() {
+        return segmentBits == 0;
+    }
+
+    public int segmentOf(long pass, long content, long group) {
+        if (singleSegment()) {
+            return 0;
+        }
+        long hash = RowHashes.combine(RowHashes.combine(RowHashes.combine(seed, pass), content), group);
+        return (int) (hash >>> (Long.SIZE - segmentBits));
+    }
+
+    /** Takes a segment's rows from the order of their content to that in which they are fed: Fisher and Yates. */
+    public void permute(long pass, int segment, int[] rows) {
+        long state = RowHashes.combine(RowHashes.combine(~seed, pass), segment);
+        for (int last = rows.length - 1; last > 0; last--) {
+            state += SplitMix.STEP;
+            int chosen = (int) Math.unsignedMultiplyHigh(SplitMix.mix(state), last + 1);
+            int row = rows[chosen];
+            rows[chosen] = rows[last];
+            rows[last] = row;
+        }
+    }
+}

@@ -1,0 +1,41 @@
+package dev.weft.training.input.scan;
+
+import dev.weft.cluster.base.Json;
+import dev.weft.training.encoding.SourceColumn;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
+
+/** Reports an array with the number of copies of each suspect. */
+final class CountCollector implements ScanCollector {
+    private final SourceScan.Count count;
+    private final AtomicLongArray copies;
+
+    CountCollector(SourceScan.Count count) {
+        this.count = count;
+        copies = new AtomicLongArray(count.suspects().length);
+    }
+
+    @Override
+    public ScanLane open(List<SourceColumn> columns) {
+        ExampleReader exampleReader = new ExampleReader(count.encoding(), columns);
+        return rows -> {
+            long[] contents = exampleReader.contents(rows);
+            for (int row = 0; row < rows.size(); row++) {
+                if (exampleReader.isUsable(rows, row)) {
+                    int suspect = Arrays.binarySearch(count.suspects(), contents[row]);
+                    if (suspect >= 0) {
+                        copies.incrementAndGet(suspect);
+                    }
+                }
+            }
+        };
+    }
+
+    @Override
+    public byte[] report() {
+        return Json.toBytes(
+                IntStream.range(0, copies.length()).mapToLong(copies::get).toArray());
+    }
+}

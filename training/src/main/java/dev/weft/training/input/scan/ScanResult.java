@@ -1,0 +1,115 @@
+package dev.weft.training.input.scan;
+
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.base.FanOut;
+import dev.weft.cluster.base.Json;
+import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.rpc.RpcException;
+import dev.weft.cluster.rpc.RpcMessage;
+import dev.weft.store.Lease;
+import dev.weft.training.source.FrozenQuery;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** A finished scan, as its gateway sees it. Closing it frees what the nodes hold. */
+public final class ScanResult implements AutoCloseable {
+    private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration SEAL_TIMEOUT = Duration.ofMinutes(10);
+
+    private final ClusterNode node;
+    private final String scan;
+    private final Map<String, Long> rowsByNode;
+
+    private ScanResult(ClusterNode node, String scan, Map<String, Long> rowsByNode) {
+        this.node = node;
+        this.scan = scan;
+        this.rowsByNode = rowsByNode;
+    }
+
+    public static ScanResult of(ClusterNode node, SourceEngine sourceEngine, FrozenQuery source, SourceScan.Task task) {
+        SourceScan scan = new SourceScan(UUID.randomUUID().toString(), task);
+        try {
+            return new ScanResult(node, scan.id(), sourceEngine.scan(source, scan));
+        } catch (RuntimeException e) {
+            drop(node, scan.id(), node.membership().alive());
+            throw e;
+        }
+    }
+
+    /** Hands over each node's id and report, one at a time and in any order. */
+    public <T> void forEachReport(Class<T> type, BiConsumer<String, T> consumer) {
+        Object oneAtATime = new Object();
+        onEach(rowsByNode.keySet(), member -> {
+            var request = new SourceScanner.ReportRequest(scan, rowsByNode.get(member.id()));
+            ByteBuffer data = node.rpc()
+                    .exchange(member, SourceScanner.REPORT, RpcMessage.of(request), REPORT_TIMEOUT)
+                    .data();
+            byte[] json = new byte[data.remaining()];
+            data.get(json);
+            synchronized (oneAtATime) {
+                consumer.accept(member.id(), Json.read(json, type));
+            }
+        });
+    }
+
+    /** Has some nodes of a draw put their pieces in the store. */
+    public List<SpoolPiece> seal(Collection<String> nodes, Lease lease) {
+        List<SpoolPiece> pieces = new CopyOnWriteArrayList<>();
+        var request = new SourceScanner.SealRequest(scan, lease);
+        onEach(nodes, member -> pieces.add(node.rpc().call(member, SourceScanner.SEAL, request, SEAL_TIMEOUT)));
+        return List.copyOf(pieces);
+    }
+
+    /** A node that falls silent would otherwise hold the scan up until its call timed out. */
+    private void onEach(Collection<String> nodes, Consumer<Member> call) {
+        Set<String> awaited = ConcurrentHashMap.newKeySet();
+        awaited.addAll(nodes);
+        FanOut.run(
+                nodes,
+                id -> {
+                    call.accept(node.membership().member(id).orElseThrow(ScanResult::nodeLost));
+                    awaited.remove(id);
+                },
+                () -> {
+                    if (!awaited.stream().allMatch(node.membership()::isAlive)) {
+                        throw nodeLost();
+                    }
+                });
+    }
+
+    private static ClusterException nodeLost() {
+        return new ClusterException("A node was lost while it read the model's source");
+    }
+
+    @Override
+    public void close() {
+        drop(
+                node,
+                scan,
+                node.membership().alive().stream()
+                        .filter(member -> rowsByNode.containsKey(member.id()))
+                        .toList());
+    }
+
+    private static void drop(ClusterNode node, String scan, List<Member> members) {
+        for (Member member : members) {
+            Thread.startVirtualThread(() -> {
+                try {
+                    node.rpc().call(member, SourceScanner.DROP, scan, REPORT_TIMEOUT);
+                } catch (RpcException e) {
+                    // The node will find the scan abandoned.
+                }
+            });
+        }
+    }
+}

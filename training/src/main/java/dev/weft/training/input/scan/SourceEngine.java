@@ -1,0 +1,29 @@
+package dev.weft.training.input.scan;
+
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.training.encoding.SourceColumn;
+import dev.weft.training.encoding.fit.ColumnRoles;
+import dev.weft.training.source.FrozenQuery;
+import dev.weft.training.source.SourceQuery;
+import java.util.List;
+import java.util.Map;
+
+/** What the feed needs from a gateway's SQL engine. It has no way to write. */
+public interface SourceEngine {
+    FrozenQuery freeze(SourceQuery query, Snapshot snapshot);
+
+    List<SourceColumn> columns(FrozenQuery source);
+
+    /** The rows of the stored tables that a source reads, which are known without reading them. */
+    long storedRows(FrozenQuery source);
+
+    /**
+     * Runs the source's query, and hands every row to the {@link SourceScanner} of some node.
+     *
+     * @return how many rows each node was handed, by its id
+     */
+    Map<String, Long> scan(FrozenQuery source, SourceScan scan);
+
+    /** The most frequent values of a category, or terms of a bag, among labelled rows. Ties go to the smaller. */
+    Map<String, Long> commonValues(FrozenQuery source, ColumnRoles roles, SourceColumn column, int limit);
+}

@@ -1,0 +1,93 @@
+package dev.weft.training.input.scan;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.weft.training.encoding.Encoding;
+import dev.weft.training.encoding.SourceColumn;
+import dev.weft.training.encoding.fit.ColumnRoles;
+import dev.weft.training.input.order.RepeatedRows;
+import dev.weft.training.input.order.SegmentRange;
+import dev.weft.training.input.order.Shuffle;
+import dev.weft.training.scoring.Scorers;
+import java.util.List;
+
+/**
+ * What every node of a scan is told.
+ *
+ * @param id unguessable, and new for every attempt
+ */
+public record SourceScan(String id, Task task) {
+    @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "kind")
+    @JsonSubTypes({@Type(Survey.class), @Type(Count.class), @Type(Draw.class), @Type(Validate.class)})
+    public sealed interface Task {
+        /** The names of the columns to read, in the order in which the rows must have them. */
+        List<String> columns();
+
+        /** Whether it needs only the hashes of most rows. */
+        default boolean encodesFewRows() {
+            return false;
+        }
+    }
+
+    /** Profiles the columns. */
+    public record Survey(ColumnRoles roles) implements Task {
+        @Override
+        public List<String> columns() {
+            return roles.columns().stream().map(SourceColumn::name).toList();
+        }
+    }
+
+    /** Counts the copies of some rows, given by their hashes in ascending order. */
+    public record Count(Encoding encoding, long[] suspects) implements Task {
+        @Override
+        public boolean encodesFewRows() {
+            return true;
+        }
+
+        @Override
+        public List<String> columns() {
+            return encoding.columns();
+        }
+    }
+
+    /**
+     * Spools the rows of some segments.
+     *
+     * @param censusRate the chance with which a row's hash is reported
+     * @param rowsMax a node that sees more rows than this only counts the rest: the scan rested on a wrong estimate
+     */
+    public record Draw(
+            Encoding encoding,
+            Payload payload,
+            Shuffle shuffle,
+            SegmentRange window,
+            RepeatedRows repeats,
+            double censusRate,
+            long rowsMax)
+            implements Task {
+        /** Where a larger share of the rows is drawn, nearly every page has one of them. */
+        private static final int FEW_IS_ONE_IN = 8;
+
+        @Override
+        public boolean encodesFewRows() {
+            return payload == Payload.ID || window.size() <= shuffle.segments() / FEW_IS_ONE_IN;
+        }
+
+        @Override
+        public List<String> columns() {
+            return encoding.columns();
+        }
+    }
+
+    /** Scores the held-out rows. */
+    public record Validate(Scorers.Subject subject, List<String> columns) implements Task {}
+
+    /** What is spooled of a row. */
+    public enum Payload {
+        /** Its features and then its label, as little-endian floats. */
+        EXAMPLE,
+        /** A byte that is 1 unless the id is NULL, and then the id's text. */
+        ID
+    }
+}

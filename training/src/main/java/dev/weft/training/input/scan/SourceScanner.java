@@ -1,0 +1,118 @@
+package dev.weft.training.input.scan;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.RemovalNotification;
+import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.rpc.Endpoint;
+import dev.weft.cluster.rpc.Rpc;
+import dev.weft.cluster.rpc.RpcMessage;
+import dev.weft.store.CopyPlacement;
+import dev.weft.store.FileWriter;
+import dev.weft.store.Lease;
+import dev.weft.store.Store;
+import dev.weft.training.encoding.RowPage;
+import dev.weft.training.encoding.SourceColumn;
+import dev.weft.training.scoring.Scorers;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** A node's part in scans. */
+public final class SourceScanner {
+    static final Endpoint<ReportRequest, Void> REPORT = new Endpoint<>("feed.report", ReportRequest.class, Void.class);
+    static final Endpoint<SealRequest, SpoolPiece> SEAL =
+            new Endpoint<>("feed.seal", SealRequest.class, SpoolPiece.class);
+    static final Endpoint<String, Void> DROP = new Endpoint<>("feed.drop", String.class, Void.class);
+
+    /** A gateway that dies cannot drop its scans. A live one may wait this long for its slowest node. */
+    private static final Duration ABANDONED_AFTER = Duration.ofHours(1);
+
+    private static final int SCANS_MAX = 64;
+
+    /** A second copy costs little beside the scan that it can save. */
+    private static final CopyPlacement PLACEMENT = CopyPlacement.upTo(2);
+
+    /** @param rows how many rows the query handed to this node */
+    record ReportRequest(String scan, long rows) {}
+
+    record SealRequest(String scan, Lease lease) {}
+
+    private record Share(ScanCollector collector, AtomicLong rows) {}
+
+    private final Store store;
+    private final Scorers scorers;
+    private final Path scratch;
+    private final Cache<String, Share> shares = CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .expireAfterAccess(ABANDONED_AFTER)
+            .maximumSize(SCANS_MAX)
+            .removalListener((RemovalNotification<String, Share> removal) ->
+                    removal.getValue().collector().close())
+            .build();
+
+    public SourceScanner(Rpc rpc, Store store, Scorers scorers, Path scratch) {
+        this.scorers = scorers;
+        this.store = store;
+        this.scratch = scratch;
+        rpc.handleParcels(REPORT, request -> new RpcMessage<>(null, ByteBuffer.wrap(report(request.value()))));
+        rpc.handle(SEAL, this::seal);
+        rpc.handle(DROP, scan -> {
+            shares.invalidate(scan);
+            return null;
+        });
+    }
+
+    public ScanLane open(SourceScan scan, List<SourceColumn> columns) {
+        Share share = shares.asMap().computeIfAbsent(scan.id(), _ -> new Share(collector(scan), new AtomicLong()));
+        ScanLane lane = share.collector().open(columns);
+        return new ScanLane() {
+            @Override
+            public void add(RowPage rows) {
+                share(scan.id()).rows().addAndGet(rows.size());
+                lane.add(rows);
+            }
+
+            @Override
+            public void finish() {
+                lane.finish();
+            }
+        };
+    }
+
+    private ScanCollector collector(SourceScan scan) {
+        return switch (scan.task()) {
+            case SourceScan.Survey survey -> new SurveyCollector(survey);
+            case SourceScan.Validate validate -> new ValidateCollector(validate, scorers);
+            case SourceScan.Count count -> new CountCollector(count);
+            case SourceScan.Draw draw -> new DrawCollector(draw, scratch.resolve("piece-" + UUID.randomUUID()));
+        };
+    }
+
+    /** The count shows whether this node has forgotten rows, or has taken some twice from a repeated query. */
+    private byte[] report(ReportRequest request) {
+        Share share = share(request.scan());
+        if (share.rows().get() != request.rows()) {
+            throw new ClusterException("A node was disturbed while it read the model's source");
+        }
+        return share.collector().report();
+    }
+
+    private SpoolPiece seal(SealRequest request) throws IOException {
+        try (FileWriter file = store.create(request.lease(), PLACEMENT)) {
+            return ((DrawCollector) share(request.scan()).collector()).seal(file);
+        }
+    }
+
+    private Share share(String scan) {
+        Share share = shares.getIfPresent(scan);
+        if (share == null) {
+            throw new ClusterException("A node lost what it had read of the model's source");
+        }
+        return share;
+    }
+}

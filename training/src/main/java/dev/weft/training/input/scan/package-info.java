@@ -1,0 +1,5 @@
+/**
+ * One pass over a source. The SQL engine hands each row to a collector on the node where the row comes up, and the
+ * gateway then asks those nodes for their findings, so no row crosses the network.
+ */
+package dev.weft.training.input.scan;

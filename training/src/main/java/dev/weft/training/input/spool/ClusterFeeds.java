@@ -1,0 +1,161 @@
+package dev.weft.training.input.spool;
+
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.store.Store;
+import dev.weft.tensor.Span;
+import dev.weft.training.encoding.Encoding;
+import dev.weft.training.encoding.EncodingOptions;
+import dev.weft.training.encoding.SourceColumn;
+import dev.weft.training.encoding.fit.ColumnRoles;
+import dev.weft.training.encoding.fit.EncodingFitter;
+import dev.weft.training.encoding.fit.SourceProfile;
+import dev.weft.training.input.BatchReader;
+import dev.weft.training.input.Feed;
+import dev.weft.training.input.FeedException;
+import dev.weft.training.input.Feeds;
+import dev.weft.training.input.scan.ScanResult;
+import dev.weft.training.input.scan.SourceEngine;
+import dev.weft.training.input.scan.SourceScan;
+import dev.weft.training.input.scan.SourceScanner;
+import dev.weft.training.scoring.Scorers;
+import dev.weft.training.scoring.Validator;
+import dev.weft.training.scoring.metrics.Metrics;
+import dev.weft.training.source.FeedSpec;
+import dev.weft.training.source.FrozenQuery;
+import dev.weft.training.source.SourceQuery;
+import dev.weft.training.version.TrainingRecipe;
+import dev.weft.training.version.Version;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.ValueLayout;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/** The feed on one node of a cluster. */
+public final class ClusterFeeds implements Feeds, Validator {
+    /** A statement that waits for a scan should outlast the loss of a node. */
+    private static final int ATTEMPTS = 3;
+
+    private final ClusterNode node;
+    private final Store store;
+    private final Path scratch;
+    private final SourceEngine sourceEngine;
+    private final SourceSizes sizes;
+    private final SourceScanner scanner;
+
+    /** @param scratch a directory for temporary files, which vanish with the process */
+    public ClusterFeeds(ClusterNode node, Store store, Scorers scorers, Path scratch, SourceEngine sourceEngine) {
+        this.node = node;
+        this.store = store;
+        this.sourceEngine = sourceEngine;
+        sizes = new SourceSizes(sourceEngine);
+        try {
+            this.scratch = Files.createDirectories(scratch);
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot create " + scratch, e);
+        }
+        scanner = new SourceScanner(node.rpc(), store, scorers, scratch);
+    }
+
+    public SourceScanner scanner() {
+        return scanner;
+    }
+
+    @Override
+    public FrozenQuery freeze(SourceQuery query, Snapshot snapshot) {
+        return sourceEngine.freeze(query, snapshot);
+    }
+
+    @Override
+    public Encoding fit(FrozenQuery source, EncodingOptions options) {
+        ColumnRoles roles = ColumnRoles.assign(sourceEngine.columns(source), options);
+        return persistently(() -> {
+            SourceProfile profile = SourceProfile.empty(roles);
+            try (ScanResult scanResult = ScanResult.of(node, sourceEngine, source, new SourceScan.Survey(roles))) {
+                scanResult.forEachReport(SourceProfile.class, (_, part) -> profile.add(part));
+            }
+            return new EncodingFitter(
+                            profile,
+                            options,
+                            (column, limit) -> sourceEngine.commonValues(source, roles, column, limit))
+                    .encoding(sourceEngine.storedRows(source));
+        });
+    }
+
+    @Override
+    public Feed open(FeedSpec spec) {
+        return open(spec, SourceScan.Payload.EXAMPLE);
+    }
+
+    private Feed open(FeedSpec spec, SourceScan.Payload payload) {
+        return new SpooledFeed(store, spec, new SourceSampler(node, sourceEngine, sizes, spec, payload));
+    }
+
+    @Override
+    public BatchReader reader() {
+        return new SpoolReader(store, scratch);
+    }
+
+    @Override
+    public float heldOutLoss(TrainingRecipe recipe, Version version) {
+        Encoding encoding = recipe.model().encoding(store);
+        var task = new SourceScan.Validate(new Scorers.Subject(recipe.model(), version), encoding.columns());
+        Metrics total = Metrics.empty(encoding.target().orElseThrow());
+        try (ScanResult scanResult = ScanResult.of(node, sourceEngine, recipe.source(), task)) {
+            scanResult.forEachReport(Metrics.class, (_, part) -> total.add(part));
+        }
+        if (total.rows() == 0) {
+            throw new FeedException(
+                    "No row of the model's source is held out; it needs more rows, or a larger holdout");
+        }
+        return (float) total.loss();
+    }
+
+    /** On a gateway: the id's column in one run, whose tables may have been replaced since the model was created. */
+    public SourceColumn idColumn(FrozenQuery source, Encoding.Id id) {
+        List<SourceColumn> columns = sourceEngine.columns(source);
+        return ColumnRoles.checkedId(columns.get(SourceColumn.positionOf(id.column(), columns)));
+    }
+
+    /** On a gateway: the text of each id in a batch, found by drawing that batch again. */
+    public List<Optional<String>> ids(FeedSpec spec, long iteration) {
+        return persistently(() -> {
+            try (Feed feed = open(spec, SourceScan.Payload.ID);
+                    SpoolReader reader = new SpoolReader(store, scratch)) {
+                reader.add(feed.spool(iteration, iteration));
+                List<Optional<String>> ids = new ArrayList<>();
+                reader.visit(
+                        iteration,
+                        Span.of(spec.batchSize()),
+                        (_, records, record) ->
+                                ids.add(id(records.payload(record).toArray(ValueLayout.JAVA_BYTE))));
+                return ids;
+            }
+        });
+    }
+
+    private static Optional<String> id(byte[] payload) {
+        return payload[0] == 0
+                ? Optional.empty()
+                : Optional.of(new String(payload, 1, payload.length - 1, StandardCharsets.UTF_8));
+    }
+
+    private static <T> T persistently(Supplier<T> work) {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return work.get();
+            } catch (ClusterException e) {
+                if (attempt == ATTEMPTS || Thread.currentThread().isInterrupted()) {
+                    throw e;
+                }
+            }
+        }
+    }
+}

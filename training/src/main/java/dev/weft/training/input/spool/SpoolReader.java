@@ -1,0 +1,174 @@
+package dev.weft.training.input.spool;
+
+import com.google.common.base.Suppliers;
+import dev.weft.language.Operator.BatchPart;
+import dev.weft.store.Store;
+import dev.weft.store.StoreException;
+import dev.weft.tensor.Matrix;
+import dev.weft.tensor.Rect;
+import dev.weft.tensor.Span;
+import dev.weft.training.input.BatchReader;
+import dev.weft.training.input.Spool;
+import dev.weft.training.input.spool.SpoolIndex.Stretch;
+import java.nio.file.Path;
+import java.util.Deque;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+
+/** Holds the segments around the iteration being read: one behind at most, and one ahead. */
+final class SpoolReader implements BatchReader {
+    private static final int SPOOLS_KEPT = 8;
+
+    /** A pipeline may still read an iteration after a later one has begun. */
+    private static final int ITERATIONS_KEPT_BEHIND = 1;
+
+    private static final int SEGMENTS_KEPT_AHEAD = 3;
+
+    private record Known(Spool spool, Supplier<SpoolIndex> index) {}
+
+    interface RowVisitor {
+        void visit(int row, SpoolRecords records, int record);
+    }
+
+    private final Store store;
+    private final Path scratch;
+    private final Deque<Known> newestFirst = new ConcurrentLinkedDeque<>();
+    private final SegmentCache segments = new SegmentCache();
+    private final AtomicLong current = new AtomicLong();
+
+    SpoolReader(Store store, Path scratch) {
+        this.store = store;
+        this.scratch = scratch;
+    }
+
+    @Override
+    public synchronized void add(Spool spool) {
+        if (newestFirst.stream().anyMatch(known -> known.spool().equals(spool))) {
+            return;
+        }
+        newestFirst.addFirst(new Known(spool, Suppliers.memoize(() -> SpoolIndex.read(store, spool.index()))));
+        if (newestFirst.size() > SPOOLS_KEPT) {
+            newestFirst.removeLast();
+        }
+        // The next read looks ahead again, into this spool if it should.
+        current.set(0);
+    }
+
+    @Override
+    public void prefetch(long iteration) {
+        Thread.startVirtualThread(() -> fetch(iteration));
+    }
+
+    @Override
+    public void read(long iteration, BatchPart part, Rect rect, Matrix into) {
+        if (into.rows() != rect.rows().length() || into.cols() != rect.cols().length()) {
+            throw new IllegalArgumentException("%s does not fit %d x %d".formatted(rect, into.rows(), into.cols()));
+        }
+        Known known = require(iteration);
+        BatchShape shape = known.index().get().shape();
+        visit(
+                known,
+                iteration,
+                rect.rows(),
+                (row, records, record) -> shape.copy(
+                        records.memory(),
+                        SpoolRecords.payloadOffset(record),
+                        part,
+                        rect.cols(),
+                        into,
+                        row - rect.rows().from()));
+        if (current.getAndSet(iteration) != iteration) {
+            Thread.startVirtualThread(() -> advanceTo(known.index().get(), iteration));
+        }
+    }
+
+    void visit(long iteration, Span rows, RowVisitor visitor) {
+        visit(require(iteration), iteration, rows, visitor);
+    }
+
+    private void visit(Known known, long iteration, Span rows, RowVisitor visitor) {
+        SpoolIndex index = known.index().get();
+        Objects.checkFromToIndex(rows.from(), rows.to(), index.shape().batchSize());
+        long batchStart = index.shape().start(iteration);
+        long end = batchStart + rows.to();
+        for (long next = batchStart + rows.from(); next < end; ) {
+            Stretch stretch = index.stretchAt(next);
+            long from = next;
+            long to = Math.min(end, stretch.end());
+            segments.use(key(known, stretch), loader(index, stretch), segment -> {
+                int[] order = segment.order(stretch);
+                for (long position = from; position < to; position++) {
+                    visitor.visit(
+                            (int) (position - batchStart),
+                            segment.records(),
+                            order[(int) (position - stretch.start())]);
+                }
+            });
+            next = to;
+        }
+    }
+
+    private void advanceTo(SpoolIndex index, long iteration) {
+        int batchSize = index.shape().batchSize();
+        long segmentRows = Math.ceilDiv(index.rows(), index.shuffle().segments());
+        long start = index.shape().start(iteration);
+        long keptFrom = start - (long) ITERATIONS_KEPT_BEHIND * batchSize;
+        long keptTo = start + SEGMENTS_KEPT_AHEAD * (segmentRows + batchSize);
+        segments.evict(key -> key.end() <= keptFrom || key.start() > keptTo || isSuperseded(key, iteration));
+        fetch(iteration + 1);
+        fetch(iteration + 1 + segmentRows / 2 / batchSize);
+    }
+
+    /** A source that is a single segment is never left behind, so it goes when another spool takes its place. */
+    private boolean isSuperseded(SegmentCache.Key key, long iteration) {
+        return key.end() == Long.MAX_VALUE
+                && find(iteration)
+                        .filter(known -> !known.spool().index().equals(key.spool()))
+                        .isPresent();
+    }
+
+    private void fetch(long iteration) {
+        try {
+            find(iteration).ifPresent(known -> {
+                SpoolIndex index = known.index().get();
+                long end = index.shape().start(iteration + 1);
+                for (long next = index.shape().start(iteration); next < end; ) {
+                    Stretch stretch = index.stretchAt(next);
+                    SegmentCache.Key key = key(known, stretch);
+                    segments.prefetch(key, loader(index, stretch));
+                    next = key.end();
+                }
+            });
+        } catch (StoreException e) {
+            // The read that needs this batch will try again, and has someone to tell.
+        }
+    }
+
+    private static SegmentCache.Key key(Known known, Stretch stretch) {
+        return known.index().get().shuffle().singleSegment()
+                ? new SegmentCache.Key(known.spool().index(), 0, 0, Long.MAX_VALUE)
+                : new SegmentCache.Key(known.spool().index(), stretch.slot(), stretch.start(), stretch.end());
+    }
+
+    private Supplier<Segment> loader(SpoolIndex index, Stretch stretch) {
+        return () -> Segment.load(store, scratch, index, stretch.slot());
+    }
+
+    private Optional<Known> find(long iteration) {
+        return newestFirst.stream()
+                .filter(known -> known.spool().covers(iteration))
+                .findFirst();
+    }
+
+    private Known require(long iteration) {
+        return find(iteration).orElseThrow(() -> new IllegalStateException("No spool covers iteration " + iteration));
+    }
+
+    @Override
+    public void close() {
+        segments.close();
+    }
+}

@@ -1,0 +1,122 @@
+package dev.weft.training.input.spool;
+
+import dev.weft.store.OpenLease;
+import dev.weft.store.Store;
+import dev.weft.training.input.Feed;
+import dev.weft.training.input.Spool;
+import dev.weft.training.input.scan.ExampleReader;
+import dev.weft.training.source.FeedSpec;
+import io.airlift.log.Logger;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.function.Predicate;
+
+/** Gives each spool a lease of its own. No catalog entry names a spool, so ending the lease frees it. */
+final class SpooledFeed implements Feed {
+    private static final Logger LOG = Logger.get(SpooledFeed.class);
+
+    /**
+     * A spool holds at most this share of a large source. Spooling a row costs several times as much as passing it by, so
+     * a larger share would delay the first batch by more than it saves in later scans.
+     */
+    private static final int SHARE_OF_SOURCE = 16;
+
+    private static final long BYTES_ALWAYS_ALLOWED = 2L << 30;
+
+    /** Nothing is computed until the first spool is there, so it is at most this fraction of a full one. */
+    private static final int FIRST_FRACTION = 4;
+
+    private final Store store;
+    private final FeedSpec spec;
+    private final SourceSampler sampler;
+    private final Map<Spool, OpenLease> leases = new HashMap<>();
+    private boolean closed;
+    private boolean sampledBefore;
+
+    SpooledFeed(Store store, FeedSpec spec, SourceSampler sampler) {
+        this.store = store;
+        this.spec = spec;
+        this.sampler = sampler;
+    }
+
+    @Override
+    public Spool spool(long from, long until) {
+        if (from < 1) {
+            throw new IllegalArgumentException("Batches count from 1, not " + from);
+        }
+        return find(from).orElseGet(() -> {
+            synchronized (sampler) {
+                return find(from).orElseGet(() -> sample(from, until));
+            }
+        });
+    }
+
+    private Spool sample(long from, long until) {
+        long started = System.nanoTime();
+        OpenLease lease = store.openLease("Sampling from iteration " + from);
+        try {
+            SpoolIndex index = sampler.sample(from, iterations(from, until), lease.lease());
+            Spool spool = new Spool(index.firstIteration(), index.lastIteration(), index.write(store, lease.lease()));
+            keep(spool, lease);
+            sampledBefore = true;
+            LOG.info(
+                    "Spooled %d of %d rows on %d nodes in %d ms",
+                    index.starts()[index.window().size()] - index.starts()[0],
+                    index.rows(),
+                    index.pieces().size(),
+                    (System.nanoTime() - started) / 1_000_000);
+            return spool;
+        } catch (RuntimeException e) {
+            lease.close();
+            throw e;
+        }
+    }
+
+    private long iterations(long from, long until) {
+        long rowsMax =
+                Math.max(sampler.rows() / SHARE_OF_SOURCE, BYTES_ALWAYS_ALLOWED / ExampleReader.bytes(spec.encoding()));
+        if (!sampledBefore) {
+            rowsMax /= FIRST_FRACTION;
+        }
+        return Math.max(1, Math.min(until - from + 1, rowsMax / spec.batchSize()));
+    }
+
+    private synchronized Optional<Spool> find(long iteration) {
+        return leases.keySet().stream()
+                .filter(spool -> spool.covers(iteration))
+                .max(Comparator.comparingLong(Spool::lastIteration));
+    }
+
+    private synchronized void keep(Spool spool, OpenLease lease) {
+        if (closed) {
+            throw new CancellationException("The feed is closed");
+        }
+        leases.put(spool, lease);
+    }
+
+    @Override
+    public void discard(Spool spool) {
+        release(spool::equals);
+    }
+
+    @Override
+    public void releaseBefore(long iteration) {
+        release(spool -> spool.lastIteration() < iteration);
+    }
+
+    @Override
+    public synchronized void close() {
+        closed = true;
+        release(_ -> true);
+    }
+
+    private synchronized void release(Predicate<Spool> unwanted) {
+        leases.keySet().stream()
+                .filter(unwanted)
+                .toList()
+                .forEach(spool -> leases.remove(spool).close());
+    }
+}

@@ -1,0 +1,89 @@
+package dev.weft.training.job;
+
+import com.google.common.collect.Comparators;
+import dev.weft.cluster.base.Clock;
+import dev.weft.cluster.base.Deadline;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.training.job.records.Jobs;
+import dev.weft.training.model.Model;
+import dev.weft.training.model.Models;
+import dev.weft.training.version.Version;
+import dev.weft.training.version.Versions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * For how long each model has had work that no safe version holds, and so when it is due for a third copy. It goes by the
+ * versions and a monotonic clock, so neither the pattern of jobs nor the time of day can put a copy off.
+ */
+final class ThirdCopyPolicy {
+    /** Even if a job stood still while its model was copied, it would lose one part in this many. */
+    private static final int WAIT_PER_COPYING_TIME = 100;
+
+    private static final int DELAYS_MAX = 6;
+
+    /**
+     * @param safeVersion the last safe one, or -1
+     * @param sinceNanos when a later version was first seen
+     * @param rested when the latest will have been so for the whole delay
+     */
+    private record Exposure(long safeVersion, long sinceNanos, long latestVersion, Deadline rested) {}
+
+    private final Clock clock;
+    private final Duration delay;
+    private final Map<String, Duration> waits = new HashMap<>();
+    private Map<String, Exposure> exposures = Map.of();
+
+    /** @param delay the wait for a model that is at rest, or quickly copied */
+    ThirdCopyPolicy(Clock clock, Duration delay) {
+        this.clock = clock;
+        this.delay = delay;
+    }
+
+    /** Takes a look, and returns the models that are due. */
+    List<Model> due(Snapshot snapshot) {
+        List<Model> models = Models.all(snapshot);
+        Map<String, Exposure> seen = new HashMap<>();
+        List<Model> due = new ArrayList<>();
+        for (Model model : models) {
+            List<Version> versions = Versions.all(snapshot, model);
+            if (versions.isEmpty() || versions.getLast().isSafe()) {
+                continue;
+            }
+            Exposure exposure = follow(exposures.get(model.id()), versions);
+            seen.put(model.id(), exposure);
+            boolean atRest =
+                    exposure.rested.passed() && Jobs.activeOn(snapshot, model).isEmpty();
+            if (atRest
+                    || clock.nanos() - exposure.sinceNanos
+                            >= waits.getOrDefault(model.id(), delay).toNanos()) {
+                due.add(model);
+            }
+        }
+        exposures = seen;
+        waits.keySet().retainAll(models.stream().map(Model::id).toList());
+        return due;
+    }
+
+    void copied(Model model, Duration took) {
+        Duration wait = Comparators.max(delay, took.multipliedBy(WAIT_PER_COPYING_TIME));
+        waits.put(model.id(), Comparators.min(wait, delay.multipliedBy(DELAYS_MAX)));
+    }
+
+    private Exposure follow(Exposure before, List<Version> versions) {
+        long safe = versions.stream()
+                .filter(Version::isSafe)
+                .mapToLong(Version::number)
+                .max()
+                .orElse(-1);
+        long latest = versions.getLast().number();
+        return new Exposure(
+                safe,
+                before == null || before.safeVersion < safe ? clock.nanos() : before.sinceNanos,
+                latest,
+                before == null || before.latestVersion != latest ? Deadline.after(delay, clock) : before.rested);
+    }
+}

@@ -1,0 +1,173 @@
+package dev.weft.training.job;
+
+import com.google.common.collect.Lists;
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.BackgroundLoop;
+import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.base.FanOut;
+import dev.weft.cluster.catalog.Catalog;
+import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.rpc.Endpoint;
+import dev.weft.cluster.rpc.Unreachable;
+import dev.weft.store.CopyPlacement;
+import dev.weft.store.FileRef;
+import dev.weft.store.FileWriter;
+import dev.weft.store.Lease;
+import dev.weft.store.OpenLease;
+import dev.weft.store.Store;
+import dev.weft.store.StoreStatus;
+import dev.weft.training.job.records.ThirdCopyRecord;
+import dev.weft.training.model.Model;
+import dev.weft.training.version.Version;
+import dev.weft.training.version.VersionManifest;
+import dev.weft.training.version.Versions;
+import io.airlift.log.Logger;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicReference;
+
+/**
+ * Now and then writes a model's latest version again, with three copies. A job writes two, always to the same pair of
+ * machines, so two lost disks would otherwise take every version at once. The leading gateway decides, by its
+ * {@link ThirdCopyPolicy}, and the files' holders do the work.
+ */
+public final class ThirdCopyService implements AutoCloseable {
+    private static final Logger LOG = Logger.get(ThirdCopyService.class);
+    private static final Endpoint<Copy, FileRef> COPY = new Endpoint<>("version.copy", Copy.class, FileRef.class);
+    private static final CopyPlacement SAFE = CopyPlacement.exactly(Version.SAFE_COPIES);
+    private static final Duration DELAY = Duration.ofSeconds(Long.getLong("weft.safekeeping-seconds", 300));
+    private static final Duration COPY_TIMEOUT = Duration.ofMinutes(30);
+    private static final int FILES_AT_ONCE = 64;
+    private static final int BUFFER_BYTES = 1 << 20;
+
+    record Copy(FileRef file, Lease lease) {}
+
+    private final ClusterNode cluster;
+    private final Store store;
+    private final ThirdCopyPolicy thirdCopyPolicy;
+
+    /** Not a virtual thread, which would keep a small node's only carrier from the heartbeats. */
+    private final ExecutorService copier = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().daemon().name("safekeeping-copy").factory());
+
+    private final BackgroundLoop loop;
+
+    public ThirdCopyService(ClusterNode cluster, Store store) {
+        this.cluster = cluster;
+        this.store = store;
+        this.thirdCopyPolicy = new ThirdCopyPolicy(cluster.clock(), DELAY);
+        cluster.rpc().handle(COPY, copy -> copier.submit(() -> rewrite(copy)).get());
+        loop = BackgroundLoop.start("safekeeping", () -> DELAY.dividedBy(5), this::round);
+    }
+
+    /** Every gateway looks, so that a new leader does not begin the wait afresh. */
+    private void round() {
+        if (!cluster.self().gateway()) {
+            return;
+        }
+        for (Model model : thirdCopyPolicy.due(cluster.catalog().latest())) {
+            try {
+                if (cluster.catalog().isLeader() && machinesUp() >= Version.SAFE_COPIES) {
+                    secure(model);
+                }
+            } catch (ClusterException e) {
+                LOG.warn("Model '%s' does not get its third copy yet: %s", model.name(), e.getMessage());
+            }
+        }
+    }
+
+    private long machinesUp() {
+        return cluster.membership().alive().stream()
+                .filter(Member::computes)
+                .map(Member::machine)
+                .distinct()
+                .count();
+    }
+
+    private void secure(Model model) {
+        Catalog catalog = cluster.catalog();
+        StoreStatus status = store.status();
+        Versions.latest(catalog.latest(), model).ifPresent(latest -> ThirdCopyRecord.requireRoom(status, latest));
+        long start = cluster.clock().nanos();
+        try (OpenLease open = store.openLease("a third copy of model " + model.name())) {
+            Lease lease = open.lease();
+            catalog.update(snapshot -> ThirdCopyRecord.begin(snapshot, model, lease));
+            Versions.held(catalog.snapshot(), model).ifPresent(version -> {
+                FileRef manifest = copy(version, lease);
+                catalog.update(snapshot -> ThirdCopyRecord.record(snapshot, model, version, manifest, lease));
+                catalog.update(snapshot -> ThirdCopyRecord.dropOlder(snapshot, model));
+                Duration took = Duration.ofNanos(cluster.clock().nanos() - start);
+                thirdCopyPolicy.copied(model, took);
+                LOG.info(
+                        "Version %d of model '%s' has three copies, after %d ms",
+                        version.number(), model.name(), took.toMillis());
+            });
+        }
+    }
+
+    private FileRef copy(Version version, Lease lease) {
+        VersionManifest versionManifest = VersionManifest.read(store, version.manifest());
+        Map<FileRef, FileRef> copies = new ConcurrentHashMap<>();
+        for (List<FileRef> files : Lists.partition(versionManifest.tileFiles(), FILES_AT_ONCE)) {
+            FanOut.run(files, file -> copies.put(file, copy(file, lease)));
+        }
+        VersionManifest safe = VersionManifest.of(
+                versionManifest.tiles().stream()
+                        .map(tile -> tile.in(copies.get(tile.file())))
+                        .toList(),
+                versionManifest.history().markingLost(store));
+        return store.writeManifest(lease, SAFE, safe.toManifest()).ref();
+    }
+
+    /** By any holder that will: one may be starting, or may go down and never answer. */
+    private FileRef copy(FileRef file, Lease lease) {
+        List<Member> holders = new ArrayList<>(store.holders(file));
+        Collections.shuffle(holders);
+        var failure = new ClusterException("No node that holds file %s is up".formatted(file));
+        for (Member holder : holders) {
+            var copied = new AtomicReference<FileRef>();
+            try {
+                FanOut.run(
+                        List.of(new Copy(file, lease)),
+                        copy -> copied.set(cluster.rpc().call(holder, COPY, copy, COPY_TIMEOUT)),
+                        () -> requireAlive(holder));
+                return copied.get();
+            } catch (Unreachable e) {
+                failure = e;
+            }
+        }
+        throw failure;
+    }
+
+    private void requireAlive(Member holder) {
+        if (!cluster.membership().isAlive(holder.id())) {
+            throw new Unreachable(holder, "it is down", null);
+        }
+    }
+
+    private FileRef rewrite(Copy copy) {
+        long size = copy.file().size();
+        ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
+        try (FileWriter writer = store.create(copy.lease(), SAFE)) {
+            for (long position = 0; position < size; position += BUFFER_BYTES) {
+                int length = (int) Math.min(BUFFER_BYTES, size - position);
+                store.read(copy.file(), position, buffer.clear().limit(length));
+                writer.write(buffer.position(0).limit(length));
+            }
+            return writer.finish().ref();
+        }
+    }
+
+    @Override
+    public void close() {
+        loop.close();
+        copier.shutdownNow();
+    }
+}

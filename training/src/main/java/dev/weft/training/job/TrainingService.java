@@ -1,0 +1,197 @@
+package dev.weft.training.job;
+
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.base.Registration;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.catalog.Transaction;
+import dev.weft.cluster.membership.Member;
+import dev.weft.executor.BlockExecutor;
+import dev.weft.store.PinnedSnapshot;
+import dev.weft.store.Store;
+import dev.weft.training.input.Feeds;
+import dev.weft.training.job.agent.Agents;
+import dev.weft.training.job.control.JobStatus;
+import dev.weft.training.job.driver.Drivers;
+import dev.weft.training.job.layout.ClusterPlanner;
+import dev.weft.training.job.layout.NodeProfile;
+import dev.weft.training.job.protocol.NodeTrace;
+import dev.weft.training.job.records.Job;
+import dev.weft.training.job.records.Jobs;
+import dev.weft.training.job.records.TrainRequest;
+import dev.weft.training.model.Model;
+import dev.weft.training.model.ModelRef;
+import dev.weft.training.scoring.Validator;
+import dev.weft.training.source.FrozenQuery;
+import dev.weft.training.version.DamageProbe;
+import dev.weft.training.version.Version;
+import dev.weft.training.version.Versions;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.Semaphore;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+
+/** Training on one node: agents if it computes, and drivers if it is a gateway. The methods are for gateways. */
+public final class TrainingService implements AutoCloseable {
+    /** What became of an order. */
+    public sealed interface Receipt {}
+
+    /** A job is at work on it: a new one, or the one that the same {@code TO VERSION} started before. */
+    public record Accepted(Job job) implements Receipt {}
+
+    /** The model is at or past the version asked for. */
+    public record AlreadyThere(Version latest) implements Receipt {}
+
+    private final ClusterNode cluster;
+    private final Store store;
+    private final Feeds feeds;
+    private final ClusterPlanner clusterPlanner;
+    private final Optional<Agents> agents;
+    private final Optional<Drivers> drivers;
+
+    /**
+     * @param memoryBytes what this node may spend on training
+     * @param scratch a directory for what does not fit in that
+     */
+    public TrainingService(
+            ClusterNode cluster,
+            Store store,
+            Feeds feeds,
+            Validator validator,
+            int threads,
+            long memoryBytes,
+            Path scratch) {
+        this(cluster, store, feeds, validator, () -> Agents.listen(cluster, scratch), threads, memoryBytes);
+    }
+
+    public TrainingService(
+            ClusterNode cluster,
+            Store store,
+            Feeds feeds,
+            Validator validator,
+            Supplier<BlockExecutor> engine,
+            int threads,
+            long memoryBytes) {
+        this.cluster = cluster;
+        this.store = store;
+        this.feeds = feeds;
+        this.clusterPlanner = new ClusterPlanner(cluster.membership(), cluster.catalog());
+        this.agents = cluster.self().computes()
+                ? Optional.of(new Agents(cluster, store, feeds, engine.get(), threads, memoryBytes))
+                : Optional.empty();
+        this.drivers = cluster.self().gateway()
+                ? Optional.of(new Drivers(cluster, store, feeds, validator, clusterPlanner))
+                : Optional.empty();
+    }
+
+    /** Returns once the job is in the catalog. It trains on the source as it is now. */
+    public Receipt submit(ModelRef wanted, TrainRequest trainRequest) {
+        Receipt receipt = submit(wanted, trainRequest, UnaryOperator.identity());
+        // A job of no iterations computes a lost version again, or says that it cannot.
+        return receipt instanceof AlreadyThere(var latest) && isLost(latest)
+                ? submit(wanted, trainRequest.withExtent(new TrainRequest.Iterations(0)), UnaryOperator.identity())
+                : receipt;
+    }
+
+    private boolean isLost(Version version) {
+        try {
+            return DamageProbe.whatIsLost(version, store).isPresent();
+        } catch (ClusterException _) {
+            return false;
+        }
+    }
+
+    /** @param rider adds to the transaction that records the job */
+    public Receipt submit(ModelRef wanted, TrainRequest trainRequest, UnaryOperator<Transaction.Builder> rider) {
+        try (PinnedSnapshot pin = store.pin()) {
+            Model model = wanted.get(pin.snapshot());
+            Optional<Receipt> earlier = alreadyOrdered(pin.snapshot(), model, trainRequest);
+            if (earlier.isPresent()) {
+                return earlier.get();
+            }
+            Jobs.requireIdle(Transaction.on(pin.snapshot()), model);
+            clusterPlanner.checkTrainable(model, trainRequest.nodes());
+            FrozenQuery source = feeds.freeze(model.definition().source(), pin.snapshot());
+            Snapshot decidedAt = cluster.catalog()
+                    .update(snapshot ->
+                            alreadyOrdered(snapshot, model, trainRequest).isPresent()
+                                    ? Transaction.on(snapshot).build()
+                                    : rider.apply(pin.guard(Jobs.submit(
+                                                    snapshot, Jobs.draft(snapshot, model, trainRequest, source))))
+                                            .build());
+            return alreadyOrdered(decidedAt, model, trainRequest)
+                    .orElseGet(() -> new Accepted(Jobs.draft(decidedAt, model, trainRequest, source)));
+        }
+    }
+
+    private static Optional<Receipt> alreadyOrdered(Snapshot snapshot, Model model, TrainRequest trainRequest) {
+        if (!(trainRequest.extent() instanceof TrainRequest.ToVersion(long target))) {
+            return Optional.empty();
+        }
+        return Versions.latest(snapshot, model)
+                .filter(latest -> latest.number() >= target)
+                .<Receipt>map(AlreadyThere::new)
+                .or(() -> Jobs.activeOn(snapshot, model)
+                        .filter(job -> job.terms().target().equals(OptionalLong.of(target)))
+                        .map(Accepted::new));
+    }
+
+    /** Asks the model's job, if it has one, to commit what it has and end. */
+    public Optional<Job> stop(ModelRef model) {
+        Snapshot snapshot = cluster.catalog().snapshot();
+        Optional<Job> job = Jobs.activeOn(snapshot, model.get(snapshot));
+        job.ifPresent(active -> cluster.catalog().update(fresh -> Jobs.askToStop(fresh, active.id())));
+        return job;
+    }
+
+    /** Waits through any stall. The job does not notice if the wait is interrupted. */
+    public Job awaitEnd(Job job) throws InterruptedException {
+        Semaphore changes = new Semaphore(0);
+        try (Registration _ = cluster.catalog().onChange(_ -> changes.release())) {
+            while (true) {
+                Job latest = Jobs.find(cluster.catalog().latest(), job.id())
+                        .orElseThrow(() -> new ClusterException("Job %d ended long ago".formatted(job.id())));
+                if (!latest.isActive()) {
+                    return latest;
+                }
+                changes.acquire();
+                changes.drainPermits();
+            }
+        }
+    }
+
+    /** How the active jobs are doing, by their ids. */
+    public LongFunction<JobStatus> statuses() {
+        return drivers.orElseThrow().statuses();
+    }
+
+    /** Of a job that runs or has just ended, in its layout's order. Empty if the leader has changed since. */
+    public List<NodeProfile> profiles(long job) {
+        return drivers.orElseThrow().profiles(job);
+    }
+
+    /** What each node that answers did last. */
+    public Map<Member, NodeTrace> timelines() {
+        return TraceCollector.gather(cluster);
+    }
+
+    /** Whether this node has a part in a running job. */
+    public boolean isComputing() {
+        return agents.filter(Agents::isBusy).isPresent();
+    }
+
+    public ClusterPlanner layouts() {
+        return clusterPlanner;
+    }
+
+    @Override
+    public void close() {
+        drivers.ifPresent(Drivers::close);
+        agents.ifPresent(Agents::close);
+    }
+}

@@ -1,0 +1,164 @@
+package dev.weft.training.job.agent;
+
+import com.google.common.base.Suppliers;
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.ClusterException;
+import dev.weft.executor.BlockExecutor;
+import dev.weft.executor.FrozenVersion;
+import dev.weft.executor.RunCallbacks;
+import dev.weft.executor.RunSpec;
+import dev.weft.executor.ScratchException;
+import dev.weft.language.Operator.BatchPart;
+import dev.weft.language.Slot;
+import dev.weft.store.Lease;
+import dev.weft.store.Store;
+import dev.weft.store.StoreException;
+import dev.weft.tensor.Matrix;
+import dev.weft.tensor.Rect;
+import dev.weft.training.input.BatchReader;
+import dev.weft.training.job.protocol.AttemptAssignment;
+import dev.weft.training.job.protocol.LeasedGrant;
+import dev.weft.training.job.protocol.NodeFailure;
+import dev.weft.training.job.protocol.NodeFailure.Kind;
+import dev.weft.training.job.protocol.NodeTrace;
+import dev.weft.training.model.PlanningWatchdog;
+import dev.weft.training.version.BlockShape;
+import dev.weft.training.version.VersionManifest;
+import io.airlift.log.Logger;
+import java.io.IOException;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+
+/** This node's part in one attempt: the world as the executor sees it. */
+final class Agent implements RunCallbacks, AutoCloseable {
+    private static final Logger LOG = Logger.get(Agent.class);
+
+    private final Store store;
+    private final AttemptAssignment assignment;
+    private final BatchReader batches;
+    private final ProgressReporter reporter;
+    private final VersionSaver saver;
+    private final Supplier<VersionManifest> startingVersion;
+    private final Map<Long, Lease> leases = new ConcurrentHashMap<>();
+
+    private BlockExecutor.Running run;
+    private Thread reporting;
+    private long lastKept = -1;
+    private volatile long permitted;
+    private volatile boolean closed;
+
+    Agent(ClusterNode cluster, Store store, BatchReader batches, AttemptAssignment assignment) {
+        this.store = store;
+        this.assignment = assignment;
+        this.batches = batches;
+        this.reporter = new ProgressReporter(cluster, assignment);
+        int block = assignment.layout().block();
+        this.saver = new VersionSaver(store, cluster.clock(), new BlockShape(block, block), reporter);
+        this.startingVersion = Suppliers.memoize(() ->
+                VersionManifest.read(store, assignment.from().orElseThrow().manifest()));
+    }
+
+    /** @param unwanted called when the driver has no more use for the run, or cannot be found */
+    synchronized void start(BlockExecutor executor, RunSpec spec, Runnable unwanted) {
+        BlockExecutor.Running started = executor.start(spec, this);
+        run = started;
+        reporting = Thread.ofVirtual().name("reporter-" + assignment.run()).start(() -> {
+            try {
+                reporter.reportWhileWanted(started::profile, started::exertion);
+                unwanted.run();
+            } catch (InterruptedException _) {
+                // The run is closed.
+            }
+        });
+    }
+
+    synchronized void permit(LeasedGrant leasedGrant) {
+        if (closed || leasedGrant.grant().upTo() < permitted) {
+            return;
+        }
+        new TreeMap<>(leasedGrant.leases()).forEach((version, lease) -> {
+            if (version > lastKept) {
+                leases.put(version, lease);
+                lastKept = version;
+            }
+        });
+        leasedGrant.changes().forEach(change -> run.retile(change.unpack()));
+        leasedGrant.grant().spools().forEach(batches::add);
+        permitted = leasedGrant.grant().upTo();
+        run.allow(leasedGrant.grant().upTo(), leasedGrant.grant().keep());
+    }
+
+    synchronized NodeTrace timeline() {
+        return new NodeTrace(assignment.run().job(), run.trace());
+    }
+
+    AttemptAssignment assignment() {
+        return assignment;
+    }
+
+    @Override
+    public <T> T plan(Supplier<T> step) {
+        return PlanningWatchdog.inRun(step);
+    }
+
+    @Override
+    public void readState(Slot slot, Rect rect, Matrix into) {
+        startingVersion.get().read(store, slot, rect, into);
+    }
+
+    @Override
+    public void readBatch(long iteration, BatchPart part, Rect rect, Matrix into) {
+        try {
+            batches.read(iteration, part, rect, into);
+        } catch (StoreException e) {
+            reporter.failed(NodeFailure.of(Kind.SPOOL, e.getMessage()));
+            throw e;
+        }
+    }
+
+    @Override
+    public void keep(FrozenVersion version) {
+        saver.save(version, leases.remove(version.number()));
+    }
+
+    @Override
+    public void finished(long iteration, OptionalDouble loss) {
+        reporter.finished(iteration, loss, iteration >= permitted);
+    }
+
+    @Override
+    public void failed(int peer, Throwable cause) {
+        if (peer >= 0) {
+            var other = assignment.seats().get(peer).node();
+            String message = "its link to the node at %s broke (%s)".formatted(other.address(), messageOf(cause));
+            reporter.failed(new NodeFailure(Kind.CLUSTER, message, Optional.of(other.id())));
+        } else if (cause instanceof ScratchException) {
+            LOG.warn("Run %s failed: %s", assignment.run(), cause.getMessage());
+            reporter.failedHere(Kind.CLUSTER, cause.getMessage());
+        } else if (cause instanceof ClusterException || cause instanceof IOException) {
+            reporter.failed(NodeFailure.of(Kind.CLUSTER, messageOf(cause)));
+        } else {
+            LOG.warn(cause, "Run %s failed", assignment.run());
+            reporter.failedHere(Kind.UNEXPECTED, messageOf(cause));
+        }
+    }
+
+    private static String messageOf(Throwable cause) {
+        return cause.getMessage() == null ? cause.toString() : cause.getMessage();
+    }
+
+    @Override
+    public synchronized void close() {
+        closed = true;
+        if (run != null) {
+            run.close();
+            reporting.interrupt();
+        }
+        saver.close();
+        batches.close();
+    }
+}

@@ -1,0 +1,172 @@
+package dev.weft.training.job.agent;
+
+import com.google.common.cache.CacheBuilder;
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.ClusterException;
+import dev.weft.executor.BlockExecutor;
+import dev.weft.executor.RunSpec;
+import dev.weft.executor.run.NodeExecutor;
+import dev.weft.language.Program;
+import dev.weft.store.Store;
+import dev.weft.training.input.Feeds;
+import dev.weft.training.job.protocol.AttemptAssignment;
+import dev.weft.training.job.protocol.Capacity;
+import dev.weft.training.job.protocol.JobCalls;
+import dev.weft.training.job.protocol.LeasedGrant;
+import dev.weft.training.job.protocol.NodeTrace;
+import dev.weft.training.job.protocol.RunId;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Keeps at most one agent for each job: that of the latest attempt that this node has heard of. */
+public final class Agents implements AutoCloseable {
+    private static final int JOBS_REMEMBERED = 1_000;
+
+    private final ClusterNode cluster;
+    private final Store store;
+    private final Feeds feeds;
+    private final int threads;
+    private final long memoryBytes;
+    private final BlockExecutor executor;
+    private final CoreSpeedProbe coreSpeedProbe;
+    private final Map<Long, Agent> byJob = new ConcurrentHashMap<>();
+    private final Map<Long, Long> bytesByJob = new ConcurrentHashMap<>();
+
+    /** So that an assignment that was held up on its way cannot revive an attempt. */
+    private final Map<Long, Long> closedAttemptByJob = CacheBuilder.newBuilder()
+            .maximumSize(JOBS_REMEMBERED)
+            .<Long, Long>build()
+            .asMap();
+
+    private volatile NodeTrace lastTimeline = NodeTrace.NONE;
+
+    public Agents(
+            ClusterNode cluster, Store store, Feeds feeds, BlockExecutor executor, int threads, long memoryBytes) {
+        this.cluster = cluster;
+        this.store = store;
+        this.feeds = feeds;
+        this.threads = threads;
+        this.memoryBytes = memoryBytes;
+        this.executor = executor;
+        this.coreSpeedProbe = new CoreSpeedProbe(byJob::isEmpty);
+        cluster.rpc().handle(JobCalls.START, packed -> {
+            AttemptAssignment assignment = packed.unpack();
+            return start(assignment, assignment.model().program());
+        });
+        cluster.rpc().handle(JobCalls.PERMIT, this::permit);
+        cluster.rpc().handle(JobCalls.TRACE, count -> timeline().latest(count));
+        cluster.rpc().handle(JobCalls.MEASURE, _ -> coreSpeedProbe.sustainedFlops(threads));
+        cluster.rpc().handle(JobCalls.CLOSE, run -> {
+            close(run);
+            return null;
+        });
+        cluster.membership().publish(Capacity.NAME, this::capacity);
+    }
+
+    /** Opens the executor's port. */
+    public static BlockExecutor listen(ClusterNode cluster, Path scratch) {
+        int port = cluster.self().address().blockPort();
+        try {
+            return new NodeExecutor(new InetSocketAddress(cluster.bindAddress(), port), cluster.handshake(), scratch);
+        } catch (IOException e) {
+            throw new ClusterException("Cannot listen on port %d: %s".formatted(port, e.getMessage()), e);
+        }
+    }
+
+    public boolean isBusy() {
+        return !byJob.isEmpty();
+    }
+
+    private NodeTrace timeline() {
+        return byJob.values().stream()
+                .map(Agent::timeline)
+                .max(Comparator.comparingLong(NodeTrace::job))
+                .orElse(lastTimeline);
+    }
+
+    private Capacity capacity() {
+        return new Capacity(coreSpeedProbe.flops(), threads, memoryBytes, Map.copyOf(bytesByJob));
+    }
+
+    private synchronized boolean start(AttemptAssignment assignment, Program program) {
+        RunId run = assignment.run();
+        close(new RunId(run.job(), run.attempt() - 1));
+        if (closedAttemptByJob.get(run.job()) >= run.attempt()) {
+            return false;
+        }
+        if (agentOf(run).isPresent()) {
+            return true;
+        }
+        List<RunSpec.Peer> peers = assignment.nodes().stream()
+                .map(node -> new RunSpec.Peer(
+                        node.id(), node.address().host(), node.address().blockPort()))
+                .toList();
+        int self = peers.stream()
+                .map(RunSpec.Peer::nodeId)
+                .toList()
+                .indexOf(cluster.self().id());
+        long needed = assignment.seats().get(self).memoryBytes();
+        long free = capacity().bytesFreeFor(run.job());
+        if (needed > free) {
+            throw new ClusterException("other jobs have taken its memory");
+        }
+        RunSpec spec = new RunSpec(
+                run.toString(), program, assignment.layout(), self, peers, assignment.fromVersion(), threads, free);
+        Agent agent = new Agent(cluster, store, feeds.reader(), assignment);
+        try {
+            agent.start(executor, spec, () -> close(run));
+        } catch (RuntimeException e) {
+            agent.close();
+            throw e;
+        }
+        byJob.put(run.job(), agent);
+        bytesByJob.put(run.job(), needed);
+        return true;
+    }
+
+    private boolean permit(LeasedGrant leasedGrant) {
+        Optional<Agent> agent = agentOf(leasedGrant.run());
+        agent.ifPresent(found -> {
+            leasedGrant
+                    .changes()
+                    .forEach(change -> bytesByJob.replace(leasedGrant.run().job(), change.memoryBytes()));
+            found.permit(leasedGrant);
+        });
+        return agent.isPresent();
+    }
+
+    private Optional<Agent> agentOf(RunId run) {
+        return Optional.ofNullable(byJob.get(run.job()))
+                .filter(agent -> agent.assignment().run().equals(run));
+    }
+
+    /** Closes this attempt and all before it. */
+    private synchronized void close(RunId run) {
+        closedAttemptByJob.merge(run.job(), run.attempt(), Math::max);
+        Agent agent = byJob.get(run.job());
+        if (agent != null && agent.assignment().run().attempt() <= run.attempt()) {
+            lastTimeline = agent.timeline();
+            byJob.remove(run.job());
+            bytesByJob.remove(run.job());
+            agent.close();
+        }
+    }
+
+    @Override
+    public synchronized void close() {
+        coreSpeedProbe.close();
+        byJob.values().forEach(agent -> close(agent.assignment().run()));
+        try {
+            executor.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,399 @@
+package dev.weft.training.job.control;
+
+import dev.weft.training.input.Spool;
+import dev.weft.training.job.protocol.Grant;
+import dev.weft.training.job.protocol.NodeFailure;
+import dev.weft.training.job.protocol.NodeFailure.Kind;
+import dev.weft.training.job.protocol.ProgressReport;
+import dev.weft.training.job.protocol.ProgressReport.Saved;
+import dev.weft.training.version.IterationLoss;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.OptionalLong;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** One attempt at a job, by one set of nodes. It goes on until it is over or broken, and is never repaired. */
+final class Attempt {
+    /** Agents report at least every two seconds. */
+    private static final long SILENCE_MILLIS = 10_000;
+
+    /** How long to gather reports after a failure, before deciding who caused it. */
+    private static final long INQUEST_MILLIS = 300;
+
+    private static final long GRACE_MILLIS = 4_000;
+    private static final long NOTICEABLE_MILLIS = 5_000;
+
+    /** A job that crawls must not come to take that for normal. */
+    private static final int SLOWDOWN_MAX = 4;
+
+    private static final long PATIENCE_MILLIS = 60_000;
+    private static final int PATIENCE_DOUBLINGS_MAX = 4;
+
+    /** @param culprits the nodes to do without next time */
+    record Breakdown(Kind kind, String reason, List<NodeProcessId> culprits) {}
+
+    private static final class Node {
+        final NodeProcessId worker;
+        long finished;
+        long heardAt;
+        long upAt;
+
+        Node(NodeProcessId worker, long finished, long heardAt) {
+            this.worker = worker;
+            this.finished = finished;
+            this.heardAt = heardAt;
+            this.upAt = heardAt;
+        }
+    }
+
+    private final OpenedAttempt openedAttempt;
+    private final JobGoal goal;
+    private final GrantPolicy grantPolicy;
+    private final SpoolPrefetch spoolPrefetch;
+    private final int patience;
+    private final SequencedMap<String, Node> nodes = new LinkedHashMap<>();
+    private final NavigableMap<Long, IterationLoss> losses = new TreeMap<>();
+    private final Map<Long, SequencedMap<String, Saved>> saved = new HashMap<>();
+    private final SequencedMap<String, String> blames = new LinkedHashMap<>();
+
+    private Optional<NodeFailure> failure = Optional.empty();
+    private long failedAt;
+    private OptionalLong divergedAt = OptionalLong.empty();
+    private OptionalLong committingSince = OptionalLong.empty();
+    private OptionalDouble lastLoss = OptionalDouble.empty();
+    private long progressAt;
+
+    /** @param failuresBefore how many attempts in a row have broken down since the last commit */
+    Attempt(OpenedAttempt openedAttempt, JobGoal goal, int failuresBefore, long now) {
+        this.openedAttempt = openedAttempt;
+        // A restored version is the only one to save: all those before it have their records already.
+        this.goal = openedAttempt.restoring().isPresent()
+                ? new JobGoal(openedAttempt.restoring().getAsLong(), JobGoal.NONE, JobGoal.NONE)
+                : goal;
+        this.grantPolicy = new GrantPolicy(
+                openedAttempt.from(), this.goal, openedAttempt.bytesPerNode(), openedAttempt.iterationMillis(), now);
+        this.spoolPrefetch = new SpoolPrefetch(openedAttempt.from());
+        // If the nodes were merely slow, or faults come faster than commits, the same again would never get anywhere.
+        this.patience = 1 << Math.min(failuresBefore, PATIENCE_DOUBLINGS_MAX);
+        if (failuresBefore > 1) {
+            grantPolicy.commitEarly();
+        }
+        this.progressAt = now;
+        openedAttempt.workers().forEach(worker -> nodes.put(worker.id(), new Node(worker, openedAttempt.from(), now)));
+    }
+
+    DriverCommand start() {
+        return steer();
+    }
+
+    void learn(DriverEvent.InAttempt event, long now, List<DriverCommand> commands) {
+        switch (event) {
+            case DriverEvent.Reported(var report) -> hear(report, now);
+            case DriverEvent.Deserted(var _, var node, var reason) -> lose(nodes.get(node), reason, now);
+            case DriverEvent.Fed(var _, var spool) -> spoolPrefetch.add(spool);
+            case DriverEvent.NotFed(var _, var reason) -> spoolPrefetch.failed(reason, now);
+            case DriverEvent.NotCommitted(var _, var reason) -> fail(NodeFailure.of(Kind.CLUSTER, reason), now);
+            case DriverEvent.Committed(var _, var version) -> {
+                long saving = saved.remove(version).values().stream()
+                        .mapToLong(Saved::millis)
+                        .max()
+                        .orElse(0);
+                grantPolicy.committed(version, saving + now - committingSince.orElseThrow(), now);
+                committingSince = OptionalLong.empty();
+                losses.headMap(version, true).clear();
+                progressAt = now;
+                commands.add(new DriverCommand.ReleaseSpools(version + 1));
+            }
+        }
+    }
+
+    private void hear(ProgressReport report, long now) {
+        Node node = nodes.get(report.node());
+        node.heardAt = now;
+        for (IterationLoss loss : report.losses()) {
+            if (loss.iteration() > grantPolicy.committed()) {
+                losses.put(loss.iteration(), loss);
+                lastLoss = OptionalDouble.of(loss.value());
+            }
+            if (!Float.isFinite(loss.value()) && loss.iteration() < divergedAt.orElse(Long.MAX_VALUE)) {
+                divergedAt = OptionalLong.of(loss.iteration());
+            }
+        }
+        for (Saved share : report.saved()) {
+            if (share.version() > grantPolicy.committed()) {
+                saved.computeIfAbsent(share.version(), _ -> new TreeMap<>()).put(report.node(), share);
+                progressAt = now;
+            }
+        }
+        if (report.finished() > node.finished) {
+            node.finished = report.finished();
+            progressAt = now;
+            grantPolicy.finished(
+                    nodes.values().stream()
+                            .mapToLong(each -> each.finished)
+                            .min()
+                            .orElseThrow(),
+                    now);
+            spoolPrefetch.consumed(grantPolicy.finished());
+        }
+        report.failure().ifPresent(reported -> hearOfFailure(node, reported, now));
+    }
+
+    private void hearOfFailure(Node node, NodeFailure reported, long now) {
+        if (reported.kind() == Kind.DIVERGED) {
+            // The node saves its versions in order, and this is the first that it could not.
+            grantPolicy.uncommitted().stream()
+                    .filter(version ->
+                            !saved.getOrDefault(version, new TreeMap<>()).containsKey(node.worker.id()))
+                    .findFirst()
+                    .filter(version -> version < divergedAt.orElse(Long.MAX_VALUE))
+                    .ifPresent(version -> divergedAt = OptionalLong.of(version));
+            return;
+        }
+        reported.blamed().ifPresent(blamed -> blames.putIfAbsent(node.worker.id(), blamed));
+        fail(NodeFailure.of(reported.kind(), node.worker.name() + ": " + reported.message()), now);
+    }
+
+    /** Looks for nodes that have died, restarted or fallen silent, and for work that has stopped without a word. */
+    void watch(List<NodeProcessId> alive, long now) {
+        Set<NodeProcessId> up = new HashSet<>(alive);
+        for (Node node : nodes.values()) {
+            node.upAt = up.contains(node.worker) ? now : node.upAt;
+            if (!up.contains(node.worker) && now - node.upAt >= graceMillis()) {
+                lose(node, "is down or cut off", now);
+            } else if (now - node.heardAt > SILENCE_MILLIS) {
+                lose(node, "has fallen silent", now);
+            }
+        }
+        if (!isWaitingForSpool()
+                && !isValidating()
+                && now - progressAt > patience * Math.max(PATIENCE_MILLIS, 20 * iterationMillis())) {
+            fail(NodeFailure.of(Kind.CLUSTER, waitingFor()), now);
+        }
+    }
+
+    /**
+     * Among hundreds of machines one now and then stands still for a few seconds. Where iterations are long, waiting
+     * for it is cheaper than computing up to a minute again. A node that has died breaks its links, and gets no grace.
+     */
+    private long graceMillis() {
+        return openedAttempt.iterationMillis() >= GRACE_MILLIS ? GRACE_MILLIS : 0;
+    }
+
+    /** The driver itself was held up, so the nodes' silence means nothing. */
+    void forgiveSilence(long now) {
+        nodes.values().forEach(node -> node.heardAt = now);
+        progressAt = now;
+    }
+
+    private void lose(Node node, String reason, long now) {
+        blames.put(node.worker.id(), node.worker.id());
+        fail(NodeFailure.of(Kind.CLUSTER, node.worker.name() + " " + reason), now);
+    }
+
+    private void fail(NodeFailure cause, long now) {
+        if (failure.isEmpty()) {
+            failedAt = now;
+        }
+        // Broken links follow from every other kind of failure, and their reports may well arrive first.
+        if (failure.isEmpty() || (failure.get().kind() == Kind.CLUSTER && cause.kind() != Kind.CLUSTER)) {
+            failure = Optional.of(cause);
+        }
+    }
+
+    void act(long now, List<DriverCommand> commands) {
+        if (failure.isPresent()) {
+            return;
+        }
+        commit(now).ifPresent(commands::add);
+        if (divergedAt.isPresent()) {
+            return;
+        }
+        boolean idle = grantPolicy.granted() == grantPolicy.finished();
+        if (grantPolicy.advance(spoolPrefetch.fed(), now)) {
+            progressAt = idle ? now : progressAt;
+            commands.add(steer());
+        }
+        spoolPrefetch
+                .replenish(
+                        number(),
+                        grantPolicy.granted(),
+                        grantPolicy.lastNeeded(openedAttempt.iterationMillis(), now),
+                        now)
+                .ifPresent(commands::add);
+    }
+
+    private DriverCommand steer() {
+        return new DriverCommand.Steer(
+                number(), new Grant(grantPolicy.granted(), grantPolicy.uncommitted(), spoolPrefetch.spools()));
+    }
+
+    /** Versions are committed in order, one at a time, once every node has saved its share and told its losses. */
+    private Optional<DriverCommand> commit(long now) {
+        OptionalLong next = nextToCommit();
+        if (committingSince.isPresent() || next.isEmpty()) {
+            return Optional.empty();
+        }
+        long version = next.getAsLong();
+        if (grantPolicy.finished() < version
+                || !saved.containsKey(version)
+                || saved.get(version).size() < nodes.size()) {
+            return Optional.empty();
+        }
+        List<IterationLoss> history = List.copyOf(losses.headMap(version, true).values());
+        if (openedAttempt.computesLoss() && history.size() != version - Math.max(0, grantPolicy.committed())) {
+            fail(
+                    NodeFailure.of(
+                            Kind.UNEXPECTED, "The loss of an iteration up to %d was never reported".formatted(version)),
+                    now);
+            return Optional.empty();
+        }
+        committingSince = OptionalLong.of(now);
+        return Optional.of(new DriverCommand.Commit(
+                number(),
+                grantPolicy.committed(),
+                version,
+                saved.get(version).values().stream()
+                        .flatMap(share -> share.part().stream())
+                        .toList(),
+                history));
+    }
+
+    private OptionalLong nextToCommit() {
+        return grantPolicy.uncommitted().stream()
+                .mapToLong(Long::longValue)
+                .filter(version -> version < divergedAt.orElse(Long.MAX_VALUE))
+                .findFirst();
+    }
+
+    Optional<Breakdown> breakdown(long now) {
+        if (divergedAt.isPresent() && nextToCommit().isEmpty()) {
+            String reason = "Training diverged: the loss or a weight is NaN or infinite at iteration %d"
+                    .formatted(divergedAt.getAsLong());
+            return Optional.of(new Breakdown(Kind.DIVERGED, reason, List.of()));
+        }
+        return failure.filter(_ -> now - failedAt >= INQUEST_MILLIS)
+                .map(cause -> new Breakdown(cause.kind(), cause.message(), culprits()));
+    }
+
+    /** When most nodes seem to fail at once, it is the driver's own gateway that was out of touch. */
+    private List<NodeProcessId> culprits() {
+        Set<String> culprits = BannedNodes.culprits(blames);
+        return culprits.size() > Math.max(1, nodes.size() / 2)
+                ? List.of()
+                : culprits.stream().map(id -> nodes.get(id).worker).toList();
+    }
+
+    void endSoon() {
+        grantPolicy.endSoon();
+    }
+
+    void endForNow() {
+        grantPolicy.endForNow();
+    }
+
+    boolean isOver() {
+        return grantPolicy.isOver();
+    }
+
+    private boolean isWaitingForSpool() {
+        return grantPolicy.finished() >= spoolPrefetch.fed() && grantPolicy.finished() < grantPolicy.end();
+    }
+
+    /** It takes a scan of the source, which may be long, and fails by itself if a node does. */
+    private boolean isValidating() {
+        return committingSince.isPresent() && goal.validates(nextToCommit().orElse(0));
+    }
+
+    boolean isRestoring() {
+        return openedAttempt.restoring().isPresent();
+    }
+
+    boolean hasProgressed() {
+        return grantPolicy.committed() > openedAttempt.from();
+    }
+
+    int size() {
+        return nodes.size();
+    }
+
+    long number() {
+        return openedAttempt.attempt();
+    }
+
+    long committed() {
+        return grantPolicy.committed();
+    }
+
+    List<Spool> spools() {
+        return spoolPrefetch.spools();
+    }
+
+    /** How long until the goal, if the speed is known. */
+    OptionalLong millisLeft(long now) {
+        long left = goal.deadline() == JobGoal.NONE ? JobGoal.NONE : Math.max(0, goal.deadline() - now);
+        if (goal.version() != JobGoal.NONE && grantPolicy.iterationMillis() > 0) {
+            return OptionalLong.of(
+                    (long) Math.min(left, (goal.version() - grantPolicy.finished()) * grantPolicy.iterationMillis()));
+        }
+        return left == JobGoal.NONE ? OptionalLong.empty() : OptionalLong.of(left);
+    }
+
+    JobStatus status(long now) {
+        Optional<String> activity = Optional.empty();
+        Optional<String> stall = failure.map(NodeFailure::message);
+        if (isWaitingForSpool()) {
+            activity = Optional.of("sampling the source");
+            stall = stall.or(() -> spoolPrefetch.trouble().map(reason -> "Cannot sample the source: " + reason));
+        } else if (isValidating()) {
+            activity = Optional.of("scoring the held-out rows");
+        } else if (now - progressAt
+                > Math.max(
+                        NOTICEABLE_MILLIS,
+                        3 * Math.min(iterationMillis(), SLOWDOWN_MAX * openedAttempt.iterationMillis()))) {
+            stall = stall.or(() -> Optional.of(waitingFor()));
+        }
+        if (isRestoring()) {
+            stall = stall.or(() ->
+                    Optional.of("Version %d has lost files, and is being computed again".formatted(goal.version())));
+        }
+        return new JobStatus(
+                grantPolicy.finished() < 0 ? OptionalLong.empty() : OptionalLong.of(grantPolicy.finished()),
+                lastLoss,
+                grantPolicy.iterationMillis() > 0
+                        ? OptionalDouble.of(grantPolicy.iterationMillis())
+                        : OptionalDouble.empty(),
+                millisLeft(now),
+                nodes.size(),
+                activity,
+                stall);
+    }
+
+    private long iterationMillis() {
+        return Math.max((long) grantPolicy.iterationMillis(), openedAttempt.iterationMillis());
+    }
+
+    private String waitingFor() {
+        if (grantPolicy.granted() > grantPolicy.finished()) {
+            Node slowest = nodes.values().stream()
+                    .filter(node -> node.finished == grantPolicy.finished())
+                    .findFirst()
+                    .orElseThrow();
+            return "Waiting for %s to finish iteration %d".formatted(slowest.worker.name(), grantPolicy.finished() + 1);
+        }
+        long version = nextToCommit().orElse(grantPolicy.granted());
+        return nodes.values().stream()
+                .filter(node -> !saved.getOrDefault(version, new TreeMap<>()).containsKey(node.worker.id()))
+                .findFirst()
+                .map(node -> "Waiting for %s to save version %d".formatted(node.worker.name(), version))
+                .orElse("Waiting for the catalog to commit version " + version);
+    }
+}

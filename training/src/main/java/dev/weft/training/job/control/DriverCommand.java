@@ -1,0 +1,43 @@
+package dev.weft.training.job.control;
+
+import dev.weft.training.input.Spool;
+import dev.weft.training.job.protocol.Grant;
+import dev.weft.training.version.IterationLoss;
+import dev.weft.training.version.VersionPart;
+import java.util.List;
+import java.util.Optional;
+
+/** What a driver does. */
+public sealed interface DriverCommand {
+    /**
+     * Record a new attempt, which fences all older ones, and lay it out. Answered by {@code Opened}, {@code NotOpened},
+     * {@code Converged} or {@code Doomed}.
+     *
+     * @param suspects to be used only if the model does not fit without them
+     */
+    record Open(List<NodeProcessId> trusted, List<NodeProcessId> suspects) implements DriverCommand {}
+
+    /** Bring a grant to every node of the attempt, starting those that have not been started. */
+    record Steer(long attempt, Grant grant) implements DriverCommand {}
+
+    /** Answered by {@code Fed}, {@code NotFed} or {@code Doomed}. */
+    record Sample(long attempt, long from, long until) implements DriverCommand {}
+
+    /** The spools that end before this iteration will not be read again. */
+    record ReleaseSpools(long before) implements DriverCommand {}
+
+    record DiscardSpools(List<Spool> spools) implements DriverCommand {}
+
+    /** Answered by {@code Committed}, {@code Converged} or {@code NotCommitted}. */
+    record Commit(long attempt, long parent, long version, List<VersionPart> parts, List<IterationLoss> losses)
+            implements DriverCommand {}
+
+    /** Ask the planner whether these workers would be better used, and send {@code LayoutOutdated} if so. */
+    record Reconsider(long attempt, List<NodeProcessId> trusted) implements DriverCommand {}
+
+    /** Stop the attempt's nodes, and give up what they wrote and nobody committed. */
+    record Close(long attempt, String reason) implements DriverCommand {}
+
+    /** Record that the job is over. Nothing follows. */
+    record End(Optional<String> error) implements DriverCommand {}
+}

@@ -1,0 +1,56 @@
+package dev.weft.training.job.control;
+
+import dev.weft.training.input.Spool;
+import dev.weft.training.job.protocol.ProgressReport;
+import java.util.List;
+import java.util.Set;
+
+/** What a driver learns. */
+public sealed interface DriverEvent {
+    /**
+     * Comes several times a second.
+     *
+     * @param cold those of the living that have only just started, and whose kernels are not compiled yet
+     */
+    record Tick(List<NodeProcessId> alive, Set<NodeProcessId> cold) implements DriverEvent {}
+
+    record StopRequested() implements DriverEvent {}
+
+    /** Asks for a commit, as soon as {@code commit_every} allows, and then a new attempt that is laid out afresh. */
+    record LayoutOutdated(long attempt, String reason) implements DriverEvent {}
+
+    record Opened(OpenedAttempt opening) implements DriverEvent {}
+
+    /** Opening an attempt may work later. */
+    record NotOpened(String reason) implements DriverEvent {}
+
+    /** The latest committed version is where early stopping ends the job. */
+    record Converged() implements DriverEvent {}
+
+    /** The job can never finish. */
+    record Doomed(String reason) implements DriverEvent {}
+
+    /** Something that happened in one attempt, and means nothing in a later one. */
+    sealed interface InAttempt extends DriverEvent {
+        long attempt();
+    }
+
+    record Reported(ProgressReport report) implements InAttempt {
+        @Override
+        public long attempt() {
+            return report.run().attempt();
+        }
+    }
+
+    /** A node refused its work, or has forgotten it. */
+    record Deserted(long attempt, String node, String reason) implements InAttempt {}
+
+    record Fed(long attempt, Spool spool) implements InAttempt {}
+
+    record NotFed(long attempt, String reason) implements InAttempt {}
+
+    record Committed(long attempt, long version) implements InAttempt {}
+
+    /** The commit was refused, or its outcome is unknown. */
+    record NotCommitted(long attempt, String reason) implements InAttempt {}
+}

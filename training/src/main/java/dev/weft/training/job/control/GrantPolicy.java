@@ -1,0 +1,214 @@
+package dev.weft.training.job.control;
+
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+
+/** Decides, within one attempt, how far the nodes may run and which versions they save. Times are in milliseconds. */
+final class GrantPolicy {
+    private static final int ITERATIONS_AHEAD_MIN = 2;
+    private static final int ITERATIONS_AHEAD_MAX = 20_000;
+    private static final long ITERATIONS_FORESEEN = 1_000_000_000;
+    private static final long TIME_AHEAD = 1_000;
+
+    /** An iteration this long is granted only when the one before it is half over, since the grant fixes its shares. */
+    private static final long LONG_ITERATION = 5_000;
+
+    private static final double SPEED_MEMORY = 3_000;
+    private static final double SAMPLING_MARGIN = 1.25;
+    private static final double PLAN_ERROR = 2;
+    private static final double COMMIT_SHARE = 0.03;
+    private static final long COMMIT_INTERVAL_MIN = 1_000;
+    private static final long COMMIT_INTERVAL_MAX = 60_000;
+
+    /** A version that is being saved is a second copy of the node's state, in memory. */
+    private static final long UNCOMMITTED_BYTES_MAX = 64L << 20;
+
+    /** With one, two commits in a row would drain the pipeline. The executor holds back by itself if memory is short. */
+    private static final int UNCOMMITTED_MIN = 2;
+
+    private static final int UNCOMMITTED_MAX = 8;
+    private static final long BYTES_SAVED_PER_MILLI_GUESS = 50_000;
+
+    private final long commitEvery;
+    private final long validateEvery;
+    private final long deadline;
+    private final int uncommittedMax;
+    private final long plannedMillis;
+    private final NavigableSet<Long> uncommitted = new TreeSet<>();
+
+    private long end;
+    private long granted;
+    private long finished;
+    private long committed;
+    private long committedAt;
+    private long commitCost;
+    private long finishedAt = -1;
+    private long begunAt;
+    private double earlierMillis;
+    private double recentMillis;
+    private double recentIterations;
+    private double iterationMillis;
+    private boolean commitAtOnce;
+
+    GrantPolicy(long from, JobGoal goal, long bytesPerNode, long plannedMillis, long now) {
+        this.plannedMillis = plannedMillis;
+        this.end = goal.version();
+        this.deadline = goal.deadline();
+        this.commitEvery = goal.commitEvery();
+        this.validateEvery = goal.validateEvery();
+        this.uncommittedMax =
+                Math.clamp(UNCOMMITTED_BYTES_MAX / Math.max(1, bytesPerNode), UNCOMMITTED_MIN, UNCOMMITTED_MAX);
+        this.commitCost = bytesPerNode / BYTES_SAVED_PER_MILLI_GUESS;
+        this.granted = from;
+        this.finished = from;
+        this.committed = from;
+        this.committedAt = now;
+    }
+
+    /** Grants what can be granted now, but nothing after {@code fed}. Returns whether that was anything. */
+    boolean advance(long fed, long now) {
+        long before = granted;
+        while (granted < Math.min(end, Math.min(fed, finished + iterationsAhead(now)))) {
+            long next = granted + 1;
+            begunAt = granted == finished ? now : begunAt;
+            if (next > 0 && expectedEndOf(next, now) >= deadline) {
+                end = next;
+            }
+            if (next == 0 || next == end || next % validateEvery == 0 || isCommitDue(next, fed, now)) {
+                if (uncommitted.size() == uncommittedMax) {
+                    break;
+                }
+                uncommitted.add(next);
+            }
+            granted = next;
+        }
+        return granted > before;
+    }
+
+    /** Ends the attempt at the nearest version that can still be saved. */
+    void endSoon() {
+        // Nodes may be past the point where they could set aside an iteration that was granted without being kept.
+        boolean saved = granted == committed || uncommitted.contains(granted);
+        end = Math.min(end, Math.max(0, saved ? granted : granted + 1));
+    }
+
+    /** Like {@link #endSoon}, but a job that has named its versions gets no others: it goes on to the next of those. */
+    void endForNow() {
+        if (commitEvery == 0 || granted == committed) {
+            endSoon();
+        } else {
+            end = Math.min(end, Math.ceilDiv(granted, commitEvery) * commitEvery);
+        }
+    }
+
+    /** Makes the attempt's first iteration a version, unless the job has named its own. */
+    void commitEarly() {
+        commitAtOnce = true;
+    }
+
+    /** Every node has finished this iteration. */
+    void finished(long iteration, long now) {
+        if (iteration <= finished) {
+            return;
+        }
+        // The first iteration of an attempt includes its start-up, and says nothing about the others.
+        if (finishedAt >= 0) {
+            double remembered = Math.exp(-(now - finishedAt) / SPEED_MEMORY);
+            recentMillis = recentMillis * remembered + (now - finishedAt);
+            recentIterations = recentIterations * remembered + (iteration - finished);
+            earlierMillis = iterationMillis;
+            iterationMillis = Math.max(1, recentMillis) / recentIterations;
+        }
+        finished = iteration;
+        finishedAt = iteration > 0 ? now : -1;
+        begunAt = now;
+    }
+
+    void committed(long version, long cost, long now) {
+        uncommitted.remove(version);
+        committed = version;
+        committedAt = now;
+        commitCost = cost;
+        commitAtOnce = false;
+    }
+
+    private boolean isCommitDue(long iteration, long fed, long now) {
+        if (commitEvery > 0) {
+            return iteration % commitEvery == 0;
+        }
+        // The next spool may take minutes, and work should not lie unsaved meanwhile.
+        if (iteration == fed) {
+            return true;
+        }
+        long interval = Math.clamp((long) (commitCost / COMMIT_SHARE), COMMIT_INTERVAL_MIN, COMMIT_INTERVAL_MAX);
+        // A commit just before the last one would save little, so then the interval may stretch.
+        boolean nearlyOver =
+                Math.min(deadline, expectedEndOf(Math.min(end, finished + ITERATIONS_FORESEEN), now)) + commitCost
+                        < committedAt + Math.min(2 * interval, COMMIT_INTERVAL_MAX);
+        boolean overdue = expectedEndOf(iteration + 1, now) + commitCost > committedAt + interval;
+        return uncommitted.isEmpty() && (commitAtOnce || (overdue && !nearlyOver));
+    }
+
+    private long expectedEndOf(long iteration, long now) {
+        double each = iterationMillis == 0 && plannedMillis >= LONG_ITERATION ? plannedMillis : iterationMillis;
+        long begun = each < LONG_ITERATION ? now : Math.max(begunAt, now - (long) each);
+        return begun + (long) ((iteration - finished) * each);
+    }
+
+    private long iterationsAhead(long now) {
+        // One long iteration may have been a stall.
+        double expected = earlierMillis > 0 ? Math.min(earlierMillis, iterationMillis) : plannedMillis;
+        if (finished >= 0 && expected >= LONG_ITERATION && (granted == finished || now < begunAt + expected / 2)) {
+            return 1;
+        }
+        return iterationMillis == 0
+                ? ITERATIONS_AHEAD_MIN
+                : Math.clamp(
+                        (long) Math.ceil(TIME_AHEAD / iterationMillis), ITERATIONS_AHEAD_MIN, ITERATIONS_AHEAD_MAX);
+    }
+
+    /**
+     * The last iteration worth sampling for. For a timed run it is a generous guess, and always beyond the next.
+     *
+     * @param plannedMillis what an iteration is expected to take, until that has been measured
+     */
+    long lastNeeded(long plannedMillis, long now) {
+        double millis = iterationMillis > 0 ? iterationMillis : plannedMillis / PLAN_ERROR;
+        if (deadline == JobGoal.NONE || millis == 0) {
+            return end;
+        }
+        double left = SAMPLING_MARGIN * Math.max(0, deadline - now) / millis;
+        return Math.min(end, granted + ITERATIONS_AHEAD_MIN + (long) Math.min(left, ITERATIONS_FORESEEN));
+    }
+
+    boolean isOver() {
+        return committed >= end;
+    }
+
+    long end() {
+        return end;
+    }
+
+    long granted() {
+        return granted;
+    }
+
+    long finished() {
+        return finished;
+    }
+
+    long committed() {
+        return committed;
+    }
+
+    /** In ascending order. */
+    List<Long> uncommitted() {
+        return List.copyOf(uncommitted);
+    }
+
+    /** Zero until it has been measured. */
+    double iterationMillis() {
+        return iterationMillis;
+    }
+}

@@ -1,0 +1,225 @@
+package dev.weft.training.job.control;
+
+import static java.util.function.Predicate.not;
+
+import dev.weft.training.job.protocol.NodeFailure.Kind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Takes a job from attempt to attempt until it ends. Times are in milliseconds, on any clock that never goes back.
+ *
+ * <p>It knows one cure for every fault: close the attempt and open another from the last committed version. That is safe
+ * whatever happened, even to a commit of unknown outcome, because the catalog fences the old attempt in the same
+ * transaction that tells the new one where to start.
+ */
+public final class JobStateMachine {
+    private static final long RETRY_MILLIS = 500;
+    private static final long RETRY_MILLIS_MAX = 4_000;
+    private static final long PAUSE_MILLIS = 3_000;
+    private static final int UNEXPECTED_FAILURES_MAX = 3;
+    private static final int FAILURES_THAT_ARE_A_STALL = 3;
+
+    /** A new layout costs a commit and a reload, which a job that is about to end would not win back. */
+    private static final long WORTH_A_LAYOUT_MILLIS = 10_000;
+
+    private static final long FIRST_LOOK_MILLIS = 30_000;
+    private static final long LOOK_GAP_MILLIS_MAX = 300_000;
+
+    private sealed interface Phase {}
+
+    private record Resting(long until) implements Phase {}
+
+    private record Awaiting(List<NodeProcessId> offered) implements Phase {}
+
+    private record Running(Attempt attempt) implements Phase {}
+
+    private record Ended() implements Phase {}
+
+    private final JobGoal goal;
+    private final BannedNodes bannedNodes = new BannedNodes();
+
+    private Phase phase = new Resting(Long.MIN_VALUE);
+    private Optional<List<NodeProcessId>> alive = Optional.empty();
+    private Set<NodeProcessId> considered = Set.of();
+    private Optional<String> setback;
+    private long openedAt;
+    private long consideredAt;
+    private long tickedAt;
+    private boolean stopping;
+    private Optional<String> layoutOutdated = Optional.empty();
+    private int failuresInARow;
+    private int unexpectedInARow;
+
+    /** @param inherited whether another driver had the job before */
+    public JobStateMachine(JobGoal goal, boolean inherited) {
+        this.goal = goal;
+        this.setback = Optional.of("Recovering: another gateway has taken the job over")
+                .filter(_ -> inherited);
+    }
+
+    public List<DriverCommand> handle(DriverEvent event, long now) {
+        List<DriverCommand> commands = new ArrayList<>();
+        if (phase instanceof Ended) {
+            return commands;
+        }
+        learn(event, now, commands);
+        if (phase instanceof Running(var attempt)) {
+            run(attempt, now, commands);
+        }
+        if (phase instanceof Resting(long until)) {
+            rest(until, now, commands);
+        }
+        return commands;
+    }
+
+    private void learn(DriverEvent event, long now, List<DriverCommand> commands) {
+        switch (event) {
+            case DriverEvent.Tick(var workers, var cold) -> {
+                if (phase instanceof Running(var attempt)) {
+                    if (now - tickedAt > PAUSE_MILLIS) {
+                        attempt.forgiveSilence(now);
+                    }
+                    attempt.watch(workers, now);
+                    reconsider(attempt, trusted(workers, now), cold, now, commands);
+                }
+                alive = Optional.of(workers);
+                tickedAt = now;
+            }
+            case DriverEvent.StopRequested _ -> stopping = true;
+            case DriverEvent.LayoutOutdated(long number, var reason) -> {
+                if (phase instanceof Running(var attempt) && attempt.number() == number) {
+                    layoutOutdated = Optional.of(reason);
+                }
+            }
+            case DriverEvent.Opened(var opening) -> {
+                considered = Set.copyOf(((Awaiting) phase).offered());
+                openedAt = now;
+                consideredAt = now;
+                Attempt attempt = new Attempt(opening, goal, failuresInARow, now);
+                phase = new Running(attempt);
+                setback = setback.filter(_ -> failuresInARow >= FAILURES_THAT_ARE_A_STALL);
+                if (!attempt.isOver()) {
+                    commands.add(attempt.start());
+                }
+            }
+            case DriverEvent.NotOpened(var reason) -> {
+                setback = Optional.of(reason);
+                phase = new Resting(now + RETRY_MILLIS);
+            }
+            case DriverEvent.Converged _ -> end(Optional.empty(), commands);
+            case DriverEvent.Doomed(var reason) -> end(Optional.of(reason), commands);
+            case DriverEvent.InAttempt news -> {
+                if (phase instanceof Running(var attempt) && attempt.number() == news.attempt()) {
+                    attempt.learn(news, now, commands);
+                }
+            }
+        }
+    }
+
+    private void run(Attempt attempt, long now, List<DriverCommand> commands) {
+        if (stopping && attempt.isRestoring()) {
+            end(Optional.empty(), commands);
+            return;
+        }
+        if (stopping) {
+            attempt.endSoon();
+        } else if (layoutOutdated.isPresent() && !attempt.isRestoring()) {
+            attempt.endForNow();
+        }
+        attempt.act(now, commands);
+        if (attempt.hasProgressed()) {
+            setback = Optional.empty();
+            failuresInARow = 0;
+            unexpectedInARow = 0;
+        }
+        if (attempt.isOver()) {
+            boolean arrived = stopping || attempt.committed() >= goal.version() || now >= goal.deadline();
+            if (!attempt.isRestoring() && (arrived || layoutOutdated.isEmpty())) {
+                end(Optional.empty(), commands);
+            } else {
+                close(attempt, layoutOutdated.orElse("a lost version is restored"), now, commands);
+            }
+            return;
+        }
+        attempt.breakdown(now).ifPresent(breakdown -> recover(attempt, breakdown, now, commands));
+    }
+
+    private void recover(Attempt attempt, Attempt.Breakdown breakdown, long now, List<DriverCommand> commands) {
+        if (breakdown.kind() == Kind.DIVERGED
+                || (breakdown.kind() == Kind.UNEXPECTED && ++unexpectedInARow == UNEXPECTED_FAILURES_MAX)) {
+            end(Optional.of(breakdown.reason()), commands);
+            return;
+        }
+        breakdown.culprits().forEach(worker -> bannedNodes.ban(worker, now));
+        setback = Optional.of("Recovering: " + breakdown.reason());
+        close(attempt, breakdown.reason(), now + Math.min(RETRY_MILLIS * failuresInARow++, RETRY_MILLIS_MAX), commands);
+        if (breakdown.kind() == Kind.SPOOL) {
+            commands.add(new DriverCommand.DiscardSpools(attempt.spools()));
+        }
+    }
+
+    private void rest(long until, long now, List<DriverCommand> commands) {
+        if (stopping || (now >= goal.deadline() && setback.isPresent())) {
+            end(Optional.empty(), commands);
+        } else if (now >= until && alive.isPresent()) {
+            List<NodeProcessId> trusted = trusted(alive.get(), now);
+            List<NodeProcessId> banned = alive.get().stream()
+                    .filter(worker -> bannedNodes.isBanned(worker, now))
+                    .toList();
+            phase = new Awaiting(trusted);
+            commands.add(new DriverCommand.Open(trusted, banned));
+        }
+    }
+
+    /**
+     * Gives the planner a look at each node that has joined, returned or served its ban since the attempt began. Spares get
+     * further looks, ever more rarely: a laggard may have recovered, or another job have given back its memory.
+     */
+    private void reconsider(
+            Attempt attempt,
+            List<NodeProcessId> trusted,
+            Set<NodeProcessId> cold,
+            long now,
+            List<DriverCommand> commands) {
+        // All would wait for a node that is still compiling, which takes it ten seconds on a busy machine.
+        List<NodeProcessId> warm = trusted.stream().filter(not(cold::contains)).toList();
+        boolean sparesDue = warm.size() > attempt.size()
+                && now - consideredAt >= Math.clamp(consideredAt - openedAt, FIRST_LOOK_MILLIS, LOOK_GAP_MILLIS_MAX);
+        if (attempt.millisLeft(now).orElse(0) > WORTH_A_LAYOUT_MILLIS && (sparesDue || !considered.containsAll(warm))) {
+            considered = Set.copyOf(trusted);
+            consideredAt = now;
+            commands.add(new DriverCommand.Reconsider(attempt.number(), trusted));
+        }
+    }
+
+    private List<NodeProcessId> trusted(List<NodeProcessId> workers, long now) {
+        return workers.stream()
+                .filter(worker -> !bannedNodes.isBanned(worker, now))
+                .toList();
+    }
+
+    private void close(Attempt attempt, String reason, long restUntil, List<DriverCommand> commands) {
+        commands.add(new DriverCommand.Close(attempt.number(), reason));
+        layoutOutdated = Optional.empty();
+        phase = new Resting(restUntil);
+    }
+
+    private void end(Optional<String> error, List<DriverCommand> commands) {
+        if (phase instanceof Running(var attempt)) {
+            commands.add(new DriverCommand.Close(attempt.number(), "the job is over"));
+        }
+        commands.add(new DriverCommand.End(error));
+        phase = new Ended();
+    }
+
+    public JobStatus status(long now) {
+        return switch (phase) {
+            case Running(var attempt) -> attempt.status(now).orStalledBecause(setback);
+            case Resting _, Awaiting _ -> setback.map(JobStatus::stalled).orElseGet(() -> JobStatus.busy("starting"));
+            case Ended _ -> JobStatus.busy("ending");
+        };
+    }
+}

@@ -1,0 +1,44 @@
+package dev.weft.training.job.control;
+
+import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.OptionalLong;
+
+/**
+ * How a running job is doing.
+ *
+ * @param iteration the last that every node has finished, committed or not
+ * @param activity what a job that is not iterating is busy with, when nothing is wrong
+ */
+public record JobStatus(
+        OptionalLong iteration,
+        OptionalDouble loss,
+        OptionalDouble iterationMillis,
+        OptionalLong millisLeft,
+        int nodes,
+        Optional<String> activity,
+        Optional<String> stalledBecause) {
+    public static JobStatus stalled(String reason) {
+        return idle(Optional.empty(), Optional.of(reason));
+    }
+
+    public static JobStatus busy(String activity) {
+        return idle(Optional.of(activity), Optional.empty());
+    }
+
+    JobStatus orStalledBecause(Optional<String> reason) {
+        return new JobStatus(
+                iteration, loss, iterationMillis, millisLeft, nodes, activity, stalledBecause.or(() -> reason));
+    }
+
+    private static JobStatus idle(Optional<String> activity, Optional<String> stalledBecause) {
+        return new JobStatus(
+                OptionalLong.empty(),
+                OptionalDouble.empty(),
+                OptionalDouble.empty(),
+                OptionalLong.empty(),
+                0,
+                activity,
+                stalledBecause);
+    }
+}

@@ -1,0 +1,346 @@
+package dev.weft.training.job.driver;
+
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.rpc.Peer;
+import dev.weft.language.ProgramException;
+import dev.weft.planner.Plan;
+import dev.weft.store.Store;
+import dev.weft.training.encoding.EncodingException;
+import dev.weft.training.input.FeedException;
+import dev.weft.training.input.Feeds;
+import dev.weft.training.job.control.DriverCommand;
+import dev.weft.training.job.control.DriverEvent;
+import dev.weft.training.job.control.JobGoal;
+import dev.weft.training.job.control.JobStateMachine;
+import dev.weft.training.job.control.JobStatus;
+import dev.weft.training.job.control.OpenedAttempt;
+import dev.weft.training.job.layout.AttemptLayout;
+import dev.weft.training.job.layout.ClusterPlanner;
+import dev.weft.training.job.layout.LayoutController;
+import dev.weft.training.job.layout.NodeAssignment;
+import dev.weft.training.job.layout.NodeProfile;
+import dev.weft.training.job.protocol.AttemptAssignment;
+import dev.weft.training.job.protocol.ProgressReport;
+import dev.weft.training.job.protocol.RunId;
+import dev.weft.training.job.records.FencedException;
+import dev.weft.training.job.records.Job;
+import dev.weft.training.job.records.Jobs;
+import dev.weft.training.model.Model;
+import dev.weft.training.model.ModelException;
+import dev.weft.training.scoring.Validator;
+import dev.weft.training.version.HoldoutTrend;
+import dev.weft.training.version.Version;
+import io.airlift.log.Logger;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.OptionalLong;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * Drives one job. Events are handled one at a time under this object's lock, and nothing blocks there: each command that
+ * needs the network runs on a thread of its own, and comes back as an event.
+ */
+final class Driver implements AutoCloseable {
+    private static final Logger LOG = Logger.get(Driver.class);
+    private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+
+    /** An attempt's means of acting. */
+    private record RunningAttempt(
+            RunId run,
+            ResumePoint footing,
+            AttemptLayout sitting,
+            VersionLeases leases,
+            GrantSender crew,
+            VersionCommitter committer) {}
+
+    private final ClusterNode cluster;
+    private final Store store;
+    private final Validator validator;
+    private final LayoutController layoutController;
+    private final Job job;
+    private final JobFeeds jobFeeds;
+
+    private final JobGoal goal;
+    private final JobStateMachine jobStateMachine;
+    /** Not virtual threads: planning would keep a small gateway's only carrier, and with it the heartbeats, for seconds. */
+    private final ExecutorService errands = Executors.newCachedThreadPool(
+            Thread.ofPlatform().daemon().name("job-driver").factory());
+
+    private volatile Optional<AttemptLayout> latest = Optional.empty();
+    private RunningAttempt running;
+    private volatile long attempt;
+    private volatile boolean sampledEarly;
+    private volatile boolean closed;
+
+    Driver(ClusterNode cluster, Store store, Feeds feeds, Validator validator, ClusterPlanner clusterPlanner, Job job) {
+        this.validator = validator;
+        this.cluster = cluster;
+        this.store = store;
+
+        this.job = job;
+        this.layoutController = new LayoutController(cluster, clusterPlanner, job);
+        this.attempt = job.attempt();
+        this.jobFeeds = new JobFeeds(cluster.membership(), feeds, store);
+        // The wall clock is consulted this once, so its later jumps do not matter.
+        long deadline = job.terms()
+                .deadline()
+                .map(at -> now() + Duration.between(Instant.now(), at).toMillis())
+                .orElse(JobGoal.NONE);
+        this.goal = new JobGoal(
+                job.terms().target().orElse(JobGoal.NONE),
+                deadline,
+                job.terms().commitEvery(),
+                job.recipe()
+                        .flatMap(recipe -> recipe.model().options().validation())
+                        .map(checks -> (long) checks.every())
+                        .orElse(JobGoal.NONE));
+        this.jobStateMachine = new JobStateMachine(goal, job.attempt() > 0);
+    }
+
+    synchronized void handle(DriverEvent event) {
+        if (!closed) {
+            jobStateMachine.handle(event, now()).forEach(this::carryOut);
+        }
+    }
+
+    /** Returns whether the report's attempt goes on. */
+    synchronized boolean hear(ProgressReport report) {
+        if (running != null && running.run.equals(report.run())) {
+            running.sitting.hear(report);
+        }
+        handle(new DriverEvent.Reported(report));
+        return running != null && running.run.equals(report.run());
+    }
+
+    synchronized JobStatus status() {
+        return jobStateMachine.status(now());
+    }
+
+    List<NodeProfile> profiles() {
+        return latest.map(AttemptLayout::profiles).orElse(List.of());
+    }
+
+    private void carryOut(DriverCommand command) {
+        RunningAttempt current = running;
+        switch (command) {
+            case DriverCommand.Open open -> ask(() -> openAttempt(open), DriverEvent.NotOpened::new);
+            case DriverCommand.Steer steer -> current.crew.steer(steer.grant());
+            case DriverCommand.Sample sample ->
+                ask(() -> sample(current, sample), reason -> new DriverEvent.NotFed(sample.attempt(), reason));
+            case DriverCommand.Commit commit ->
+                ask(() -> commit(current, commit), reason -> new DriverEvent.NotCommitted(commit.attempt(), reason));
+            case DriverCommand.ReleaseSpools(long before) ->
+                errands.execute(() -> jobFeeds.forEachFeed(feed -> feed.releaseBefore(before)));
+            case DriverCommand.DiscardSpools(var spools) ->
+                errands.execute(() -> jobFeeds.forEachFeed(feed -> spools.forEach(feed::discard)));
+            case DriverCommand.Reconsider reconsider -> errands.execute(() -> reconsider(current, reconsider));
+            case DriverCommand.Close(var _, var reason) -> {
+                LOG.info("Job %d closes attempt %d: %s", job.id(), attempt, reason);
+                closeAttempt();
+            }
+            case DriverCommand.End(var error) -> errands.execute(() -> end(error));
+        }
+    }
+
+    private void ask(Supplier<DriverEvent> errand, Function<String, DriverEvent> setback) {
+        errands.execute(() -> handle(outcomeOf(errand, setback)));
+    }
+
+    /** Tells failures that the cluster may get over from those that it never will. */
+    private DriverEvent outcomeOf(Supplier<DriverEvent> errand, Function<String, DriverEvent> setback) {
+        try {
+            return errand.get();
+        } catch (ModelException | FeedException | EncodingException | ProgramException e) {
+            return new DriverEvent.Doomed(e.getMessage());
+        } catch (ClusterException | FencedException e) {
+            return setback.apply(e.getMessage());
+        } catch (RuntimeException e) {
+            if (!closed) {
+                LOG.warn(e, "Job %d met an unexpected failure", job.id());
+            }
+            return setback.apply(e.getMessage() == null ? e.toString() : e.getMessage());
+        }
+    }
+
+    /** All that may refuse comes before the transaction, so that a stalled job does not fill the log with attempts. */
+    private DriverEvent openAttempt(DriverCommand.Open open) {
+        Snapshot snapshot = cluster.catalog().snapshot();
+        Job recorded = Jobs.find(snapshot, job.id())
+                .filter(Job::isActive)
+                .orElseThrow(() -> new ClusterException("The job has ended"));
+        cluster.membership().probeMajority(snapshot);
+        ResumePoint footing =
+                ResumePoint.find(cluster.catalog(), snapshot, recorded.recipe().orElseThrow(), store);
+        Optional<HoldoutTrend> trend = footing.trend(snapshot);
+        if (trend.filter(HoldoutTrend::stopped).isPresent()) {
+            return new DriverEvent.Converged();
+        }
+        Model model = footing.recipe().model();
+        sampleWhilePlanning(footing, model);
+        AttemptLayout sitting = layoutController.seat(model, open.trusted(), open.suspects(), latest);
+        NodeAssignment nodeAssignment = sitting.seating();
+        RunId run = new RunId(job.id(), recorded.nextAttempt(snapshot));
+        VersionCommitter committer = new VersionCommitter(cluster, store, validator, run, footing, trend);
+        if (!cluster.catalog().commit(Jobs.openNextAttempt(snapshot, recorded)).committed()) {
+            throw new ClusterException("The job's record changed while an attempt was being opened");
+        }
+
+        var self = new Peer.Named(cluster.self().id(), cluster.self().address());
+        AttemptAssignment assignment = new AttemptAssignment(
+                run, self, model, nodeAssignment.plan().layout(), nodeAssignment.seats(), footing.from());
+        VersionLeases leases = new VersionLeases(store, cluster.clock(), "TRAIN MODEL " + model.name());
+        GrantSender crew =
+                new GrantSender(cluster, assignment, leases, this::handle, from -> newShares(run, sitting, from));
+        synchronized (this) {
+            attempt = run.attempt();
+            running = new RunningAttempt(run, footing, sitting, leases, crew, committer);
+            latest = Optional.of(sitting);
+        }
+        LOG.info(
+                "Job %d of model '%s' opens attempt %d from version %d, as a %s layout; nodes: %d",
+                job.id(),
+                job.terms().model(),
+                run.attempt(),
+                assignment.fromVersion(),
+                assignment.layout().strategy(),
+                nodeAssignment.workers().size());
+        return new DriverEvent.Opened(new OpenedAttempt(
+                run.attempt(),
+                assignment.fromVersion(),
+                footing.restoring().map(Version::number).map(OptionalLong::of).orElse(OptionalLong.empty()),
+                nodeAssignment.workers(),
+                nodeAssignment.stateBytesPerNode(),
+                nodeAssignment.iterationMillis(),
+                model.program().step(model.program().steadyFrom()).result().isPresent()));
+    }
+
+    /**
+     * A job that is large enough to have its nodes measured takes seconds to plan, and they would stand idle meanwhile.
+     * The attempt's own request then finds the spool, or waits for it.
+     */
+    private void sampleWhilePlanning(ResumePoint footing, Model model) {
+        OptionalDouble millis = layoutController.shortestIterationMillis(model);
+        long from = footing.from().map(Version::number).orElse(0L) + 1;
+        if (millis.isEmpty() || sampledEarly || footing.restoring().isPresent() || from > goal.version()) {
+            return;
+        }
+        sampledEarly = true;
+        long until = goal.lastReachable(from, millis.getAsDouble(), now());
+        errands.execute(() -> {
+            try {
+                jobFeeds.spool(footing.recipe(), from, until);
+            } catch (RuntimeException _) {
+                // The attempt's request will meet the same failure, and has someone to tell.
+            }
+        });
+    }
+
+    private DriverEvent sample(RunningAttempt current, DriverCommand.Sample sample) {
+        return new DriverEvent.Fed(
+                sample.attempt(), jobFeeds.spool(current.footing.recipe(), sample.from(), sample.until()));
+    }
+
+    private DriverEvent commit(RunningAttempt current, DriverCommand.Commit commit) {
+        current.committer.commit(commit, current.leases.of(commit.version()));
+        current.leases.release(commit.version());
+        if (current.committer.hasConverged()) {
+            LOG.info(
+                    "Job %d stops early at version %d: the held-out loss no longer improves",
+                    job.id(), commit.version());
+            return new DriverEvent.Converged();
+        }
+        return new DriverEvent.Committed(commit.attempt(), commit.version());
+    }
+
+    private void reconsider(RunningAttempt current, DriverCommand.Reconsider reconsider) {
+        layoutController
+                .reconsider(current.sitting, reconsider.trusted(), secondsLeft(), now())
+                .ifPresent(reseat -> reseat(current.run, reseat));
+    }
+
+    private Optional<Plan> newShares(RunId run, AttemptLayout sitting, long from) {
+        long started = now();
+        return layoutController.review(sitting, secondsLeft(), started).flatMap(advice -> switch (advice) {
+            case LayoutController.Shift(var plan, var reason) -> {
+                LOG.info(
+                        "Job %d shifts its shares from iteration %d: %s; planned in %d ms",
+                        job.id(), from, reason, now() - started);
+                yield Optional.of(plan);
+            }
+            case LayoutController.Reseat reseat -> {
+                reseat(run, reseat);
+                yield Optional.empty();
+            }
+        });
+    }
+
+    private void reseat(RunId run, LayoutController.Reseat reseat) {
+        handle(new DriverEvent.LayoutOutdated(run.attempt(), reseat.reason()));
+    }
+
+    private double secondsLeft() {
+        return status().millisLeft().orElse(Long.MAX_VALUE) / 1e3;
+    }
+
+    private void end(Optional<String> error) {
+        error.ifPresentOrElse(
+                reason -> LOG.warn(
+                        "Job %d of model '%s' fails: %s", job.id(), job.terms().model(), reason),
+                () -> LOG.info(
+                        "Job %d of model '%s' ends", job.id(), job.terms().model()));
+        latest.ifPresent(layoutController::calibrate);
+        try {
+            while (!closed && !recordEnd(error)) {
+                cluster.clock().sleep(RETRY_DELAY);
+            }
+        } catch (FencedException | InterruptedException _) {
+            // The job has ended or moved on. If it is still to be driven from here, a new driver will do it.
+        }
+        close();
+    }
+
+    private boolean recordEnd(Optional<String> error) {
+        try {
+            var transaction =
+                    Jobs.end(cluster.catalog().snapshot(), new RunId(job.id(), attempt), error, Instant.now());
+            return cluster.catalog().commit(transaction).committed();
+        } catch (ClusterException _) {
+            return false;
+        }
+    }
+
+    private void closeAttempt() {
+        if (running != null) {
+            running.crew.close();
+            running.leases.close();
+            running = null;
+        }
+    }
+
+    private long now() {
+        return cluster.clock().nanos() / 1_000_000;
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    /** Leaves the job in the catalog, for another driver to take over. */
+    @Override
+    public synchronized void close() {
+        if (!closed) {
+            closed = true;
+            closeAttempt();
+            errands.shutdownNow();
+            Thread.startVirtualThread(jobFeeds::close);
+        }
+    }
+}

@@ -1,0 +1,169 @@
+package dev.weft.training.job.driver;
+
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.Json;
+import dev.weft.cluster.rpc.Endpoint;
+import dev.weft.cluster.rpc.Peer;
+import dev.weft.cluster.rpc.RemoteFailure;
+import dev.weft.cluster.rpc.RpcException;
+import dev.weft.cluster.rpc.Unreachable;
+import dev.weft.executor.Retiling;
+import dev.weft.executor.RunSpec;
+import dev.weft.planner.Plan;
+import dev.weft.training.job.control.DriverEvent;
+import dev.weft.training.job.protocol.AttemptAssignment;
+import dev.weft.training.job.protocol.Grant;
+import dev.weft.training.job.protocol.JobCalls;
+import dev.weft.training.job.protocol.LeasedGrant;
+import dev.weft.training.job.protocol.LeasedGrant.Change;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
+
+/** Brings an attempt's assignment and grants to its nodes. Each has its own courier, so that none holds up another. */
+final class GrantSender implements AutoCloseable {
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+
+    private interface Errand {
+        void run() throws InterruptedException;
+    }
+
+    /** What is on its way to one node. Only the latest permit matters, but every change must arrive. */
+    private record Route(LatestValue<LeasedGrant> permits, Queue<Change> changes) {}
+
+    private final ClusterNode cluster;
+    private final AttemptAssignment assignment;
+    private final AttemptAssignment.Packed packed;
+    private final VersionLeases leases;
+    private final Consumer<DriverEvent> events;
+    private final LongFunction<Optional<Plan>> newShares;
+    private final LatestValue<Grant> grants = new LatestValue<>();
+    private final List<Thread> threads = new ArrayList<>();
+
+    /** @param newShares asked about the first iteration of each grant, before any node hears of it */
+    GrantSender(
+            ClusterNode cluster,
+            AttemptAssignment assignment,
+            VersionLeases leases,
+            Consumer<DriverEvent> events,
+            LongFunction<Optional<Plan>> newShares) {
+        this.newShares = newShares;
+        this.cluster = cluster;
+        this.assignment = assignment;
+        this.packed = assignment.pack();
+        this.leases = leases;
+        this.events = events;
+    }
+
+    /** The first grant starts the nodes. Never blocks. */
+    void steer(Grant grant) {
+        grants.put(grant);
+        if (threads.isEmpty()) {
+            List<Route> routes = new ArrayList<>();
+            for (Peer node : assignment.nodes()) {
+                Route route = new Route(new LatestValue<>(), new ConcurrentLinkedQueue<>());
+                routes.add(route);
+                threads.add(Thread.ofVirtual()
+                        .name("courier-" + assignment.run())
+                        .start(untilClosed(() -> deliver(node, route))));
+            }
+            // Planning would keep a small gateway's only carrier from the heartbeats.
+            threads.add(Thread.ofPlatform()
+                    .daemon()
+                    .name("permits-" + assignment.run())
+                    .start(untilClosed(() -> issuePermits(routes))));
+        }
+    }
+
+    private void issuePermits(List<Route> routes) throws InterruptedException {
+        try {
+            long fixed = RunSpec.lastFixedIteration(assignment.fromVersion());
+            while (true) {
+                Grant grant = grants.take();
+                if (grant.upTo() > fixed) {
+                    long from = fixed + 1;
+                    newShares.apply(from).ifPresent(plan -> announce(from, plan, routes));
+                    fixed = grant.upTo();
+                }
+                LeasedGrant leasedGrant =
+                        new LeasedGrant(assignment.run(), grant, leases.cover(grant.keep()), List.of());
+                routes.forEach(route -> route.permits.put(leasedGrant));
+            }
+        } catch (RuntimeException e) {
+            events.accept(new DriverEvent.NotCommitted(assignment.run().attempt(), e.getMessage()));
+        }
+    }
+
+    private static void announce(long from, Plan plan, List<Route> routes) {
+        byte[] retiling = Json.pack(new Retiling(from, plan.layout()));
+        for (int place = 0; place < routes.size(); place++) {
+            routes.get(place)
+                    .changes
+                    .add(new Change(retiling, plan.estimate().nodes().get(place).memoryBytes()));
+        }
+    }
+
+    private void deliver(Peer node, Route route) throws InterruptedException {
+        String reason = "has lost its share of the job";
+        try {
+            boolean willing = insist(node, JobCalls.START, packed);
+            while (willing) {
+                LeasedGrant leasedGrant = route.permits.take();
+                List<Change> changes = Stream.generate(route.changes::poll)
+                        .takeWhile(Objects::nonNull)
+                        .toList();
+                willing = insist(
+                        node,
+                        JobCalls.PERMIT,
+                        new LeasedGrant(leasedGrant.run(), leasedGrant.grant(), leasedGrant.leases(), changes));
+            }
+        } catch (RemoteFailure e) {
+            reason = "refuses its share of the job: " + e.getMessage();
+        }
+        events.accept(new DriverEvent.Deserted(assignment.run().attempt(), node.id(), reason));
+    }
+
+    /** Giving up on a silent node is the steering's decision, and ends in an interrupt. */
+    private <Q> boolean insist(Peer node, Endpoint<Q, Boolean> endpoint, Q request) throws InterruptedException {
+        while (true) {
+            try {
+                return cluster.rpc().call(node, endpoint, request, CALL_TIMEOUT);
+            } catch (Unreachable _) {
+                cluster.clock().sleep(RETRY_DELAY);
+            }
+        }
+    }
+
+    private static Runnable untilClosed(Errand errand) {
+        return () -> {
+            try {
+                errand.run();
+            } catch (InterruptedException _) {
+                // The attempt is closed.
+            }
+        };
+    }
+
+    /** Never blocks. */
+    @Override
+    public void close() {
+        threads.forEach(Thread::interrupt);
+        for (Peer node : assignment.nodes()) {
+            Thread.startVirtualThread(() -> {
+                try {
+                    cluster.rpc().call(node, JobCalls.CLOSE, assignment.run(), CALL_TIMEOUT);
+                } catch (RpcException _) {
+                    // The node learns of it from the answer to its next report, or from the lack of one.
+                }
+            });
+        }
+    }
+}

@@ -1,0 +1,75 @@
+package dev.weft.training.job.driver;
+
+import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.catalog.Catalog;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.store.Store;
+import dev.weft.training.model.Model;
+import dev.weft.training.model.ModelException;
+import dev.weft.training.version.DamageProbe;
+import dev.weft.training.version.HoldoutTrend;
+import dev.weft.training.version.TrainingRecipe;
+import dev.weft.training.version.Version;
+import dev.weft.training.version.Versions;
+import java.util.Optional;
+
+/**
+ * Where an attempt starts. That is the model's latest version, unless its files are lost: then the attempt computes the
+ * oldest of the lost versions again, by the recipe that made it, and the next attempt goes on from there.
+ *
+ * @param from empty to start from nothing
+ */
+record ResumePoint(TrainingRecipe recipe, Optional<Version> from, Optional<Version> restoring) {
+    /**
+     * @throws ClusterException if some file cannot be reached, but may yet be
+     * @throws ModelException if the latest version is lost for good
+     */
+    static ResumePoint find(Catalog catalog, Snapshot snapshot, TrainingRecipe ofTheJob, Store store) {
+        try {
+            return find(snapshot, ofTheJob, store);
+        } catch (ModelException loss) {
+            // Until our attempt is open an earlier one may still commit, and the versions that it replaces are then
+            // collected. A pin would not rule that out, since it lapses while its gateway is out of touch.
+            Model model = ofTheJob.model();
+            if (Versions.all(catalog.snapshot(), model).equals(Versions.all(snapshot, model))) {
+                throw loss;
+            }
+            throw new ClusterException("The model's versions changed while an attempt was being opened");
+        }
+    }
+
+    private static ResumePoint find(Snapshot snapshot, TrainingRecipe ofTheJob, Store store) {
+        Model model = ofTheJob.model();
+        Optional<Version> lost = Optional.empty();
+        Optional<String> firstLoss = Optional.empty();
+        for (Version version : Versions.all(snapshot, model).reversed()) {
+            Optional<String> loss = DamageProbe.whatIsLost(version, store);
+            if (loss.isEmpty()) {
+                TrainingRecipe recipe =
+                        lost.map(next -> recipeOf(snapshot, model, next)).orElse(ofTheJob);
+                return new ResumePoint(recipe, Optional.of(version), lost);
+            }
+            lost = Optional.of(version);
+            firstLoss = firstLoss.or(() -> loss);
+        }
+        TrainingRecipe recipe =
+                lost.map(oldest -> recipeOf(snapshot, model, oldest)).orElse(ofTheJob);
+        if (recipe.after() >= 0) {
+            throw new ModelException(
+                    ModelException.Reason.LOST,
+                    "%s, and no earlier version is left to compute it from".formatted(firstLoss.orElseThrow()));
+        }
+        return new ResumePoint(recipe, Optional.empty(), lost);
+    }
+
+    /** Held-out losses so far. They count on from run to run, until the tables or the options change. */
+    Optional<HoldoutTrend> trend(Snapshot snapshot) {
+        return from.filter(version -> version.trend().isPresent() && restoring.isEmpty())
+                .filter(version -> recipeOf(snapshot, recipe.model(), version).isSameCourseAs(recipe))
+                .flatMap(Version::trend);
+    }
+
+    private static TrainingRecipe recipeOf(Snapshot snapshot, Model model, Version version) {
+        return Versions.recipe(snapshot, model, version.number()).orElseThrow();
+    }
+}

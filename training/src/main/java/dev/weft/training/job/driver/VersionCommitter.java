@@ -1,0 +1,140 @@
+package dev.weft.training.job.driver;
+
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.catalog.Transaction;
+import dev.weft.store.CopyPlacement;
+import dev.weft.store.Lease;
+import dev.weft.store.Store;
+import dev.weft.store.StoredFile;
+import dev.weft.training.job.control.DriverCommand.Commit;
+import dev.weft.training.job.protocol.RunId;
+import dev.weft.training.job.records.Jobs;
+import dev.weft.training.model.ModelException;
+import dev.weft.training.model.ValidationOptions;
+import dev.weft.training.scoring.Validator;
+import dev.weft.training.version.CoverageCheck;
+import dev.weft.training.version.HoldoutTrend;
+import dev.weft.training.version.IterationLoss;
+import dev.weft.training.version.LossHistory;
+import dev.weft.training.version.StoredTile;
+import dev.weft.training.version.Version;
+import dev.weft.training.version.VersionManifest;
+import dev.weft.training.version.VersionPart;
+import io.airlift.log.Logger;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/** Commits an attempt's versions, one at a time, from parts that are already synced. */
+final class VersionCommitter {
+    private static final Logger LOG = Logger.get(VersionCommitter.class);
+
+    /** The manifest and the history are small, and all of the version hangs on them. */
+    private static final CopyPlacement SMALL_FILES =
+            new CopyPlacement(3, Jobs.MACHINES_PER_BLOCK_MIN, OptionalLong.empty());
+
+    private static final int ROUNDS_MAX = 5;
+
+    private final ClusterNode cluster;
+    private final Store store;
+    private final Validator validator;
+    private final RunId run;
+    private final ResumePoint resumePoint;
+    private volatile LossHistory history;
+    private volatile Optional<HoldoutTrend> trend;
+
+    VersionCommitter(
+            ClusterNode cluster,
+            Store store,
+            Validator validator,
+            RunId run,
+            ResumePoint resumePoint,
+            Optional<HoldoutTrend> trend) {
+        this.validator = validator;
+        this.trend = trend;
+        this.cluster = cluster;
+        this.store = store;
+        this.run = run;
+        this.resumePoint = resumePoint;
+        this.history = resumePoint
+                .from()
+                .map(version -> VersionManifest.read(store, version.manifest())
+                        .history()
+                        .markingLost(store))
+                .orElse(LossHistory.EMPTY);
+    }
+
+    /** If this throws, the version may or may not be committed, and the attempt must end. */
+    void commit(Commit commit, Lease lease) {
+        if (resumePoint
+                .restoring()
+                .filter(lost -> lost.number() != commit.version())
+                .isPresent()) {
+            // A replay from nothing passes through version 0, which needs no second record.
+            return;
+        }
+        List<StoredTile> tiles = VersionPart.tilesOf(commit.parts());
+        CoverageCheck.check(resumePoint.recipe().model().program().step(commit.version()), tiles);
+        Optional<Float> heldOut = resumePoint.restoring().isPresent()
+                ? resumePoint.restoring().get().heldOutLoss()
+                : validate(commit, tiles, lease);
+        List<IterationLoss> losses = commit.losses().stream()
+                .map(loss -> loss.iteration() == commit.version() ? loss.withHeldOut(heldOut) : loss)
+                .toList();
+        history = history.append(losses, store, lease, SMALL_FILES);
+        StoredFile manifest = store.writeManifest(
+                lease, SMALL_FILES, VersionManifest.of(tiles, history).toManifest());
+
+        // The conditions make up for a stale snapshot, so the first try can do without a round trip.
+        Snapshot snapshot = cluster.catalog().latest();
+        for (int round = 1; round <= ROUNDS_MAX; round++) {
+            cluster.membership().probeMajority(snapshot);
+            Version version = record(commit, manifest).withTrend(trend);
+            Transaction transaction = resumePoint.restoring().isPresent()
+                    ? Jobs.restore(snapshot, run, version, lease)
+                    : Jobs.commit(snapshot, run, commit.parent(), version, lease);
+            if (cluster.catalog().commit(transaction).committed()) {
+                return;
+            }
+            snapshot = cluster.catalog().snapshot();
+        }
+        throw new ClusterException(
+                "The catalog kept changing while version %d was committed".formatted(commit.version()));
+    }
+
+    /** Whether the last commit was the one at which training stops early. */
+    boolean hasConverged() {
+        return trend.filter(HoldoutTrend::stopped).isPresent();
+    }
+
+    /**
+     * A version is scored before it is committed, so that its record can hold the verdict. No fault can then leave a
+     * version unscored, or let a later one be committed after the one that should have been the last.
+     */
+    private Optional<Float> validate(Commit commit, List<StoredTile> tiles, Lease lease) {
+        Optional<ValidationOptions> rules =
+                resumePoint.recipe().model().options().validation().filter(checks -> checks.isDueAt(commit.version()));
+        if (rules.isEmpty()) {
+            return Optional.empty();
+        }
+        StoredFile draft = store.writeManifest(
+                lease, SMALL_FILES, VersionManifest.of(tiles, LossHistory.EMPTY).toManifest());
+        float loss = validator.heldOutLoss(resumePoint.recipe(), record(commit, draft));
+        if (!Float.isFinite(loss)) {
+            throw ModelException.invalid(
+                    "Training diverged: the held-out loss is NaN or infinite at iteration %d", commit.version());
+        }
+        trend = Optional.of(HoldoutTrend.after(trend, commit.version(), loss, rules.get()));
+        LOG.info("Job %d has a held-out loss of %s at version %d", run.job(), loss, commit.version());
+        return Optional.of(loss);
+    }
+
+    private Version record(Commit commit, StoredFile manifest) {
+        Optional<Float> loss = commit.losses().isEmpty()
+                ? Optional.empty()
+                : Optional.of(commit.losses().getLast().value());
+        return Version.of(commit.version(), commit.parts(), manifest, loss, run.job());
+    }
+}

@@ -1,0 +1,60 @@
+package dev.weft.training.job.layout;
+
+import dev.weft.training.job.control.NodeProcessId;
+import dev.weft.training.job.protocol.ProgressReport;
+import dev.weft.training.model.Model;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** One attempt as the {@link LayoutController} sees it: who sits where, what they have shown, and who is to follow them. */
+public final class AttemptLayout {
+    final Model model;
+    final Balancer balancer;
+    final SpeedObservations observations;
+    private List<NodeProcessId> considered;
+    private Optional<NodeAssignment> successor = Optional.empty();
+
+    AttemptLayout(Model model, Balancer balancer, NodeAssignment nodeAssignment, List<NodeProcessId> considered) {
+        this.model = model;
+        this.balancer = balancer;
+        this.observations = new SpeedObservations(nodeAssignment);
+        this.considered = considered;
+    }
+
+    public NodeAssignment seating() {
+        return observations.seating();
+    }
+
+    public void hear(ProgressReport report) {
+        observations.add(report.node(), report.profile(), report.exertion());
+    }
+
+    public List<NodeProfile> profiles() {
+        return observations.steady();
+    }
+
+    /** The workers that the planner has had its look at, seated or not. */
+    synchronized List<NodeProcessId> considered() {
+        return considered;
+    }
+
+    synchronized void keepDespite(List<NodeProcessId> offered) {
+        considered = isEnding() ? considered : offered;
+    }
+
+    synchronized void giveWayTo(NodeAssignment next, List<NodeProcessId> offered) {
+        successor = Optional.of(next);
+        considered = offered;
+    }
+
+    synchronized boolean isEnding() {
+        return successor.isPresent();
+    }
+
+    /** A plan made before a node came or went is of no use: nobody would ask about the newcomer again. */
+    synchronized Optional<NodeAssignment> successorAmong(List<NodeProcessId> trusted) {
+        return successor.filter(
+                next -> Set.copyOf(considered).equals(Set.copyOf(trusted)) && trusted.containsAll(next.workers()));
+    }
+}

@@ -1,0 +1,189 @@
+package dev.weft.training.job.layout;
+
+import dev.weft.language.Program;
+import dev.weft.planner.ModelTooLargeException;
+import dev.weft.planner.Plan;
+import dev.weft.planner.Planner;
+import dev.weft.planner.cost.NodeLoad;
+import dev.weft.planner.layout.Geometry;
+import dev.weft.planner.layout.Layout;
+import dev.weft.planner.layout.LayoutSkeleton;
+import dev.weft.planner.layout.Machine;
+import dev.weft.planner.layout.MemoryPolicy;
+import dev.weft.planner.layout.Tile;
+import dev.weft.planner.layout.TileRebalancer;
+import dev.weft.training.model.ModelException;
+import dev.weft.training.model.PlanningWatchdog;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** Decides when the nodes of an attempt should have other shares, and which. */
+final class Balancer {
+    private static final long GAP_MILLIS = 6_000;
+    private static final double GAIN_MIN = 1.04;
+
+    /** Beyond this, shifting borders has left so much undone that nodes may have to serve other matrices. */
+    private static final double UNEVEN = 1.1;
+
+    /** Speeds drift, so shares are not expected to suit for longer than this. */
+    private static final double HORIZON_SECONDS = 40;
+
+    /** For each node to derive its new schedule. */
+    private static final double PLANNING_SECONDS = 0.2;
+
+    /** Old and new tiles lie side by side for a moment. */
+    private static final double ROOM_TO_MOVE = 1.1;
+
+    /** @param live whether tiles can move between two iterations; if not, it takes a commit and a new attempt */
+    record Proposal(NodeAssignment seating, boolean live, double costSeconds, String reason) {}
+
+    private final Program program;
+    private final Geometry geometry;
+
+    private long dueAt = Long.MIN_VALUE;
+
+    Balancer(Program program, Geometry geometry) {
+        this.program = program;
+        this.geometry = geometry;
+    }
+
+    boolean isDue(long now) {
+        return now >= dueAt;
+    }
+
+    /**
+     * @param machines those of the present seating, at the speeds to expect
+     * @param bytesFree by place
+     */
+    Optional<Proposal> propose(
+            NodeAssignment present, List<Machine> machines, List<Long> bytesFree, double secondsLeft, long now) {
+        dueAt = now + GAP_MILLIS;
+        List<TileRebalancer.Cost> costs = costs(present, machines);
+        double slowest =
+                costs.stream().mapToDouble(TileRebalancer.Cost::seconds).max().orElseThrow();
+        double mean = costs.stream()
+                .mapToDouble(TileRebalancer.Cost::seconds)
+                .average()
+                .orElseThrow();
+        if (slowest < GAIN_MIN * mean) {
+            return Optional.empty();
+        }
+        double iterations = Math.min(secondsLeft, Math.max(HORIZON_SECONDS, 3 * slowest)) / slowest;
+        return watched(() -> candidates(present, machines, costs)).stream()
+                .filter(plan -> plan.estimate().busiestSeconds() * GAIN_MIN < slowest)
+                .filter(plan -> fits(present, plan, bytesFree, 1))
+                .map(plan -> proposal(present, present.with(plan, machines), bytesFree, slowest))
+                .filter(proposal -> total(proposal, iterations) < slowest * iterations)
+                .min(Comparator.comparingDouble(proposal -> total(proposal, iterations)));
+    }
+
+    /** The present shares will do if better ones cannot be planned. */
+    private static List<Plan> watched(Supplier<List<Plan>> planning) {
+        try {
+            return PlanningWatchdog.once(PlanningWatchdog.STATEMENT_TIME_MAX, _ -> {}, planning);
+        } catch (ModelException _) {
+            return List.of();
+        }
+    }
+
+    private List<Plan> candidates(NodeAssignment present, List<Machine> machines, List<TileRebalancer.Cost> costs) {
+        Layout layout = present.plan().layout();
+        List<Plan> plans = new ArrayList<>();
+        if (isAmple(layout)) {
+            plans.add(Planner.price(program, TileRebalancer.evenOut(layout, costs), machines, present.costs()));
+            if (isUneven(plans.getLast(), GAIN_MIN)) {
+                NodeAssignment first = present.with(plans.getLast(), machines);
+                Layout again = TileRebalancer.evenOut(first.plan().layout(), costs(first, machines));
+                plans.add(Planner.price(program, again, machines, present.costs()));
+            }
+        }
+        if (plans.stream().allMatch(plan -> isUneven(plan, UNEVEN) || !plan.fits(machines))) {
+            try {
+                var layoutSkeleton = new LayoutSkeleton(layout.strategy(), layout.replicas(), layout.machines());
+                plans.add(Planner.rebalance(program, geometry, machines, present.costs(), layoutSkeleton));
+            } catch (ModelTooLargeException _) {
+                // The shares that would suit these speeds do not fit.
+            }
+        }
+        return plans;
+    }
+
+    private static boolean isAmple(Layout layout) {
+        return layout.thrift().equals(MemoryPolicy.NONE);
+    }
+
+    private static boolean isUneven(Plan plan, double ratio) {
+        return plan.estimate().busiestSeconds() > ratio * plan.estimate().meanSeconds();
+    }
+
+    /** Twins hold the same tiles, so each counts as the slowest of them. */
+    private static List<TileRebalancer.Cost> costs(NodeAssignment seating, List<Machine> machines) {
+        Layout layout = seating.plan().layout();
+        return IntStream.range(0, layout.nodeCount())
+                .mapToObj(place -> IntStream.range(0, layout.replicas())
+                        .mapToObj(replica -> cost(seating, machines, layout.twin(place, replica)))
+                        .max(Comparator.comparingDouble(TileRebalancer.Cost::seconds))
+                        .orElseThrow())
+                .toList();
+    }
+
+    private static TileRebalancer.Cost cost(NodeAssignment seating, List<Machine> machines, int place) {
+        NodeLoad load = seating.plan().estimate().nodes().get(place);
+        double slowdown = seating.machine(place).flops()
+                / machines.get(seating.plan().layout().machines().get(place)).flops();
+        return new TileRebalancer.Cost(slowdown * load.computeSeconds(), slowdown * load.networkSeconds());
+    }
+
+    private static boolean fits(NodeAssignment present, Plan plan, List<Long> bytesFree, double room) {
+        return IntStream.range(0, bytesFree.size())
+                .allMatch(place -> room * plan.estimate().nodes().get(place).memoryBytes()
+                        <= Math.min(bytesFree.get(place), present.machine(place).memoryBytes()));
+    }
+
+    private static Proposal proposal(
+            NodeAssignment present, NodeAssignment next, List<Long> bytesFree, double slowest) {
+        Layout before = present.plan().layout();
+        Layout after = next.plan().layout();
+        boolean live = isAmple(before)
+                && isAmple(after)
+                && fits(present, present.plan(), bytesFree, ROOM_TO_MOVE)
+                && fits(present, next.plan(), bytesFree, ROOM_TO_MOVE);
+        double cost = live ? PLANNING_SECONDS + moveSeconds(before, next) : NodeAssignment.epochSeconds(slowest);
+        String reason = "the slowest node needs %.2f s an iteration, and new shares promise %.2f s at a cost of %.2f s"
+                .formatted(slowest, next.plan().estimate().busiestSeconds(), cost);
+        return new Proposal(next, live, cost, reason);
+    }
+
+    private static double total(Proposal proposal, double iterations) {
+        return proposal.costSeconds
+                + iterations * proposal.seating.plan().estimate().busiestSeconds();
+    }
+
+    /** For the node that takes longest to send and receive the parts of the state that change hands. */
+    private static double moveSeconds(Layout before, NodeAssignment next) {
+        Layout after = next.plan().layout();
+        double[] bytes = new double[after.nodeCount()];
+        double weightBytes = 0;
+        for (int home = 0; home < after.homes().size(); home++) {
+            for (Tile old : before.homes().get(home).tiles()) {
+                weightBytes += old.rect().bytes();
+                for (Tile tile : after.homes().get(home).tiles()) {
+                    if (tile.node() != old.node() && tile.rect().overlaps(old.rect())) {
+                        bytes[tile.node()] += tile.rect().intersect(old.rect()).bytes();
+                        bytes[old.node()] += tile.rect().intersect(old.rect()).bytes();
+                    }
+                }
+            }
+        }
+        double flopsPerByte = next.costs().flopsPerByte() / 2 * next.stateBytes() / Math.max(1, weightBytes);
+        return IntStream.range(0, bytes.length)
+                .mapToDouble(place ->
+                        bytes[place] * flopsPerByte / next.machine(place).totalFlops())
+                .max()
+                .orElseThrow();
+    }
+}

@@ -1,0 +1,269 @@
+package dev.weft.training.job.layout;
+
+import static java.util.stream.Collectors.toSet;
+
+import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.catalog.Catalog;
+import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.membership.Membership;
+import dev.weft.cluster.rpc.Peer;
+import dev.weft.language.Step;
+import dev.weft.planner.ModelTooLargeException;
+import dev.weft.planner.Plan;
+import dev.weft.planner.Planner;
+import dev.weft.planner.layout.Geometry;
+import dev.weft.planner.layout.LinkCosts;
+import dev.weft.planner.layout.Machine;
+import dev.weft.training.job.control.NodeProcessId;
+import dev.weft.training.job.protocol.AttemptAssignment.AssignedNode;
+import dev.weft.training.job.protocol.Capacity;
+import dev.weft.training.job.records.Job;
+import dev.weft.training.job.records.Jobs;
+import dev.weft.training.model.Model;
+import dev.weft.training.model.ModelException;
+import dev.weft.training.model.PlanningWatchdog;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
+/** Shows the planner the cluster as a gateway knows it from heartbeats. */
+public final class ClusterPlanner {
+    /** For when no node has been measured yet; then they count as equals, whatever the number. */
+    private static final double FLOPS_GUESS = 50e9;
+
+    private static final double GAIN_WORTH_A_CHANGE = 1.05;
+
+    private static final double LAGGARD = 0.3;
+
+    private record Candidate(NodeProcessId worker, Member member, Capacity capacity) {}
+
+    private final Membership membership;
+    private final Catalog catalog;
+
+    public ClusterPlanner(Membership membership, Catalog catalog) {
+        this.catalog = catalog;
+        this.membership = membership;
+    }
+
+    public List<NodeProcessId> workers() {
+        return candidates().stream().map(Candidate::worker).toList();
+    }
+
+    /** A node is first measured when its kernels have been compiled. */
+    public Set<NodeProcessId> coldWorkers() {
+        return candidates().stream()
+                .filter(candidate -> candidate.capacity.flops() == 0)
+                .map(Candidate::worker)
+                .collect(toSet());
+    }
+
+    /**
+     * The machines to plan for when it does not matter who is up: those that are, and as many more like them as make up
+     * the count.
+     *
+     * @param count 0 for every member that computes
+     */
+    public List<Machine> machines(int count) {
+        List<Machine> live = machinesOf(candidates(), Map.of(), Capacity::memoryBytes);
+        if (live.isEmpty()) {
+            throw new ClusterException("No node that computes is up");
+        }
+        int wanted = Math.max(count, (int) computingMembers().count());
+        List<Machine> machines = new ArrayList<>(live);
+        Machine typical = new Machine(
+                medianFlops(live.stream().map(Machine::flops)),
+                live.getLast().cores(),
+                live.stream().mapToLong(Machine::memoryBytes).max().orElseThrow());
+        machines.addAll(Collections.nCopies(Math.max(0, wanted - live.size()), typical));
+        return machines;
+    }
+
+    public LinkCosts costs() {
+        long hosts = computingMembers()
+                .map(member -> member.address().host())
+                .distinct()
+                .count();
+        return LinkCalibration.stored(catalog.latest()).orElse(hosts == 1 ? LinkCosts.LOOPBACK : LinkCosts.NETWORK);
+    }
+
+    /** @param nodes from the statement, which overrides the model; or 0 */
+    public static Geometry geometryOf(Model model, int nodes) {
+        Geometry geometry = Geometry.parse(model.options().geometry());
+        return nodes > 0 ? geometry.withNodes(nodes) : geometry;
+    }
+
+    /** Refuses what could not be trained even with every member up. */
+    public void checkTrainable(Model model, int nodes) {
+        if (machineCount(computingMembers()) < Jobs.MACHINES_PER_BLOCK_MIN) {
+            throw ModelException.invalid(
+                    "Training needs two machines, since every version is stored on two; this cluster has only one");
+        }
+        try {
+            PlanningWatchdog.patiently(PlanningWatchdog.STATEMENT_TIME_MAX, () -> {
+                Planner.requireFit(model.program(), geometryOf(model, nodes), machines(0), costs());
+                return model;
+            });
+        } catch (ModelTooLargeException e) {
+            throw new ModelException(ModelException.Reason.TOO_LARGE, e.getMessage());
+        }
+    }
+
+    /** @throws ClusterException if the nodes that are up, and the memory that other jobs leave, will not do */
+    NodeAssignment seat(
+            Job job,
+            Model model,
+            List<NodeProcessId> trusted,
+            List<NodeProcessId> suspects,
+            Map<String, Double> speeds) {
+        List<Candidate> up = candidates();
+        if (machineCount(up.stream().map(Candidate::member)) < Jobs.MACHINES_PER_BLOCK_MIN) {
+            throw new ClusterException("Waiting for a second machine: every version is stored on two");
+        }
+        List<NodeProcessId> all =
+                Stream.concat(trusted.stream(), suspects.stream()).toList();
+        List<NodeProcessId> able = withoutLaggards(job, model, trusted, speeds);
+        return seat(job, model, able, speeds)
+                .or(() -> able.size() == trusted.size() ? Optional.empty() : seat(job, model, trusted, speeds))
+                .or(() -> suspects.isEmpty() ? Optional.empty() : seat(job, model, all, speeds))
+                .orElseThrow(() -> new ClusterException(
+                        "Waiting for memory: the model does not fit in what is free on the %d nodes that are up"
+                                .formatted(up.size())));
+    }
+
+    /** A seating with more nodes than the present one, if it is worth a new attempt. */
+    Optional<NodeAssignment> larger(
+            Job job,
+            Model model,
+            NodeAssignment present,
+            List<NodeProcessId> trusted,
+            Map<String, Double> speeds,
+            double secondsLeft) {
+        int asked = geometryOf(model, job.terms().nodes()).nodes();
+        if (asked > 0 && present.workers().size() >= asked) {
+            return Optional.empty();
+        }
+        return seatTheAble(job, model, trusted, speeds)
+                .filter(other -> other.workers().size() > present.workers().size())
+                .filter(other -> asked > 0
+                        || other.plan().seconds() * GAIN_WORTH_A_CHANGE
+                                < present.plan().seconds()
+                        || paysBack(present, other.workers().size(), secondsLeft));
+    }
+
+    /** For a job that is running, which must not suffer if this gateway has no room to plan just now. */
+    Optional<NodeAssignment> seatTheAble(
+            Job job, Model model, List<NodeProcessId> trusted, Map<String, Double> speeds) {
+        try {
+            return seat(job, model, withoutLaggards(job, model, trusted, speeds), speeds);
+        } catch (ClusterException | ModelException _) {
+            return Optional.empty();
+        }
+    }
+
+    /** One node in hundreds is lost in the error of a plan's price, but over a night it is worth a new attempt. */
+    private static boolean paysBack(NodeAssignment present, int nodes, double secondsLeft) {
+        return present.repaysAnAttempt((1 - (double) present.workers().size() / nodes) * secondsLeft);
+    }
+
+    /** What each of a job's nodes can spare for it now, in the order of their places. */
+    List<Long> bytesFree(Job job, List<NodeProcessId> workers) {
+        Map<NodeProcessId, Long> free = new HashMap<>();
+        candidates().forEach(candidate -> free.put(candidate.worker, candidate.capacity.bytesFreeFor(job.id())));
+        return workers.stream().map(worker -> free.getOrDefault(worker, 0L)).toList();
+    }
+
+    /**
+     * A node far slower than the rest adds little, and whatever ails it may get worse. It is left as a spare, unless the
+     * user has asked for a number of nodes that the others do not make up.
+     */
+    static List<NodeProcessId> withoutLaggards(
+            Job job, Model model, List<NodeProcessId> workers, Map<String, Double> speeds) {
+        double usual = medianFlops(speeds.values().stream());
+        List<NodeProcessId> able = workers.stream()
+                .filter(worker -> speeds.getOrDefault(worker.id(), usual) >= LAGGARD * usual)
+                .toList();
+        return able.size() < geometryOf(model, job.terms().nodes()).nodes() ? workers : able;
+    }
+
+    private Optional<NodeAssignment> seat(
+            Job job, Model model, List<NodeProcessId> offered, Map<String, Double> speeds) {
+        List<Candidate> candidates = candidates().stream()
+                .filter(candidate -> offered.contains(candidate.worker))
+                .toList();
+        if (candidates.isEmpty()) {
+            return Optional.empty();
+        }
+        List<Machine> machines = machinesOf(candidates, speeds, capacity -> capacity.bytesFreeFor(job.id()));
+        LinkCosts costs = costs();
+        Plan plan;
+        try {
+            plan = PlanningWatchdog.patiently(
+                    PlanningWatchdog.JOB_TIME_MAX,
+                    () -> Planner.plan(
+                            model.program(), geometryOf(model, job.terms().nodes()), machines, costs));
+        } catch (ModelTooLargeException _) {
+            return Optional.empty();
+        }
+        List<NodeProcessId> workers = new ArrayList<>();
+        List<AssignedNode> seats = new ArrayList<>();
+        for (int machine : plan.layout().machines()) {
+            Member member = candidates.get(machine).member;
+            long memoryBytes = plan.estimate().nodes().get(seats.size()).memoryBytes();
+            workers.add(candidates.get(machine).worker);
+            seats.add(new AssignedNode(new Peer.Named(member.id(), member.address()), memoryBytes));
+        }
+        Step step = model.program().step(model.program().steadyFrom());
+        long stateBytes = step.state().values().stream()
+                .mapToLong(operator -> step.operators().get(operator).shape().bytes())
+                .sum();
+        return Optional.of(new NodeAssignment(plan, machines, costs, workers, seats, stateBytes));
+    }
+
+    private List<Candidate> candidates() {
+        return computingMembers()
+                .flatMap(member -> membership
+                        .pulse(member.id())
+                        .flatMap(pulse -> pulse.report(Capacity.NAME, Capacity.class)
+                                .map(capacity -> new Candidate(
+                                        new NodeProcessId(
+                                                member.id(), pulse.bootId(), "the node at " + member.address()),
+                                        member,
+                                        capacity)))
+                        .stream())
+                .toList();
+    }
+
+    private Stream<Member> computingMembers() {
+        return membership.members().stream().filter(Member::takesWork);
+    }
+
+    /** A node whose speed under load is not known counts as typical, which is a better guess than its idle reading. */
+    private static List<Machine> machinesOf(
+            List<Candidate> candidates, Map<String, Double> speeds, ToLongFunction<Capacity> memory) {
+        double usual = medianFlops(
+                speeds.isEmpty()
+                        ? candidates.stream().map(candidate -> candidate.capacity.flops())
+                        : speeds.values().stream());
+        return candidates.stream()
+                .map(candidate -> new Machine(
+                        speeds.getOrDefault(candidate.member.id(), usual),
+                        candidate.capacity.threads(),
+                        memory.applyAsLong(candidate.capacity)))
+                .toList();
+    }
+
+    private static double medianFlops(Stream<Double> flops) {
+        List<Double> measured = flops.filter(value -> value > 0).sorted().toList();
+        return measured.isEmpty() ? FLOPS_GUESS : measured.get(measured.size() / 2);
+    }
+
+    private static long machineCount(Stream<Member> members) {
+        return members.map(Member::machine).distinct().count();
+    }
+}

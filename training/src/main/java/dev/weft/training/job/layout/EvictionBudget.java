@@ -1,0 +1,43 @@
+package dev.weft.training.job.layout;
+
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Rations the attempts that a job spends on laggards. A node may be fast when it is measured alone and slow at work, say
+ * for its links, so it waits four times as long for each new chance. Times are in milliseconds.
+ */
+final class EvictionBudget {
+    /** If nodes keep seeming to lag, it is not their fault. */
+    private static final int PER_HOUR_MAX = 5;
+
+    private static final long HOUR = 3_600_000;
+    private static final long FIRST_WAIT = 30_000;
+
+    private record Sentence(long length, long until) {}
+
+    private final Deque<Long> recent = new ArrayDeque<>();
+    private final Map<String, Sentence> sentences = new HashMap<>();
+
+    /** Returns false, and records nothing, if the ration is used up. */
+    synchronized boolean record(Collection<String> nodes, long now) {
+        recent.removeIf(at -> now - at >= HOUR);
+        if (recent.size() == PER_HOUR_MAX) {
+            return false;
+        }
+        recent.add(now);
+        for (String node : nodes) {
+            long length = sentences.containsKey(node) ? 4 * sentences.get(node).length : FIRST_WAIT;
+            sentences.put(node, new Sentence(length, now + length));
+        }
+        return true;
+    }
+
+    /** Whether to think about the node again. That goes too for one that stayed, because the model needs its memory. */
+    synchronized boolean isDue(String node, long now) {
+        return !sentences.containsKey(node) || now >= sentences.get(node).until;
+    }
+}

@@ -1,0 +1,159 @@
+package dev.weft.training.job.layout;
+
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.ClusterException;
+import dev.weft.planner.Plan;
+import dev.weft.planner.layout.ArithmeticProfile;
+import dev.weft.planner.layout.Machine;
+import dev.weft.training.job.control.NodeProcessId;
+import dev.weft.training.job.records.Job;
+import dev.weft.training.model.Model;
+import io.airlift.log.Logger;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalDouble;
+
+/**
+ * Decides which nodes a job uses, and with what shares, from attempt to attempt. It only advises; the driver acts. Before it
+ * asks for a new attempt it has laid that out, so that the nodes need not stand idle while it plans. Times are in
+ * milliseconds.
+ */
+public final class LayoutController {
+    private static final Logger LOG = Logger.get(LayoutController.class);
+
+    public sealed interface Advice {}
+
+    /** The same nodes take other shares, between two iterations. The sitting assumes that they do. */
+    public record Shift(Plan plan, String reason) implements Advice {}
+
+    /** It takes a commit and a new attempt. */
+    public record Reseat(String reason) implements Advice {}
+
+    private final ClusterNode cluster;
+    private final ClusterPlanner clusterPlanner;
+    private final Job job;
+    private final NodeSpeeds speeds;
+    private final EvictionBudget evictionBudget = new EvictionBudget();
+
+    public LayoutController(ClusterNode cluster, ClusterPlanner clusterPlanner, Job job) {
+        this.cluster = cluster;
+        this.clusterPlanner = clusterPlanner;
+        this.job = job;
+        this.speeds = new NodeSpeeds(cluster);
+    }
+
+    /** @throws ClusterException if the nodes that are up, and the memory that other jobs leave, will not do */
+    public AttemptLayout seat(
+            Model model, List<NodeProcessId> trusted, List<NodeProcessId> suspects, Optional<AttemptLayout> previous) {
+        NodeAssignment nodeAssignment = previous.filter(attemptLayout -> attemptLayout.model.equals(model))
+                .flatMap(attemptLayout -> attemptLayout.successorAmong(trusted))
+                .orElseGet(() -> clusterPlanner.seat(job, model, trusted, suspects, speedsFor(model)));
+        var balancer = new Balancer(
+                model.program(), ClusterPlanner.geometryOf(model, job.terms().nodes()));
+        return new AttemptLayout(model, balancer, nodeAssignment, trusted);
+    }
+
+    /** Were every node to do nothing but multiply. Empty if the job is too small to have them measured. */
+    public OptionalDouble shortestIterationMillis(Model model) {
+        double flops = speeds.total(speedsFor(model));
+        return flops == 0 ? OptionalDouble.empty() : OptionalDouble.of(1e3 * iterationFlops(model) / flops);
+    }
+
+    /** Follows the speeds of the nodes that are seated. */
+    public Optional<Advice> review(AttemptLayout attemptLayout, double secondsLeft, long now) {
+        if (attemptLayout.isEnding() || !attemptLayout.balancer.isDue(now)) {
+            return Optional.empty();
+        }
+        return attemptLayout
+                .observations
+                .forecast()
+                .flatMap(forecast -> evictLaggards(attemptLayout, secondsLeft, now)
+                        .or(() -> rebalance(attemptLayout, forecast, secondsLeft, now)));
+    }
+
+    /** Looks at the nodes that are not seated: newcomers, and laggards that may have recovered. */
+    public Optional<Reseat> reconsider(
+            AttemptLayout attemptLayout, List<NodeProcessId> trusted, double secondsLeft, long now) {
+        if (attemptLayout.isEnding()) {
+            return Optional.empty();
+        }
+        speeds.measureAgain(laggardsDue(attemptLayout, trusted, speedsFor(attemptLayout.model), now));
+        Optional<NodeAssignment> larger = clusterPlanner.larger(
+                job,
+                attemptLayout.model,
+                attemptLayout.seating(),
+                trusted,
+                speedsFor(attemptLayout.model),
+                secondsLeft);
+        larger.ifPresentOrElse(
+                next -> attemptLayout.giveWayTo(next, trusted), () -> attemptLayout.keepDespite(trusted));
+        return larger.map(_ -> new Reseat("more nodes are up"));
+    }
+
+    /** Keeps what the links have cost, for the next job. */
+    public void calibrate(AttemptLayout attemptLayout) {
+        try {
+            LinkCalibration.learn(
+                            cluster.catalog().latest(), attemptLayout.seating().costs(), attemptLayout.profiles())
+                    .ifPresent(cluster.catalog()::commit);
+        } catch (ClusterException e) {
+            LOG.debug("The links' cost was not recorded: %s", e.getMessage());
+        }
+    }
+
+    private Optional<Advice> evictLaggards(AttemptLayout attemptLayout, double secondsLeft, long now) {
+        Map<String, Double> lasting = attemptLayout.observations.lastingSpeeds();
+        NodeAssignment present = attemptLayout.seating();
+        if (2 * lasting.size() <= present.workers().size()) {
+            return Optional.empty();
+        }
+        speeds.learn(lasting);
+        List<String> laggards = laggardsDue(attemptLayout, present.workers(), lasting, now);
+        if (laggards.isEmpty() || !present.repaysAnAttempt(secondsLeft) || !evictionBudget.record(laggards, now)) {
+            return Optional.empty();
+        }
+        List<NodeProcessId> offered = attemptLayout.considered();
+        return clusterPlanner
+                .seatTheAble(job, attemptLayout.model, offered, speedsFor(attemptLayout.model))
+                .filter(next -> !next.workers().containsAll(present.workers()))
+                .map(next -> {
+                    attemptLayout.giveWayTo(next, offered);
+                    return new Reseat("a node is far slower than the rest");
+                });
+    }
+
+    private Optional<Advice> rebalance(
+            AttemptLayout attemptLayout, List<Machine> forecast, double secondsLeft, long now) {
+        NodeAssignment present = attemptLayout.seating();
+        return attemptLayout
+                .balancer
+                .propose(present, forecast, clusterPlanner.bytesFree(job, present.workers()), secondsLeft, now)
+                .map(proposal -> {
+                    if (proposal.live()) {
+                        attemptLayout.observations.retiled(proposal.seating());
+                        return new Shift(proposal.seating().plan(), proposal.reason());
+                    }
+                    attemptLayout.giveWayTo(proposal.seating(), attemptLayout.considered());
+                    return new Reseat(proposal.reason());
+                });
+    }
+
+    private List<String> laggardsDue(
+            AttemptLayout attemptLayout, List<NodeProcessId> workers, Map<String, Double> shown, long now) {
+        List<NodeProcessId> able = ClusterPlanner.withoutLaggards(job, attemptLayout.model, workers, shown);
+        return workers.stream()
+                .filter(worker -> !able.contains(worker))
+                .map(NodeProcessId::id)
+                .filter(node -> evictionBudget.isDue(node, now))
+                .toList();
+    }
+
+    private Map<String, Double> speedsFor(Model model) {
+        return speeds.of(iterationFlops(model));
+    }
+
+    private static double iterationFlops(Model model) {
+        return ArithmeticProfile.of(model.program()).flops();
+    }
+}

@@ -1,0 +1,41 @@
+package dev.weft.training.job.layout;
+
+import dev.weft.cluster.rpc.Address;
+import dev.weft.executor.Activity;
+import dev.weft.executor.RunProfile;
+import dev.weft.planner.cost.NodeLoad;
+import dev.weft.planner.layout.Machine;
+
+/**
+ * What a node was expected to do in an iteration, and what it did in some whole iterations.
+ *
+ * @param machine as the plan assumed it
+ */
+public record NodeProfile(Address node, Machine machine, NodeLoad expected, RunProfile profile) {
+    public double perIteration(double total) {
+        return total / Math.max(1, profile.iterations());
+    }
+
+    /**
+     * How long an iteration would take this node if it never had to wait. Its links also work while it waits, and that
+     * time would then no longer be free.
+     */
+    public double neededSeconds() {
+        double elapsed = perIteration(profile.elapsedSeconds());
+        double busy = perIteration(profile.busySeconds());
+        return busy + (elapsed - busy) / elapsed * Math.min(elapsed, expected.networkSeconds());
+    }
+
+    /** Processor time of the kernels in an iteration. */
+    double computeSeconds() {
+        double kernels = profile.seconds(Activity.PRODUCTS)
+                + profile.seconds(Activity.ELEMENTWISE)
+                + profile.seconds(Activity.PACKING);
+        return perIteration(kernels) / profile.threads();
+    }
+
+    /** The rest of the time that it needs: mostly the links, and all that the operating system does for them. */
+    double otherSeconds() {
+        return Math.max(0, neededSeconds() - computeSeconds());
+    }
+}

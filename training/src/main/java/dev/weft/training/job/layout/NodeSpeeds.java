@@ -1,0 +1,116 @@
+package dev.weft.training.job.layout;
+
+import com.google.common.collect.Maps;
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.rpc.RpcException;
+import dev.weft.training.job.protocol.JobCalls;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Predicate;
+
+/**
+ * How fast a job's nodes are when all of them are busy. An idle node's own reading says little of that, since virtual
+ * machines share cores and caches with their neighbours. So a large job begins by measuring all nodes at the same
+ * moment, and then goes by what they show in its iterations.
+ */
+final class NodeSpeeds {
+    private static final double ITERATION_FLOPS_WORTH_MEASURING = 2e11;
+    private static final Duration TIMEOUT = Duration.ofSeconds(4);
+    private static final double FLOPS_OF_THE_SILENT = 1e9;
+
+    /** Well above the speed at which a node is left out, or one near that would come and go. */
+    private static final double RECOVERED = 0.6;
+
+    private final ClusterNode cluster;
+    private volatile Map<String, Double> byNode = Map.of();
+
+    NodeSpeeds(ClusterNode cluster) {
+        this.cluster = cluster;
+    }
+
+    /** By node id. A node that is missing is to be taken for a typical one. */
+    Map<String, Double> of(double iterationFlops) {
+        if (byNode.isEmpty() && iterationFlops > ITERATION_FLOPS_WORTH_MEASURING && spansHosts()) {
+            learn(cautious(measure(_ -> true)));
+        }
+        return byNode;
+    }
+
+    /** Of all the cores of the nodes that have a reading, which is for one core. */
+    double total(Map<String, Double> readings) {
+        return cluster.membership().members().stream()
+                .mapToDouble(member -> readings.getOrDefault(member.id(), 0.0) * member.cores())
+                .sum();
+    }
+
+    /** On one host the cores are alike, and a reading shows only which of them had a busy sibling at that moment. */
+    private boolean spansHosts() {
+        return cluster.membership().members().stream()
+                        .filter(Member::takesWork)
+                        .map(member -> member.address().host())
+                        .distinct()
+                        .count()
+                > 1;
+    }
+
+    /** Those that were left out keep their reading, so that they stay out until they are measured again. */
+    synchronized void learn(Map<String, Double> shown) {
+        Map<String, Double> learned = new HashMap<>(byNode);
+        learned.putAll(shown);
+        byNode = Map.copyOf(learned);
+    }
+
+    /** Those of these laggards that have recovered get a new reading. */
+    void measureAgain(List<String> laggards) {
+        double usual = median(byNode);
+        Map<String, Double> recovered =
+                Maps.filterValues(measure(laggards::contains), flops -> flops >= RECOVERED * usual);
+        learn(Maps.transformValues(recovered, flops -> Math.min(usual, flops)));
+    }
+
+    /** One reading is partly luck. Good luck does not last, and believing in bad luck costs little. */
+    private static Map<String, Double> cautious(Map<String, Double> readings) {
+        double median = median(readings);
+        return Maps.transformValues(readings, flops -> Math.min(median, flops));
+    }
+
+    private static double median(Map<String, Double> readings) {
+        return readings.values().stream()
+                .sorted()
+                .skip(readings.size() / 2)
+                .findFirst()
+                .orElse(0.0);
+    }
+
+    private Map<String, Double> measure(Predicate<String> wanted) {
+        Map<String, Double> measured = new ConcurrentHashMap<>();
+        try (ExecutorService calls = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (Member member : cluster.membership().members()) {
+                if (wanted.test(member.id())
+                        && member.takesWork()
+                        && cluster.membership().isAlive(member.id())) {
+                    calls.execute(() -> measure(member, measured));
+                }
+            }
+        }
+        return measured;
+    }
+
+    private void measure(Member member, Map<String, Double> measured) {
+        try {
+            double flops = cluster.rpc().call(member, JobCalls.MEASURE, null, TIMEOUT);
+            if (flops > 0) {
+                measured.put(member.id(), flops);
+            }
+        } catch (RpcException _) {
+            // Most nodes answer in a fifth of the time allowed.
+            measured.put(member.id(), FLOPS_OF_THE_SILENT);
+        }
+    }
+}

@@ -1,0 +1,137 @@
+package dev.weft.training.job.layout;
+
+import dev.weft.executor.RunProfile;
+import dev.weft.executor.WorkCounters;
+import dev.weft.planner.cost.NodeLoad;
+import dev.weft.planner.layout.Machine;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.stream.IntStream;
+
+/** Gathers what an attempt's nodes tell of their work, and foretells their speeds from it. */
+final class SpeedObservations {
+    /** The first iterations of an attempt wait for tiles, batches, connections and the compiler. */
+    private static final int WARM_UP_ITERATIONS = 2;
+
+    private static final double RECENT_SECONDS = 6;
+    private static final double RECENT_ITERATIONS = 0.7;
+    private static final double USUAL_SECONDS = 40;
+    private static final double USUAL_ITERATIONS = 3;
+    private static final double LASTING_SECONDS = 12;
+    private static final double LASTING_ITERATIONS = 2;
+
+    private final Map<String, Integer> places = new HashMap<>();
+    private final RunProfile[] warm;
+    private final RunProfile[] latest;
+    private final List<SpeedEstimate> gauges = new ArrayList<>();
+    private NodeAssignment nodeAssignment;
+
+    SpeedObservations(NodeAssignment nodeAssignment) {
+        this.nodeAssignment = nodeAssignment;
+        nodeAssignment.workers().forEach(worker -> places.put(worker.id(), places.size()));
+        nodeAssignment.workers().forEach(_ -> gauges.add(new SpeedEstimate()));
+        warm = new RunProfile[places.size()];
+        latest = new RunProfile[places.size()];
+    }
+
+    synchronized NodeAssignment seating() {
+        return nodeAssignment;
+    }
+
+    /** The same nodes have new shares. */
+    synchronized void retiled(NodeAssignment next) {
+        nodeAssignment = next;
+    }
+
+    synchronized void add(String node, Optional<RunProfile> profile, WorkCounters workCounters) {
+        int place = places.get(node);
+        gauges.get(place).add(workCounters, prices(place));
+        latest[place] = profile.orElse(latest[place]);
+        if (warm[place] == null && profile.isPresent() && profile.get().iterations() >= WARM_UP_ITERATIONS) {
+            warm[place] = profile.get();
+        }
+    }
+
+    /**
+     * The machines that were offered to the planner, at the speeds to expect in the next iteration. Empty until most have
+     * shown one.
+     */
+    synchronized Optional<List<Machine>> forecast() {
+        List<OptionalDouble> speeds =
+                IntStream.range(0, gauges.size()).mapToObj(this::expectedFlops).toList();
+        if (2 * speeds.stream().filter(OptionalDouble::isPresent).count() <= speeds.size()) {
+            return Optional.empty();
+        }
+        List<Machine> machines = new ArrayList<>(nodeAssignment.machines());
+        for (int place = 0; place < speeds.size(); place++) {
+            Machine machine = nodeAssignment.machine(place);
+            double flops = speeds.get(place).orElse(machine.flops());
+            machines.set(
+                    nodeAssignment.plan().layout().machines().get(place),
+                    new Machine(flops, machine.cores(), machine.memoryBytes()));
+        }
+        return Optional.of(machines);
+    }
+
+    /** Bad news is believed at once, and good news only as it lasts. */
+    private OptionalDouble expectedFlops(int place) {
+        SpeedEstimate gauge = gauges.get(place);
+        double iteration = prices(place).perIteration();
+        OptionalDouble usual = gauge.flopsUpTo(USUAL_SECONDS, USUAL_ITERATIONS * iteration);
+        if (gauge.flops(RECENT_SECONDS, 0).isEmpty()) {
+            return OptionalDouble.empty();
+        }
+        return OptionalDouble.of(Math.min(
+                gauge.flopsUpTo(RECENT_SECONDS, RECENT_ITERATIONS * iteration).orElseThrow(), usual.orElseThrow()));
+    }
+
+    /** By node id, the speeds that have lasted too long to be a burst. */
+    synchronized Map<String, Double> lastingSpeeds() {
+        Map<String, Double> speeds = new HashMap<>();
+        places.forEach((node, place) -> {
+            SpeedEstimate gauge = gauges.get(place);
+            double iteration = prices(place).perIteration();
+            gauge.flops(LASTING_SECONDS, LASTING_ITERATIONS * iteration)
+                    .ifPresent(flops -> speeds.put(
+                            node,
+                            Math.max(
+                                    flops,
+                                    gauge.flopsUpTo(RECENT_SECONDS, RECENT_ITERATIONS * iteration)
+                                            .orElse(0))));
+        });
+        return speeds;
+    }
+
+    private SpeedEstimate.Prices prices(int place) {
+        NodeLoad load = nodeAssignment.plan().estimate().nodes().get(place);
+        double flops = nodeAssignment.machine(place).flops();
+        return new SpeedEstimate.Prices(
+                flops * load.computeSeconds() / Math.max(1, load.flops()),
+                flops * load.networkSeconds() / Math.max(1, load.bytesMoved()),
+                flops * load.busySeconds());
+    }
+
+    /** The attempt so far, without its warm-up if it has got beyond that. */
+    synchronized List<NodeProfile> steady() {
+        return IntStream.range(0, latest.length)
+                .filter(place -> latest[place] != null)
+                .mapToObj(place -> describe(
+                        place,
+                        warm[place] != null && latest[place].iterations() > warm[place].iterations()
+                                ? latest[place].since(warm[place])
+                                : latest[place]))
+                .toList();
+    }
+
+    private NodeProfile describe(int place, RunProfile profile) {
+        return new NodeProfile(
+                nodeAssignment.seats().get(place).node().address(),
+                nodeAssignment.machine(place),
+                nodeAssignment.plan().estimate().nodes().get(place),
+                profile);
+    }
+}

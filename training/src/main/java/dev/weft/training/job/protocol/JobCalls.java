@@ -1,0 +1,29 @@
+package dev.weft.training.job.protocol;
+
+import dev.weft.cluster.rpc.Endpoint;
+
+public final class JobCalls {
+    /** Driver to agent. Answers false if the agent has seen a later attempt, or the end of this one. */
+    public static final Endpoint<AttemptAssignment.Packed, Boolean> START =
+            new Endpoint<>("job.start", AttemptAssignment.Packed.class, Boolean.class);
+
+    /** Driver to agent. Answers false if the agent does not have the run. */
+    public static final Endpoint<LeasedGrant, Boolean> PERMIT =
+            new Endpoint<>("job.permit", LeasedGrant.class, Boolean.class);
+
+    /** Driver to agent. */
+    public static final Endpoint<RunId, Void> CLOSE = new Endpoint<>("job.close", RunId.class, Void.class);
+
+    /** Driver to all agents at once. Answers what one core does in a second, or 0 if that cannot be told yet. */
+    public static final Endpoint<Void, Double> MEASURE = new Endpoint<>("job.measure", Void.class, Double.class);
+
+    /** Any gateway to agent, with the most events that it wants. */
+    public static final Endpoint<Integer, NodeTrace> TRACE =
+            new Endpoint<>("job.trace", Integer.class, NodeTrace.class);
+
+    /** Agent to driver. Answers false if the run is over. */
+    public static final Endpoint<ProgressReport, Boolean> REPORT =
+            new Endpoint<>("job.report", ProgressReport.class, Boolean.class);
+
+    private JobCalls() {}
+}

@@ -1,0 +1,24 @@
+package dev.weft.training.job.protocol;
+
+import dev.weft.cluster.base.Json;
+import dev.weft.executor.Retiling;
+import dev.weft.store.Lease;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A grant, and the lease under which to write each version that it keeps.
+ *
+ * @param changes those that the node has not acknowledged yet
+ */
+public record LeasedGrant(RunId run, Grant grant, Map<Long, Lease> leases, List<Change> changes) {
+    /**
+     * @param packed a retiling. Like an assignment, it names every node and goes to every node, so it is encoded only once
+     * @param memoryBytes what the planner expects this node to need from then on
+     */
+    public record Change(byte[] packed, long memoryBytes) {
+        public Retiling unpack() {
+            return Json.unpack(packed, Retiling.class);
+        }
+    }
+}

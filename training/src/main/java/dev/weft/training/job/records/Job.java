@@ -1,0 +1,71 @@
+package dev.weft.training.job.records;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.weft.cluster.catalog.Lineage;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.training.version.TrainingRecipe;
+import dev.weft.training.version.Version;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/**
+ * A job's record in the catalog, from which any gateway can take it over.
+ *
+ * @param attempt only work of this attempt can be committed; the stored record calls it {@code epoch}
+ * @param recipe until the job ends
+ */
+public record Job(
+        long id,
+        Terms terms,
+        @JsonProperty("epoch") long attempt,
+        boolean stopping,
+        Optional<TrainingRecipe> recipe,
+        Optional<Ending> ending) {
+    /**
+     * What never changes.
+     *
+     * @param startVersion the latest when the job began, or -1
+     * @param target empty if the job has a deadline instead
+     */
+    public record Terms(
+            String model,
+            int batchSize,
+            long startVersion,
+            OptionalLong target,
+            Optional<Instant> deadline,
+            int commitEvery,
+            int nodes,
+            String user,
+            String queryId,
+            Instant startedAt) {}
+
+    /** @param version the model's latest then; the files that it names may since have been collected */
+    public record Ending(Instant at, Optional<Version> version, Optional<String> error) {}
+
+    public boolean isActive() {
+        return ending.isEmpty();
+    }
+
+    /** Making version 0 does not count as one. */
+    public long iterationsUpTo(long version) {
+        return Math.max(0, version - Math.max(0, terms.startVersion));
+    }
+
+    /** Nodes may remember attempts that a recovery of the catalog has lost, so the first one after it leaps ahead. */
+    public long nextAttempt(Snapshot snapshot) {
+        return Math.max(attempt, Lineage.startOf(snapshot.revision())) + 1;
+    }
+
+    Job inNextAttempt(Snapshot snapshot) {
+        return new Job(id, terms, nextAttempt(snapshot), stopping, recipe, ending);
+    }
+
+    Job askedToStop() {
+        return new Job(id, terms, attempt, true, recipe, ending);
+    }
+
+    Job ended(Ending how) {
+        return new Job(id, terms, attempt, stopping, Optional.empty(), Optional.of(how));
+    }
+}

@@ -1,0 +1,194 @@
+package dev.weft.training.job.records;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.catalog.Transaction;
+import dev.weft.cluster.membership.Member;
+import dev.weft.store.Lease;
+import dev.weft.training.job.protocol.RunId;
+import dev.weft.training.model.Model;
+import dev.weft.training.model.ModelException;
+import dev.weft.training.model.ModelException.Reason;
+import dev.weft.training.model.Models;
+import dev.weft.training.source.FrozenQuery;
+import dev.weft.training.version.TrainingRecipe;
+import dev.weft.training.version.Version;
+import dev.weft.training.version.Versions;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/** How jobs begin, commit versions and end. */
+public final class Jobs {
+    public static final int MACHINES_PER_BLOCK_MIN = 2;
+
+    private static final String PREFIX = "job/";
+    private static final int ENDED_JOBS_KEPT = 200;
+
+    private Jobs() {}
+
+    /** Oldest first. */
+    public static List<Job> all(Snapshot snapshot) {
+        return snapshot.scan(PREFIX, Job.class);
+    }
+
+    public static Optional<Job> find(Snapshot snapshot, long id) {
+        return snapshot.get(key(id), Job.class);
+    }
+
+    public static Optional<Job> activeOn(Snapshot snapshot, Model model) {
+        return all(snapshot).stream()
+                .filter(job -> job.isActive() && job.terms().model().equals(model.name()))
+                .findFirst();
+    }
+
+    /** The job that an order would become now. Its id is unique because no two commits share a revision. */
+    public static Job draft(Snapshot snapshot, Model model, TrainRequest trainRequest, FrozenQuery source) {
+        long start = Versions.latestNumber(snapshot, model);
+        OptionalLong target = switch (trainRequest.extent()) {
+            case TrainRequest.Iterations(long count) -> OptionalLong.of(Math.max(0, start) + count);
+            case TrainRequest.ToVersion(long version) -> OptionalLong.of(version);
+            case TrainRequest.For _ -> OptionalLong.empty();
+        };
+        Optional<Instant> deadline = trainRequest.extent() instanceof TrainRequest.For(var time)
+                ? Optional.of(trainRequest.receivedAt().plus(time))
+                : Optional.empty();
+        Job.Terms terms = new Job.Terms(
+                model.name(),
+                model.options().batchSize(),
+                start,
+                target,
+                deadline,
+                trainRequest.commitEvery(),
+                trainRequest.nodes(),
+                trainRequest.user(),
+                trainRequest.queryId(),
+                trainRequest.receivedAt());
+        return new Job(
+                nextId(snapshot),
+                terms,
+                0,
+                false,
+                Optional.of(new TrainingRecipe(start, model, source)),
+                Optional.empty());
+    }
+
+    /**
+     * Records a job drafted from the same snapshot. It rewrites the model's record, so that whoever has seen the model
+     * idle, and requires it unchanged, conflicts with it.
+     */
+    public static Transaction.Builder submit(Snapshot snapshot, Job job) {
+        Model model = job.recipe().orElseThrow().model();
+        if (!Models.get(snapshot, model.name()).equals(model)) {
+            throw new ModelException(Reason.BUSY, "Model '%s' was changed just now; try again".formatted(model.name()));
+        }
+        Transaction.Builder transaction = requireIdle(Transaction.on(snapshot), model);
+        return put(Models.put(transaction, model).requireAbsent(key(job.id())), job);
+    }
+
+    /** @throws ModelException if the model is being trained */
+    public static Transaction.Builder requireIdle(Transaction.Builder transaction, Model model) {
+        if (activeOn(transaction.snapshot(), model).isPresent()) {
+            throw new ModelException(
+                    Reason.BUSY,
+                    "Model '%1$s' is being trained; wait for that to end, or STOP TRAINING %1$s"
+                            .formatted(model.name()));
+        }
+        return transaction.requireUnchanged(Models.key(model.name()));
+    }
+
+    public static Transaction askToStop(Snapshot snapshot, long id) {
+        Transaction.Builder transaction = Transaction.on(snapshot).requireUnchanged(key(id));
+        find(snapshot, id)
+                .filter(job -> job.isActive() && !job.stopping())
+                .ifPresent(job -> put(transaction, job.askedToStop()));
+        return transaction.build();
+    }
+
+    /** Once this commits, no earlier attempt can commit, and the model's versions are still those of the snapshot. */
+    public static Transaction openNextAttempt(Snapshot snapshot, Job job) {
+        Transaction.Builder transaction = Transaction.on(snapshot).requireUnchanged(key(job.id()));
+        Versions.requireUnchanged(transaction, job.recipe().orElseThrow().model());
+        return put(transaction, job.inNextAttempt(snapshot)).build();
+    }
+
+    /**
+     * The one record that makes a version count. The caller must have heard from a majority of this snapshot's members
+     * since the version's files were synced.
+     */
+    public static Transaction commit(Snapshot snapshot, RunId run, long parent, Version version, Lease lease) {
+        TrainingRecipe recipe = current(snapshot, run).recipe().orElseThrow();
+        long latest = Versions.latestNumber(snapshot, recipe.model());
+        if (latest != parent || version.number() <= parent) {
+            throw new FencedException("Version %d does not follow version %d".formatted(version.number(), latest));
+        }
+        Transaction.Builder transaction = guarded(snapshot, run, version, lease);
+        Versions.append(transaction, recipe, version);
+        return transaction.build();
+    }
+
+    /** Gives a version that lost its files new ones, which must hold the same bits. */
+    public static Transaction restore(Snapshot snapshot, RunId run, Version recomputed, Lease lease) {
+        Model model = current(snapshot, run).recipe().orElseThrow().model();
+        Version original = Versions.find(snapshot, model, recomputed.number())
+                .orElseThrow(() -> new FencedException("Version %d is no longer kept".formatted(recomputed.number())));
+        if (!original.fingerprint().equals(recomputed.fingerprint())) {
+            throw new ModelException(
+                    Reason.LOST,
+                    "Version %d of model '%s' is lost, and computing it again gave other weights"
+                            .formatted(original.number(), model.name()));
+        }
+        Transaction.Builder transaction = guarded(snapshot, run, recomputed, lease);
+        Versions.put(transaction, model, original.withFiles(recomputed.manifest(), recomputed.minCopies()));
+        return transaction.build();
+    }
+
+    private static Transaction.Builder guarded(Snapshot snapshot, RunId run, Version version, Lease lease) {
+        checkState(version.minCopies() >= MACHINES_PER_BLOCK_MIN, "a file of the version has only one copy");
+        return lease.guard(Transaction.on(snapshot))
+                .requireUnchanged(key(run.job()))
+                .requireUnchangedUnder(Member.PREFIX);
+    }
+
+    public static Transaction end(Snapshot snapshot, RunId run, Optional<String> error, Instant now) {
+        Job job = current(snapshot, run);
+        Model model = job.recipe().orElseThrow().model();
+        Transaction.Builder transaction = Transaction.on(snapshot).requireUnchanged(key(job.id()));
+        Versions.requireUnchanged(transaction, model);
+        put(transaction, job.ended(new Job.Ending(now, Versions.latest(snapshot, model), error)));
+
+        List<Job> ended =
+                all(snapshot).stream().filter(other -> !other.isActive()).toList();
+        ended.stream()
+                .sorted(Comparator.comparingLong(
+                        other -> snapshot.get(key(other.id())).orElseThrow().revision()))
+                .limit(Math.max(0, ended.size() + 1 - ENDED_JOBS_KEPT))
+                .forEach(old -> transaction.delete(key(old.id())));
+        return transaction.build();
+    }
+
+    static long nextId(Snapshot snapshot) {
+        return snapshot.revision() + 1;
+    }
+
+    private static Job current(Snapshot snapshot, RunId run) {
+        return find(snapshot, run.job())
+                .filter(job -> job.isActive() && job.attempt() == run.attempt())
+                .orElseThrow(
+                        () -> new FencedException("Attempt %d of job %d is over".formatted(run.attempt(), run.job())));
+    }
+
+    private static Transaction.Builder put(Transaction.Builder transaction, Job job) {
+        return transaction.put(
+                key(job.id()),
+                job,
+                job.recipe().map(recipe -> recipe.source().files()).orElse(List.of()));
+    }
+
+    private static String key(long id) {
+        return PREFIX + "%019d".formatted(id);
+    }
+}

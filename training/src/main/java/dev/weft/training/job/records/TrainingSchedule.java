@@ -1,0 +1,96 @@
+package dev.weft.training.job.records;
+
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.catalog.Transaction;
+import dev.weft.training.model.Model;
+import dev.weft.training.model.ModelException;
+import dev.weft.training.model.Models;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+
+/**
+ * A model's standing order, in the catalog. The transaction that starts a run also moves {@code due} on, and requires
+ * that nobody else has; so each time that comes starts one job at most, however many gateways think that they lead.
+ *
+ * @param order as of when the schedule was set
+ * @param due the next time, or one that has come and has not been dealt with
+ */
+public record TrainingSchedule(
+        String model, CronTimetable timetable, TrainRequest order, Instant due, Optional<Firing> last) {
+    private static final String PREFIX = "schedule/";
+
+    /** What became of a time that came: a job, or the reason why there is none. */
+    public record Firing(Instant due, Optional<Long> job, Optional<String> skippedBecause) {}
+
+    public static List<TrainingSchedule> all(Snapshot snapshot) {
+        return snapshot.scan(PREFIX, TrainingSchedule.class);
+    }
+
+    /** Replaces any that the model has. */
+    public static Transaction set(Snapshot snapshot, Model model, CronTimetable timetable, TrainRequest order) {
+        if (order.extent() instanceof TrainRequest.ToVersion) {
+            throw ModelException.invalid(
+                    "A schedule trains FOR n ITERATIONS or FOR INTERVAL; a version is reached only once");
+        }
+        var schedule = new TrainingSchedule(
+                model.name(), timetable, order, timetable.after(order.receivedAt()), Optional.empty());
+        return Transaction.on(snapshot)
+                .requireUnchanged(Models.key(model.name()))
+                .put(key(model.name()), schedule)
+                .build();
+    }
+
+    public static Transaction.Builder drop(Transaction.Builder transaction, Model model) {
+        return transaction.requireUnchanged(Models.key(model.name())).delete(key(model.name()));
+    }
+
+    /** An interval counts from when it was due, so that a late start does not run into the day. Empty if it is over. */
+    public Optional<TrainRequest> orderAt(Instant now) {
+        TrainRequest.Extent extent = order.extent();
+        if (extent instanceof TrainRequest.For(var time)) {
+            Duration left = Duration.between(now, due.plus(time));
+            if (!left.isPositive()) {
+                return Optional.empty();
+            }
+            extent = new TrainRequest.For(left);
+        }
+        return Optional.of(
+                new TrainRequest(extent, order.commitEvery(), order.nodes(), order.user(), "schedule " + due, now));
+    }
+
+    /** Whether this is still the model's schedule, and its time has not been dealt with. */
+    public boolean standsIn(Snapshot snapshot) {
+        return snapshot.get(key(model), TrainingSchedule.class)
+                .filter(this::equals)
+                .isPresent();
+    }
+
+    /** To be added to the transaction that records the job. */
+    public Transaction.Builder started(Transaction.Builder transaction, Instant now) {
+        return advance(
+                transaction, new Firing(due, Optional.of(Jobs.nextId(transaction.snapshot())), Optional.empty()), now);
+    }
+
+    public Transaction skipped(Snapshot snapshot, String reason, Instant now) {
+        return advance(Transaction.on(snapshot), new Firing(due, Optional.empty(), Optional.of(reason)), now)
+                .build();
+    }
+
+    /** Times that have passed meanwhile are not made up for. */
+    private Transaction.Builder advance(Transaction.Builder transaction, Firing firing, Instant now) {
+        if (!standsIn(transaction.snapshot())) {
+            throw new FencedException("The schedule of model '%s' has moved on".formatted(model));
+        }
+        Instant next = timetable.after(now.isAfter(due) ? now : due);
+        return transaction
+                .requireUnchanged(key(model))
+                .put(key(model), new TrainingSchedule(model, timetable, order, next, Optional.of(firing)));
+    }
+
+    private static String key(String model) {
+        return PREFIX + model.toLowerCase(Locale.ROOT);
+    }
+}

@@ -1,0 +1,67 @@
+package dev.weft.training.model;
+
+import dev.weft.cluster.base.Json;
+import dev.weft.language.Program;
+import dev.weft.language.Signature;
+import dev.weft.language.network.StandardNetwork;
+import dev.weft.store.CopyPlacement;
+import dev.weft.store.FileRef;
+import dev.weft.store.Lease;
+import dev.weft.store.Store;
+import dev.weft.training.encoding.Encoding;
+import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.util.Map;
+
+/**
+ * A model's record in the catalog. With the store, it is all that a node needs to run the model's program.
+ *
+ * @param id differs between a model and a later one of the same name
+ */
+public record Model(String name, String id, Instant createdAt, ModelDefinition definition, Inputs inputs) {
+    /**
+     * The fitted encoding, which can be too large for the catalog, and a summary of it.
+     *
+     * @param skippedRows those left out for their NULL label
+     */
+    public record Inputs(FileRef encoding, int featureWidth, int labelWidth, long rows, long skippedRows) {
+        public static Inputs write(Encoding encoding, Store store, Lease lease) {
+            FileRef file = store.write(lease, CopyPlacement.table(), ByteBuffer.wrap(Json.toBytes(encoding)))
+                    .ref();
+            return new Inputs(
+                    file, encoding.featureWidth(), encoding.labelWidth(), encoding.rows(), encoding.skippedRows());
+        }
+    }
+
+    public ModelOptions options() {
+        return definition.options();
+    }
+
+    /** @throws dev.weft.language.ProgramException if the program is wrong */
+    public Program program() {
+        return BoundPrograms.get(text());
+    }
+
+    /** Refuses a new model whose program would crowd the nodes' heaps for as long as it is in use. */
+    public void requireRoomForProgram() {
+        BoundPrograms.requireRoomFor(text());
+    }
+
+    private BoundPrograms.Text text() {
+        Signature signature = new Signature(
+                options().batchSize(),
+                inputs.featureWidth(),
+                inputs.labelWidth(),
+                options().seed(),
+                Map.of(StandardNetwork.LEARNING_RATE, options().learningRate()));
+        return new BoundPrograms.Text(definition.program(), signature);
+    }
+
+    public Encoding encoding(Store store) {
+        return Json.read(store.readAll(inputs.encoding()), Encoding.class);
+    }
+
+    public Model withDefinition(ModelDefinition other) {
+        return new Model(name, id, createdAt, other, inputs);
+    }
+}

@@ -1,0 +1,204 @@
+package dev.weft.training.model;
+
+import static dev.weft.training.model.ModelException.invalid;
+import static dev.weft.training.model.OptionValues.nameOf;
+
+import dev.weft.language.network.StandardNetwork;
+import dev.weft.language.network.StandardNetwork.Activation;
+import dev.weft.language.network.StandardNetwork.Optimizer;
+import dev.weft.language.network.StandardNetwork.Task;
+import dev.weft.planner.layout.Geometry;
+import dev.weft.training.encoding.EncodingOptions;
+import dev.weft.training.encoding.Holdout;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.SortedMap;
+
+/**
+ * The options of {@code CREATE MODEL}, with the defaults filled in, so that a later release cannot change a model by
+ * changing a default.
+ *
+ * @param network empty if the model brings its own program
+ * @param geometry as {@link Geometry} reads it
+ */
+public record ModelOptions(
+        Optional<String> label,
+        Optional<String> id,
+        Task task,
+        Optional<Network> network,
+        double learningRate,
+        int batchSize,
+        long seed,
+        SortedMap<String, Double> classWeights,
+        boolean standardize,
+        Optional<ValidationOptions> validation,
+        int keepVersions,
+        String geometry) {
+    private static final List<String> NAMES = List.of(
+            "label",
+            "id",
+            "task",
+            "hidden",
+            "activation",
+            "optimizer",
+            "learning_rate",
+            "batch_size",
+            "seed",
+            "weight_decay",
+            "dropout",
+            "class_weights",
+            "standardize",
+            "holdout",
+            "validate_every",
+            "patience",
+            "min_delta",
+            "keep_versions",
+            "geometry");
+
+    private static final List<String> OF_THE_NETWORK =
+            List.of("hidden", "activation", "optimizer", "weight_decay", "dropout");
+
+    /** The rest would change the shape or the meaning of the weights, or the encoding. */
+    private static final List<String> ALTERABLE = List.of(
+            "learning_rate",
+            "weight_decay",
+            "dropout",
+            "validate_every",
+            "patience",
+            "min_delta",
+            "keep_versions",
+            "geometry");
+
+    private static final int BATCH_SIZE_MAX = 1 << 20;
+    private static final int KEEP_VERSIONS_MAX = 10_000;
+
+    public record Network(
+            List<Integer> hidden, Activation activation, Optimizer optimizer, double weightDecay, double dropout) {}
+
+    /** @param ownProgram whether the statement has a {@code USING RECURSIVE} clause */
+    public static ModelOptions from(Map<String, Object> given, boolean ownProgram) {
+        OptionValues values = new OptionValues(given, NAMES);
+        ModelOptions options = new ModelOptions(
+                values.text("label"),
+                values.text("id"),
+                values.choice("task", Task.class).orElse(Task.CLASSIFICATION),
+                ownProgram ? Optional.empty() : Optional.of(network(values)),
+                values.number("learning_rate", rate -> rate >= 0, "a number of at least 0")
+                        .orElse(0.001),
+                values.count("batch_size", BATCH_SIZE_MAX).orElse(256),
+                values.integer("seed").orElse(0L),
+                values.weights("class_weights"),
+                values.flag("standardize").orElse(true),
+                ValidationOptions.from(values),
+                values.count("keep_versions", KEEP_VERSIONS_MAX).orElse(3),
+                geometry(values.text("geometry").orElse("")));
+        for (String name : OF_THE_NETWORK) {
+            if (ownProgram && values.has(name)) {
+                throw invalid("Option '%s' describes the standard network, which USING RECURSIVE replaces", name);
+            }
+        }
+        if (!ownProgram && options.label.isEmpty()) {
+            throw invalid("Option 'label' is missing: it names the column to predict");
+        }
+        if (!options.classWeights.isEmpty() && (options.task == Task.REGRESSION || options.label.isEmpty())) {
+            throw invalid("Option 'class_weights' needs a classification with a label");
+        }
+        return options;
+    }
+
+    private static String geometry(String text) {
+        try {
+            return Geometry.parse(text).toString();
+        } catch (IllegalArgumentException e) {
+            throw invalid("Option %s", e.getMessage());
+        }
+    }
+
+    private static Network network(OptionValues values) {
+        return new Network(
+                values.widths("hidden").orElse(List.of(128)),
+                values.choice("activation", Activation.class).orElse(Activation.RELU),
+                values.choice("optimizer", Optimizer.class).orElse(Optimizer.ADAM),
+                values.number("weight_decay", decay -> decay >= 0, "a number of at least 0")
+                        .orElse(0.0),
+                values.number("dropout", rate -> rate >= 0 && rate < 1, "at least 0 and below 1")
+                        .orElse(0.0));
+    }
+
+    /** The inverse of {@link #from}. */
+    public SequencedMap<String, Object> values() {
+        SequencedMap<String, Object> values = new LinkedHashMap<>();
+        label.ifPresent(column -> values.put("label", column));
+        id.ifPresent(column -> values.put("id", column));
+        values.put("task", nameOf(task));
+        network.ifPresent(shape -> {
+            values.put("hidden", shape.hidden.stream().map(Integer::longValue).toList());
+            values.put("activation", nameOf(shape.activation));
+            values.put("optimizer", nameOf(shape.optimizer));
+            values.put("weight_decay", shape.weightDecay);
+            values.put("dropout", shape.dropout);
+        });
+        values.put("learning_rate", learningRate);
+        values.put("batch_size", (long) batchSize);
+        values.put("seed", seed);
+        if (!classWeights.isEmpty()) {
+            values.put("class_weights", classWeights);
+        }
+        values.put("standardize", standardize);
+        validation.ifPresent(checks -> checks.addTo(values));
+        values.put("keep_versions", (long) keepVersions);
+        values.put("geometry", geometry);
+        return values;
+    }
+
+    public ModelOptions altered(Map<String, Object> changes) {
+        Map<String, Object> values = values();
+        values.putAll(changes);
+        ModelOptions altered = from(values, network.isEmpty());
+        for (String name : changes.keySet()) {
+            if (!ALTERABLE.contains(name)) {
+                throw invalid("Option '%s' cannot be altered; these can: %s", name, String.join(", ", ALTERABLE));
+            }
+        }
+        return altered;
+    }
+
+    public ModelOptions withoutNetwork() {
+        return new ModelOptions(
+                label,
+                id,
+                task,
+                Optional.empty(),
+                learningRate,
+                batchSize,
+                seed,
+                classWeights,
+                standardize,
+                validation,
+                keepVersions,
+                geometry);
+    }
+
+    public Optional<Holdout> holdout() {
+        return validation.map(checks -> new Holdout(checks.holdout(), seed));
+    }
+
+    public EncodingOptions encoding() {
+        return new EncodingOptions(label, id, task == Task.REGRESSION, standardize, classWeights);
+    }
+
+    /** The recursive program that the standard network stands for. */
+    Optional<String> expansion() {
+        return network.map(shape -> StandardNetwork.text(new StandardNetwork.Options(
+                task,
+                shape.hidden,
+                shape.activation,
+                shape.optimizer,
+                shape.weightDecay,
+                shape.dropout,
+                !classWeights.isEmpty())));
+    }
+}

@@ -1,0 +1,132 @@
+package dev.weft.training.model;
+
+import static dev.weft.training.model.ModelException.invalid;
+
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.DoublePredicate;
+import java.util.stream.Collectors;
+import org.apache.commons.text.similarity.LevenshteinDistance;
+
+/**
+ * The values of a {@code WITH (...)} clause, checked as they are read. Each is a {@link String}, {@link Long}, {@link
+ * Double}, {@link Boolean}, {@link List} or {@link Map}.
+ */
+public final class OptionValues {
+    private final Map<String, Object> values;
+
+    /** @throws ModelException if there is an option that is not known */
+    public OptionValues(Map<String, Object> values, List<String> known) {
+        for (String name : values.keySet()) {
+            if (!known.contains(name)) {
+                throw invalid("Unknown option '%s'; did you mean '%s'?", name, nearest(name, known));
+            }
+        }
+        this.values = values;
+    }
+
+    public boolean has(String name) {
+        return values.containsKey(name);
+    }
+
+    public Optional<String> text(String name) {
+        return get(name, String.class, "text in single quotes");
+    }
+
+    public Optional<Boolean> flag(String name) {
+        return get(name, Boolean.class, "true or false");
+    }
+
+    public Optional<Long> integer(String name) {
+        return get(name, Long.class, "a whole number");
+    }
+
+    public Optional<Integer> count(String name, int max) {
+        return get(name, Object.class, "").map(value -> {
+            if (value instanceof Long number && number >= 1 && number <= max) {
+                return number.intValue();
+            }
+            throw mustBe(name, "a whole number from 1 to " + max);
+        });
+    }
+
+    public Optional<Double> number(String name, DoublePredicate allowed, String expected) {
+        return get(name, Number.class, expected).map(number -> {
+            if (!Double.isFinite(number.doubleValue()) || !allowed.test(number.doubleValue())) {
+                throw mustBe(name, expected);
+            }
+            return number.doubleValue();
+        });
+    }
+
+    public <E extends Enum<E>> Optional<E> choice(String name, Class<E> type) {
+        List<E> choices = Arrays.asList(type.getEnumConstants());
+        String expected =
+                choices.stream().map(OptionValues::nameOf).collect(Collectors.joining("', '", "one of '", "'"));
+        return get(name, String.class, expected)
+                .map(text -> choices.stream()
+                        .filter(choice -> choice.name().equalsIgnoreCase(text))
+                        .findFirst()
+                        .orElseThrow(() -> mustBe(name, expected)));
+    }
+
+    public Optional<List<Integer>> widths(String name) {
+        String expected = "an array of positive whole numbers, such as ARRAY[256, 64]";
+        return get(name, Object.class, expected).map(value -> {
+            if (value instanceof List<?> items
+                    && items.stream()
+                            .allMatch(item -> item instanceof Long width && width >= 1 && width <= Integer.MAX_VALUE)) {
+                return items.stream().map(item -> ((Long) item).intValue()).toList();
+            }
+            throw mustBe(name, expected);
+        });
+    }
+
+    public SortedMap<String, Double> weights(String name) {
+        String expected = "a map from classes to positive numbers, such as MAP(ARRAY['late'], ARRAY[5])";
+        SortedMap<String, Double> weights = new TreeMap<>();
+        Map<?, ?> given = get(name, Map.class, expected).orElse(Map.of());
+        given.forEach((key, value) -> {
+            if (!(value instanceof Number weight && weight.doubleValue() > 0 && Float.isFinite(weight.floatValue()))) {
+                throw mustBe(name, expected);
+            }
+            weights.put(key.toString(), weight.doubleValue());
+        });
+        return weights;
+    }
+
+    static String nameOf(Enum<?> choice) {
+        return choice.name().toLowerCase(Locale.ROOT);
+    }
+
+    private <T> Optional<T> get(String name, Class<T> type, String expected) {
+        if (has(name) && !type.isInstance(values.get(name))) {
+            throw mustBe(name, expected);
+        }
+        return Optional.ofNullable(type.cast(values.get(name)));
+    }
+
+    private static ModelException mustBe(String name, String expected) {
+        return invalid("Option '%s' must be %s", name, expected);
+    }
+
+    /** A name that contains the other, as {@code hidden_units} does, is nearer than any other. */
+    private static String nearest(String name, List<String> known) {
+        return known.stream()
+                .min(Comparator.comparing((String other) ->
+                                !(other.startsWith(name) || (other.length() > 2 && name.contains(other))))
+                        .thenComparingDouble(
+                                other -> (double) editDistance(name, other) / Math.max(name.length(), other.length())))
+                .orElseThrow();
+    }
+
+    private static int editDistance(String from, String to) {
+        return LevenshteinDistance.getDefaultInstance().apply(from, to);
+    }
+}

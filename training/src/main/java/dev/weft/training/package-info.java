@@ -1,0 +1,2 @@
+/** Jobs, the feed, the block executor, commits, recovery and scoring. */
+package dev.weft.training;

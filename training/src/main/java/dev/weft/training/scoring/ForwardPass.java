@@ -1,0 +1,185 @@
+package dev.weft.training.scoring;
+
+import dev.weft.language.Operator;
+import dev.weft.language.Shape;
+import dev.weft.language.Slot;
+import dev.weft.language.Step;
+import dev.weft.tensor.Matrix;
+import dev.weft.tensor.elementwise.Elementwise;
+import dev.weft.tensor.fold.Folds;
+import dev.weft.tensor.product.Products;
+import dev.weft.tensor.product.Transposes;
+import dev.weft.training.model.ModelException;
+import java.lang.foreign.Arena;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** A scoring step, ready to run. A matrix of the state that is only multiplied by is never held whole. */
+final class ForwardPass {
+    private static final long WHOLE_BYTES_MAX = 256L << 20;
+
+    /** A matrix of the state on the right of a product. */
+    private record Stored(Slot slot, boolean transposed) {}
+
+    private final List<Operator> operators;
+    private final int result;
+    private final Elementwise[] kernels;
+
+    /** The last operator that needs each value in memory, or -1 if none does. */
+    private final int[] lastUse;
+
+    ForwardPass(Step step) {
+        operators = step.operators();
+        result = step.result().orElseThrow();
+        kernels = new Elementwise[operators.size()];
+        lastUse = new int[operators.size()];
+        Arrays.fill(lastUse, -1);
+        lastUse[result] = operators.size();
+        for (int position = result; position >= 0; position--) {
+            if (lastUse[position] >= 0) {
+                prepare(position);
+            }
+        }
+        if (!operators.get(result).shape().batched()) {
+            throw ModelException.invalid("PREDICT must have one row for each example");
+        }
+    }
+
+    private void prepare(int position) {
+        Operator operator = operators.get(position);
+        if (operator instanceof Operator.Batch batch && batch.part() != Operator.BatchPart.FEATURES) {
+            throw ModelException.invalid("PREDICT depends on the labels, which scoring does not have");
+        }
+        if (!operator.shape().batched()
+                && operator.inputs().stream()
+                        .anyMatch(input -> operators.get(input).shape().batched())) {
+            throw ModelException.invalid(
+                    "PREDICT mixes the examples of a batch, so a row's prediction would depend on other rows");
+        }
+        if (!operator.shape().batched() && operator.shape().bytes() > WHOLE_BYTES_MAX) {
+            throw ModelException.invalid(
+                    "PREDICT needs a %d x %d matrix on one node; a large matrix may only be the right side of a product",
+                    operator.shape().rows(), operator.shape().cols());
+        }
+        if (operator instanceof Operator.Apply apply) {
+            kernels[position] = Elementwise.compile(apply.formula());
+        }
+        boolean byStored =
+                operator instanceof Operator.Product product && stored(product).isPresent();
+        for (int input : byStored ? operator.inputs().subList(0, 1) : operator.inputs()) {
+            lastUse[input] = Math.max(lastUse[input], position);
+        }
+    }
+
+    private Optional<Stored> stored(Operator.Product product) {
+        Operator right = operators.get(product.right());
+        boolean transposed = product.transposeRight();
+        if (right instanceof Operator.Transpose transpose) {
+            right = operators.get(transpose.input());
+            transposed = !transposed;
+        }
+        return right instanceof Operator.Read read && !product.transposeLeft()
+                ? Optional.of(new Stored(read.slot(), transposed))
+                : Optional.empty();
+    }
+
+    int resultWidth() {
+        return operators.get(result).shape().cols();
+    }
+
+    /** The most columns that an example has on its way. */
+    int widthMax() {
+        return operators.stream()
+                .map(Operator::shape)
+                .filter(Shape::batched)
+                .mapToInt(Shape::cols)
+                .max()
+                .orElseThrow();
+    }
+
+    /** The size of the state that it reads. */
+    long stateBytes() {
+        return operators.stream()
+                .filter(Operator.Read.class::isInstance)
+                .mapToLong(read -> read.shape().bytes())
+                .sum();
+    }
+
+    /**
+     * @param features fills a matrix of zeros with the examples
+     * @param predictions is shown the result, whose memory is freed when it returns
+     */
+    void run(VersionWeights weights, long iteration, Consumer<Matrix> features, Consumer<Matrix> predictions) {
+        Arena[] arenas = new Arena[operators.size()];
+        Matrix[] values = new Matrix[operators.size()];
+        try {
+            for (int position = 0; position <= result; position++) {
+                if (lastUse[position] < 0) {
+                    continue;
+                }
+                Operator operator = operators.get(position);
+                arenas[position] = Arena.ofConfined();
+                values[position] = Matrix.allocate(
+                        arenas[position],
+                        operator.shape().rows(),
+                        operator.shape().cols());
+                compute(position, values, weights, iteration, features);
+                for (int input : operator.inputs()) {
+                    if (lastUse[input] == position) {
+                        free(arenas, input);
+                    }
+                }
+            }
+            predictions.accept(values[result]);
+        } finally {
+            IntStream.range(0, arenas.length).forEach(position -> free(arenas, position));
+        }
+    }
+
+    private void compute(
+            int position, Matrix[] values, VersionWeights weights, long iteration, Consumer<Matrix> features) {
+        Matrix out = values[position];
+        switch (operators.get(position)) {
+            case Operator.Batch _ -> features.accept(out);
+            case Operator.Read read -> weights.read(read.slot(), out);
+            case Operator.Transpose transpose -> Transposes.copy(values[transpose.input()], out);
+            case Operator.Product product ->
+                stored(product)
+                        .ifPresentOrElse(
+                                right ->
+                                        weights.multiply(values[product.left()], right.slot(), right.transposed(), out),
+                                () -> Products.multiply(
+                                        values[product.left()],
+                                        product.transposeLeft(),
+                                        values[product.right()],
+                                        product.transposeRight(),
+                                        out,
+                                        false));
+            case Operator.Apply apply ->
+                kernels[position].apply(
+                        apply.inputs().stream().map(input -> values[input]).toArray(Matrix[]::new),
+                        apply.parameters().stream()
+                                .mapToDouble(parameter -> parameter.at(iteration))
+                                .toArray(),
+                        out,
+                        0,
+                        0);
+            case Operator.Reduce reduce -> {
+                switch (reduce.over()) {
+                    case ROWS -> Folds.rows(reduce.fold(), values[reduce.input()], out, false);
+                    case COLS -> Folds.cols(reduce.fold(), values[reduce.input()], out, false);
+                }
+            }
+        }
+    }
+
+    private static void free(Arena[] arenas, int position) {
+        if (arenas[position] != null) {
+            arenas[position].close();
+            arenas[position] = null;
+        }
+    }
+}

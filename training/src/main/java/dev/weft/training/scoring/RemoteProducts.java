@@ -1,0 +1,218 @@
+package dev.weft.training.scoring;
+
+import com.google.common.collect.Lists;
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.FanOut;
+import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.rpc.Endpoint;
+import dev.weft.cluster.rpc.RpcException;
+import dev.weft.cluster.rpc.RpcMessage;
+import dev.weft.store.Store;
+import dev.weft.tensor.Matrix;
+import dev.weft.tensor.Rect;
+import dev.weft.tensor.Span;
+import dev.weft.training.encoding.RowHashes;
+import dev.weft.training.version.StoredTile;
+import io.airlift.log.Logger;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicReference;
+
+/** Sends activations and partial sums to the nodes that store a product's tiles, and serves such visits. */
+final class RemoteProducts {
+    private static final Logger LOG = Logger.get(RemoteProducts.class);
+
+    /** The bytes are the activations and then, unless they are all zeros, the sums; the answer is the new sums. */
+    private static final Endpoint<Visit, Answer> MULTIPLY = new Endpoint<>("score.multiply", Visit.class, Answer.class);
+
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
+    private static final int VISITS_AT_ONCE = 6;
+
+    private static final Duration BACK_OFF_MIN = Duration.ofMillis(50);
+    private static final Duration BACK_OFF_MAX = Duration.ofSeconds(5);
+
+    enum Answer {
+        SUMS,
+        BUSY
+    }
+
+    /** @param paced whether it is a client's, and so must keep to the holder's ration */
+    record Visit(RightOperand factor, int rows, boolean paced) {
+        int leftBytes() {
+            return Math.toIntExact((long) rows * factor.inner().length() * Float.BYTES);
+        }
+
+        int sumsBytes() {
+            return Math.toIntExact((long) rows * factor.outer().length() * Float.BYTES);
+        }
+
+        boolean carriesSums() {
+            return factor.inner().from() > 0;
+        }
+    }
+
+    private record Call(Visit visit, ByteBuffer bytes) {}
+
+    /** A holder fell silent while it was being waited for. */
+    private static final class HolderLost extends RuntimeException {}
+
+    private final ClusterNode node;
+    private final Store store;
+    private final PanelCache panelCache;
+    private final ScoringThreads scoringThreads;
+
+    RemoteProducts(ClusterNode node, Store store, PanelCache panelCache, ScoringThreads scoringThreads) {
+        this.node = node;
+        this.store = store;
+        this.panelCache = panelCache;
+        this.scoringThreads = scoringThreads;
+        node.rpc().handleParcels(MULTIPLY, this::receive);
+    }
+
+    /** @param factors in ascending order of the inner index */
+    void multiply(Matrix left, List<RightOperand> factors, Matrix product) {
+        Span rows = Span.of(left.rows());
+        for (List<RightOperand> wave : waves(factors)) {
+            for (List<RightOperand> together : Lists.partition(wave, VISITS_AT_ONCE)) {
+                Map<RightOperand, ByteBuffer> answers = new ConcurrentHashMap<>();
+                List<Call> calls = together.stream()
+                        .map(factor -> call(left, factor, product))
+                        .toList();
+                FanOut.run(
+                        calls,
+                        call -> visit(call)
+                                .ifPresent(sums -> answers.put(call.visit().factor(), sums)));
+                for (RightOperand factor : together) {
+                    Matrix sums = product.window(new Rect(rows, factor.outer()));
+                    if (answers.containsKey(factor)) {
+                        view(answers.get(factor), 0, sums.rows(), sums.cols()).copyTo(sums);
+                    } else {
+                        // No holder would do it. The store may still find a copy, and if not, it says why.
+                        panelCache.multiply(left.window(new Rect(rows, factor.inner())), factor, sums);
+                    }
+                }
+            }
+        }
+    }
+
+    /** A tile waits for the earlier ones that add to any of its columns. Those of one wave are independent. */
+    static List<List<RightOperand>> waves(List<RightOperand> factors) {
+        List<List<RightOperand>> waves = new ArrayList<>();
+        for (RightOperand factor : factors) {
+            int wave = waves.size();
+            while (wave > 0
+                    && waves.get(wave - 1).stream()
+                            .noneMatch(other -> other.outer().overlaps(factor.outer()))) {
+                wave--;
+            }
+            if (wave == waves.size()) {
+                waves.add(new ArrayList<>());
+            }
+            waves.get(wave).add(factor);
+        }
+        return waves;
+    }
+
+    private static Call call(Matrix left, RightOperand factor, Matrix product) {
+        Visit visit = new Visit(factor, left.rows(), ScoringThrottle.isPacing());
+        Span rows = Span.of(left.rows());
+        ByteBuffer bytes = ByteBuffer.allocate(visit.leftBytes() + (visit.carriesSums() ? visit.sumsBytes() : 0));
+        left.window(new Rect(rows, factor.inner()))
+                .copyTo(view(bytes, 0, visit.rows(), factor.inner().length()));
+        if (visit.carriesSums()) {
+            product.window(new Rect(rows, factor.outer()))
+                    .copyTo(view(
+                            bytes,
+                            visit.leftBytes(),
+                            visit.rows(),
+                            factor.outer().length()));
+        }
+        return new Call(visit, bytes);
+    }
+
+    /** Every node tries a tile's holders in the same order, so that only one of them caches it. */
+    private Optional<ByteBuffer> visit(Call call) {
+        StoredTile tile = call.visit().factor().tile();
+        long tileHash = RowHashes.combine(tile.file().id().serial(), tile.offset());
+        List<Member> holders = store.holders(tile.file()).stream()
+                .sorted(Comparator.comparingLong(
+                        holder -> RowHashes.combine(tileHash, holder.id().hashCode())))
+                .toList();
+        for (Member holder : holders) {
+            try {
+                return Optional.of(visit(holder, call));
+            } catch (RpcException | HolderLost e) {
+                LOG.debug(e, "Node %s did not multiply by its tile", holder.id());
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** A busy holder is waited for: to fetch its tile instead would cost both nodes more. */
+    private ByteBuffer visit(Member holder, Call call) {
+        for (long pause = BACK_OFF_MIN.toNanos(); ; pause = Math.min(2 * pause, BACK_OFF_MAX.toNanos())) {
+            RpcMessage<Answer> answer = ask(holder, call);
+            if (answer.value() == Answer.SUMS) {
+                return answer.data();
+            }
+            ScoringThrottle.nap(ThreadLocalRandom.current().nextLong(pause / 2, pause));
+        }
+    }
+
+    private RpcMessage<Answer> ask(Member holder, Call call) {
+        AtomicReference<RpcMessage<Answer>> answer = new AtomicReference<>();
+        FanOut.run(
+                List.of(new RpcMessage<>(call.visit(), call.bytes().duplicate())),
+                request -> answer.set(node.rpc().exchange(holder, MULTIPLY, request, TIMEOUT)),
+                () -> {
+                    if (!node.membership().isAlive(holder.id())) {
+                        throw new HolderLost();
+                    }
+                });
+        return answer.get();
+    }
+
+    /** The caller's virtual thread would keep its carrier from all other calls if it did the arithmetic itself. */
+    private RpcMessage<Answer> receive(RpcMessage<Visit> request) throws InterruptedException, ExecutionException {
+        var sums = new FutureTask<>(() -> serve(request.value(), request.data()));
+        try {
+            (request.value().paced() ? scoringThreads.pacedVisits : scoringThreads.promptVisits).execute(sums);
+        } catch (RejectedExecutionException _) {
+            return RpcMessage.of(Answer.BUSY);
+        }
+        return new RpcMessage<>(Answer.SUMS, sums.get());
+    }
+
+    private ByteBuffer serve(Visit visit, ByteBuffer bytes) {
+        try (Arena arena = Arena.ofConfined()) {
+            Matrix left =
+                    Matrix.allocate(arena, visit.rows(), visit.factor().inner().length());
+            Matrix sums =
+                    Matrix.allocate(arena, visit.rows(), visit.factor().outer().length());
+            view(bytes, 0, left.rows(), left.cols()).copyTo(left);
+            if (visit.carriesSums()) {
+                view(bytes, visit.leftBytes(), sums.rows(), sums.cols()).copyTo(sums);
+            }
+            panelCache.multiply(left, visit.factor(), sums);
+            ByteBuffer answer = ByteBuffer.allocate(visit.sumsBytes());
+            sums.copyTo(view(answer, 0, sums.rows(), sums.cols()));
+            return answer;
+        }
+    }
+
+    private static Matrix view(ByteBuffer bytes, int offset, int rows, int cols) {
+        return new Matrix(MemorySegment.ofBuffer(bytes).asSlice(offset), rows, cols, cols);
+    }
+}

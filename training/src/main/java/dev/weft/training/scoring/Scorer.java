@@ -1,0 +1,134 @@
+package dev.weft.training.scoring;
+
+import dev.weft.language.Program;
+import dev.weft.tensor.Matrix;
+import dev.weft.tensor.Span;
+import dev.weft.training.encoding.Encoding;
+import dev.weft.training.encoding.FeatureEncoder;
+import dev.weft.training.encoding.PredictionTarget;
+import dev.weft.training.encoding.RowPage;
+import dev.weft.training.model.ModelException;
+import dev.weft.training.scoring.metrics.Probabilities;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+
+/** Scores rows with one version of a model. It is thread-safe. */
+public final class Scorer {
+    private static final long ACTIVATION_BYTES_MAX = 8L << 20;
+    private static final int CHUNK_ROWS_MAX = 512;
+    private static final int CHUNK_ROWS_MIN = 8;
+
+    /** Rows times bytes of weights. Each byte takes half an operation, so this is some tens of milliseconds. */
+    private static final long SLICE_WORK = 4L << 30;
+
+    private static final int SLICE_ROWS_MAX = 8192;
+    private static final int SLICE_RESULT_BYTES = 4 << 20;
+
+    public interface Predictions {
+        /** @param values a classifier's probabilities, or else the row of {@code PREDICT}; the next call overwrites it */
+        void accept(int row, double[] values);
+    }
+
+    private final Program program;
+    private final long version;
+    private final Encoding encoding;
+    private final Map<Integer, ForwardPass> byRows = new ConcurrentHashMap<>();
+    private final VersionWeights weights;
+    private final int chunkRows;
+    private final int width;
+    private final long briefRows;
+
+    Scorer(Program program, long version, Encoding encoding, Function<ForwardPass, VersionWeights> weights) {
+        this.program = program;
+        this.version = version;
+        this.encoding = encoding;
+        ForwardPass smallest = forward(CHUNK_ROWS_MIN);
+        this.weights = weights.apply(smallest);
+        chunkRows = Integer.highestOneBit(
+                Math.clamp(ACTIVATION_BYTES_MAX / Float.BYTES / smallest.widthMax(), CHUNK_ROWS_MIN, CHUNK_ROWS_MAX));
+        width = smallest.resultWidth();
+        briefRows = Math.min(
+                SLICE_ROWS_MAX,
+                Math.min(SLICE_WORK / Math.max(1, smallest.stateBytes()), SLICE_RESULT_BYTES / Double.BYTES / width));
+    }
+
+    /** How many rows to score at a time: enough to be efficient, and otherwise little work with a small result. */
+    public int sliceRows() {
+        return (int) Math.max(1, briefRows / chunkRows) * chunkRows;
+    }
+
+    /** Whether so many rows take this node a moment, and other nodes nothing. */
+    public boolean isBrief(long rowPage) {
+        return rowPage <= briefRows && weights.holders().isEmpty();
+    }
+
+    public Encoding encoding() {
+        return encoding;
+    }
+
+    /** The number of columns of {@code PREDICT}. */
+    public int width() {
+        return width;
+    }
+
+    /** The label, if {@code PREDICT} has its shape and so can be taken to predict it. */
+    public Optional<PredictionTarget> target() {
+        return encoding.target().filter(target -> target.width() == width);
+    }
+
+    /** Predicts every row, in order. An interrupt ends it early. */
+    public void score(FeatureEncoder encoder, RowPage rowPage, Predictions predictions) {
+        score(rowPage.size(), row -> encoder.encode(rowPage, row), predictions);
+    }
+
+    /** @param inputs the encoded features of each row */
+    public void score(int rowPage, IntFunction<float[]> inputs, Predictions predictions) {
+        for (int first = 0; first < rowPage; first += chunkRows) {
+            ScoringThrottle.awaitTurn();
+            Span chunk = new Span(first, Math.min(rowPage, first + chunkRows));
+            // Rows do not affect each other, so padding to a few sizes saves binding the program for every size.
+            int padded = Math.max(CHUNK_ROWS_MIN, Integer.highestOneBit(2 * chunk.length() - 1));
+            forward(padded)
+                    .run(
+                            weights,
+                            version + 1,
+                            features -> encode(inputs, chunk, features),
+                            result -> report(result, chunk, predictions));
+        }
+    }
+
+    private static void encode(IntFunction<float[]> inputs, Span chunk, Matrix features) {
+        for (int row = 0; row < chunk.length(); row++) {
+            float[] encoded = inputs.apply(chunk.from() + row);
+            MemorySegment.copy(
+                    encoded, 0, features.data(), ValueLayout.JAVA_FLOAT, features.byteOffset(row, 0), encoded.length);
+        }
+    }
+
+    private void report(Matrix result, Span chunk, Predictions predictions) {
+        boolean classifies = target().orElse(null) instanceof PredictionTarget.Classes;
+        double[] values = new double[width];
+        for (int row = 0; row < chunk.length(); row++) {
+            for (int col = 0; col < width; col++) {
+                values[col] = result.get(row, col);
+            }
+            if (classifies) {
+                Probabilities.normalize(values);
+            }
+            predictions.accept(chunk.from() + row, values);
+        }
+    }
+
+    private ForwardPass forward(int rowPage) {
+        return byRows.computeIfAbsent(
+                rowPage,
+                _ -> new ForwardPass(program.scoring(version, rowPage)
+                        .orElseThrow(() -> ModelException.invalid(
+                                "The model's program has no PREDICT clause, so it cannot score"))));
+    }
+}

@@ -1,0 +1,97 @@
+package dev.weft.training.scoring;
+
+import com.google.common.base.Throwables;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import com.google.common.util.concurrent.UncheckedExecutionException;
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.BackgroundLoop;
+import dev.weft.store.Store;
+import dev.weft.training.model.Model;
+import dev.weft.training.version.Version;
+import dev.weft.training.version.VersionManifest;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+
+/** Scoring on one node: its threads, and the weights that it has cached. */
+public final class Scorers implements AutoCloseable {
+    private static final Duration KEPT_WHEN_IDLE = Duration.ofMinutes(2);
+    private static final int SCORERS_MAX = 8;
+
+    /** What a statement scores with. It is sent to the nodes as JSON. */
+    public record Subject(Model model, Version version) {}
+
+    private final Store store;
+    private final PanelCache panelCache;
+    private final RemoteProducts remoteProducts;
+    private final ScoringThreads scoringThreads;
+    private final BackgroundLoop eviction;
+
+    private final LoadingCache<Subject, Scorer> scorers = CacheBuilder.newBuilder()
+            .maximumSize(SCORERS_MAX)
+            .expireAfterAccess(KEPT_WHEN_IDLE)
+            .build(CacheLoader.from(this::load));
+
+    /** @param cacheBytes for weights, off the heap. A version that needs more is scored where it is stored */
+    public Scorers(ClusterNode node, Store store, int threads, long cacheBytes) {
+        this.store = store;
+        scoringThreads = new ScoringThreads(threads);
+        panelCache = new PanelCache(store, node.clock(), cacheBytes);
+        remoteProducts = new RemoteProducts(node, store, panelCache, scoringThreads);
+        eviction = BackgroundLoop.start(
+                "score-eviction", () -> Duration.ofMinutes(1), () -> panelCache.evict(KEPT_WHEN_IDLE, 0));
+    }
+
+    /** From now on, holds {@link #pacedThreads} to the ration, and what those of other nodes ask of this one. */
+    public void rationBy(CpuQuota cpuQuota) {
+        scoringThreads.rationBy(cpuQuota);
+    }
+
+    /** Cached. It reads the version's manifest, but no weights. */
+    public Scorer of(Subject subject) {
+        try {
+            return scorers.getUnchecked(subject);
+        } catch (UncheckedExecutionException e) {
+            Throwables.throwIfUnchecked(e.getCause());
+            throw e;
+        }
+    }
+
+    /** For the system's own scoring, and for what is {@link Scorer#isBrief brief}. */
+    public ExecutorService threads() {
+        return scoringThreads.prompt;
+    }
+
+    /** For the rest of clients' scoring. */
+    public Executor pacedThreads() {
+        return scoringThreads.paced;
+    }
+
+    private Scorer load(Subject subject) {
+        VersionManifest versionManifest =
+                VersionManifest.read(store, subject.version().manifest());
+        return new Scorer(
+                subject.model().program(),
+                subject.version().number(),
+                subject.model().encoding(store),
+                forward -> {
+                    boolean fits = forward.stateBytes() <= panelCache.budgetBytes();
+                    return new VersionWeights(
+                            store,
+                            versionManifest,
+                            panelCache,
+                            fits ? Optional.empty() : Optional.of(remoteProducts),
+                            new ConcurrentHashMap<>());
+                });
+    }
+
+    @Override
+    public void close() {
+        scoringThreads.close();
+        eviction.close();
+    }
+}

@@ -1,0 +1,184 @@
+package dev.weft.training.scoring.metrics;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.weft.training.encoding.LabelEncoder;
+import dev.weft.training.encoding.exact.ExactSum;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The quality of a classifier. With two classes, precision, recall, F1 and AUC are those of the second, such as
+ * {@code true}. With more, they are the plain mean over the classes that occur.
+ */
+public final class ClassifierMetrics implements Metrics {
+    /** With more classes than this, there is no confusion matrix and no AUC. */
+    private static final int DETAILED_CLASSES_MAX = 512;
+
+    private static final int RANKING_BINS_MAX = 1 << 17;
+
+    /** Keeps one confident mistake from making the log loss infinite. */
+    private static final double PROBABILITY_MIN = 1e-15;
+
+    private static final int NO_GUESS = -1;
+
+    @JsonProperty
+    private long[] actual;
+
+    @JsonProperty
+    private long[] predicted;
+
+    @JsonProperty
+    private long[] correct;
+
+    @JsonProperty
+    private long[][] confusion;
+
+    /** One for each class, or only for the second of two. */
+    @JsonProperty
+    private List<Ranking> rankings;
+
+    @JsonProperty
+    private ExactSum losses = new ExactSum();
+
+    @JsonProperty
+    private long rows;
+
+    @JsonProperty
+    private long unknownLabels;
+
+    @JsonProperty
+    private long skippedRows;
+
+    @JsonCreator
+    private ClassifierMetrics() {}
+
+    ClassifierMetrics(int classes) {
+        actual = new long[classes];
+        predicted = new long[classes];
+        correct = new long[classes];
+        int detailed = classes <= DETAILED_CLASSES_MAX ? classes : 0;
+        confusion = new long[detailed][detailed];
+        int ranked = detailed == 2 ? 1 : detailed;
+        rankings = Stream.generate(() -> new Ranking(RANKING_BINS_MAX / ranked))
+                .limit(ranked)
+                .toList();
+    }
+
+    @Override
+    public void add(double label, double[] probabilities) {
+        if (Double.isNaN(label)) {
+            skippedRows++;
+            return;
+        }
+        rows++;
+        int guess = Probabilities.areKnown(probabilities) ? Probabilities.likeliest(probabilities) : NO_GUESS;
+        if (guess != NO_GUESS) {
+            predicted[guess]++;
+        }
+        if (label == LabelEncoder.UNKNOWN_CLASS) {
+            unknownLabels++;
+            return;
+        }
+        int truth = (int) label;
+        actual[truth]++;
+        correct[truth] += guess == truth ? 1 : 0;
+        losses.add(-StrictMath.log(Math.max(probabilities[truth], PROBABILITY_MIN)));
+        if (guess == NO_GUESS) {
+            return;
+        }
+        if (confusion.length > 0) {
+            confusion[truth][guess]++;
+        }
+        int firstRanked = actual.length - rankings.size();
+        for (int ranked = firstRanked; ranked < actual.length; ranked++) {
+            rankings.get(ranked - firstRanked).add(probabilities[ranked], ranked == truth);
+        }
+    }
+
+    @Override
+    public void add(Metrics metrics) {
+        ClassifierMetrics other = (ClassifierMetrics) metrics;
+        addTo(actual, other.actual);
+        addTo(predicted, other.predicted);
+        addTo(correct, other.correct);
+        IntStream.range(0, confusion.length).forEach(row -> addTo(confusion[row], other.confusion[row]));
+        IntStream.range(0, rankings.size()).forEach(index -> rankings.get(index).add(other.rankings.get(index)));
+        losses.add(other.losses);
+        rows += other.rows;
+        unknownLabels += other.unknownLabels;
+        skippedRows += other.skippedRows;
+    }
+
+    @Override
+    public long rows() {
+        return rows;
+    }
+
+    @Override
+    public long skippedRows() {
+        return skippedRows;
+    }
+
+    /** The rows of a class that the model does not have. They count as mistakes, but not in the log loss or the AUC. */
+    public long unknownLabels() {
+        return unknownLabels;
+    }
+
+    public double accuracy() {
+        return (double) Arrays.stream(correct).sum() / rows();
+    }
+
+    @Override
+    public double loss() {
+        return logLoss();
+    }
+
+    public double logLoss() {
+        return rows() == unknownLabels ? Double.NaN : losses.dividedBy(rows() - unknownLabels);
+    }
+
+    public double areaUnderCurve() {
+        return rankings.stream()
+                .flatMapToDouble(ranking -> ranking.area().stream())
+                .average()
+                .orElse(Double.NaN);
+    }
+
+    public double precision() {
+        return overClasses(label -> share(correct[label], predicted[label]));
+    }
+
+    public double recall() {
+        return overClasses(label -> share(correct[label], actual[label]));
+    }
+
+    public double f1() {
+        return overClasses(label -> share(2 * correct[label], actual[label] + predicted[label]));
+    }
+
+    /** Counts by actual class, and then by predicted class. */
+    public Optional<long[][]> confusion() {
+        return confusion.length == 0 ? Optional.empty() : Optional.of(confusion);
+    }
+
+    private double overClasses(IntToDoubleFunction measure) {
+        return IntStream.range(actual.length == 2 ? 1 : 0, actual.length)
+                .filter(label -> actual[label] + predicted[label] > 0)
+                .mapToDouble(measure)
+                .average()
+                .orElse(Double.NaN);
+    }
+
+    private static double share(long part, long whole) {
+        return whole == 0 ? 0 : (double) part / whole;
+    }
+
+    private static void addTo(long[] totals, long[] counts) {
+        Arrays.setAll(totals, index -> totals[index] + counts[index]);
+    }
+}

@@ -1,0 +1,33 @@
+package dev.weft.training.scoring.metrics;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.weft.training.encoding.LabelEncoder;
+import dev.weft.training.encoding.PredictionTarget;
+
+/** Running totals over scored rows. They travel between nodes as JSON. A measure that is undefined is NaN. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "kind")
+@JsonSubTypes({@Type(ClassifierMetrics.class), @Type(RegressionMetrics.class)})
+public sealed interface Metrics permits ClassifierMetrics, RegressionMetrics {
+    static Metrics empty(PredictionTarget target) {
+        return switch (target) {
+            case PredictionTarget.Classes classes -> new ClassifierMetrics(classes.width());
+            case PredictionTarget.Quantity _ -> new RegressionMetrics();
+        };
+    }
+
+    /** @param label as a {@link LabelEncoder} gives it */
+    void add(double label, double[] prediction);
+
+    /** @param other of the same model */
+    void add(Metrics other);
+
+    /** The rows that have a label. */
+    long rows();
+
+    long skippedRows();
+
+    /** The log loss of a classifier, or the mean squared error of a regression. */
+    double loss();
+}

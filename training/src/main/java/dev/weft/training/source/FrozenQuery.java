@@ -1,0 +1,19 @@
+package dev.weft.training.source;
+
+import java.util.List;
+
+/**
+ * A query with everything fixed that its rows depend on. It is stored as JSON.
+ *
+ * @param snapshot the state of the tables that it reads, in a form that only the SQL layer understands
+ * @param files what a catalog entry must keep alive for the snapshot to stay readable
+ * @param tables the name and version of each table, for people to read
+ * @param timeMillis what {@code current_timestamp} and its relatives return
+ */
+public record FrozenQuery(
+        SourceQuery query, String snapshot, List<String> files, List<String> tables, long timeMillis) {
+    public FrozenQuery {
+        files = List.copyOf(files);
+        tables = List.copyOf(tables);
+    }
+}

@@ -1,0 +1,31 @@
+package dev.weft.training.version;
+
+import dev.weft.store.Store;
+import dev.weft.training.model.Model;
+import dev.weft.training.source.FeedSpec;
+import dev.weft.training.source.FrozenQuery;
+
+/**
+ * Everything that one job's iterations depend on, apart from the version that they start from. The batch of an
+ * iteration follows from its number, so the feed has no position to remember.
+ *
+ * @param after the version that the job started from, or -1
+ * @param model as it was defined then
+ */
+public record TrainingRecipe(long after, Model model, FrozenQuery source) {
+    public FeedSpec feedSpec(Store store) {
+        return new FeedSpec(
+                source,
+                model.encoding(store),
+                model.options().seed(),
+                model.options().batchSize());
+    }
+
+    /** Whether two recipes train and check alike, on the same rows, so that their held-out losses can be compared. */
+    public boolean isSameCourseAs(TrainingRecipe other) {
+        return source.snapshot().equals(other.source.snapshot())
+                && model.definition().program().equals(other.model.definition().program())
+                && model.options().learningRate() == other.model.options().learningRate()
+                && model.options().validation().equals(other.model.options().validation());
+    }
+}

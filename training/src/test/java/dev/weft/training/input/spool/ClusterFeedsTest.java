@@ -1,0 +1,208 @@
+package dev.weft.training.input.spool;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.cluster.ClusterNode;
+import dev.weft.language.Operator.BatchPart;
+import dev.weft.store.Store;
+import dev.weft.store.node.StoreNode;
+import dev.weft.tensor.Matrix;
+import dev.weft.tensor.Rect;
+import dev.weft.testkit.MemoryCluster;
+import dev.weft.training.encoding.EncodingOptions;
+import dev.weft.training.input.BatchReader;
+import dev.weft.training.input.Feed;
+import dev.weft.training.input.FeedException;
+import dev.weft.training.input.Spool;
+import dev.weft.training.scoring.Scorers;
+import dev.weft.training.source.FeedSpec;
+import dev.weft.training.source.FrozenQuery;
+import dev.weft.training.source.SourceQuery;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Real scanners, stores and readers, over a source that needs no SQL. */
+final class ClusterFeedsTest {
+    /** Just too many narrow rows for a single segment. */
+    private static final int LARGE = 2_200_000;
+
+    private static final int BATCH = 4000;
+    private static final int PASS = LARGE / BATCH;
+
+    @TempDir
+    Path directory;
+
+    private final List<ClusterNode> nodes = new ArrayList<>();
+    private final List<Store> stores = new ArrayList<>();
+    private final List<ClusterFeeds> feeds = new ArrayList<>();
+    private NumberTable table;
+    private FeedSpec spec;
+
+    @Test
+    void everyPassHasEveryRowOnceInANewOrder() {
+        start(LARGE, row -> row);
+        int[] values = read(1, 2 * PASS, 2 * PASS);
+        int[] first = Arrays.copyOfRange(values, 0, LARGE);
+        int[] second = Arrays.copyOfRange(values, LARGE, 2 * LARGE);
+        assertThat(Arrays.equals(sorted(first), IntStream.range(0, LARGE).toArray()))
+                .isTrue();
+        assertThat(Arrays.equals(sorted(second), sorted(first))).isTrue();
+        assertThat(IntStream.range(0, LARGE)
+                        .filter(row -> first[row] == second[row])
+                        .count())
+                .isLessThan(20);
+        // The source is sorted, so a batch's mean shows any bias. Its standard deviation is 0.46% of the range.
+        for (int batch = 0; batch < PASS; batch++) {
+            double mean = Arrays.stream(first, batch * BATCH, (batch + 1) * BATCH)
+                    .average()
+                    .orElseThrow();
+            assertThat(mean / LARGE).isBetween(0.475, 0.525);
+        }
+    }
+
+    @Test
+    void aBatchDoesNotDependOnHowTheRunIsCut() {
+        start(LARGE, row -> row);
+        int first = PASS - 60;
+        int[] atOnce = read(first, 120, 120);
+        assertThat(table.scans).isEqualTo(1);
+        assertThat(Arrays.equals(read(first, 120, 1), atOnce)).isTrue();
+        assertThat(read(PASS + 1, 1, 1)).isEqualTo(Arrays.copyOfRange(atOnce, 61 * BATCH, 62 * BATCH));
+    }
+
+    @Test
+    void repeatedRowsNeitherClumpNorGetLost() {
+        // Half the table is one row, a quarter is rows of 1,000 copies, and the rest come in pairs.
+        IntUnaryOperator values = row -> row % 2 == 0 ? 0 : row % 4 == 1 ? 1 + row / 4000 : 1000 + row / 8;
+        start(LARGE, values);
+        int[] pass = read(1, PASS, PASS);
+        assertThat(Arrays.equals(
+                        sorted(pass),
+                        sorted(IntStream.range(0, LARGE).map(values).toArray())))
+                .isTrue();
+        for (int batch = 0; batch < PASS; batch++) {
+            int[] rows = Arrays.copyOfRange(pass, batch * BATCH, (batch + 1) * BATCH);
+            assertThat(Arrays.stream(rows).filter(value -> value == 0).count()).isBetween(1700L, 2300L);
+            assertThat(Arrays.stream(rows)
+                            .filter(value -> value > 0 && value < 1000)
+                            .distinct()
+                            .count())
+                    .isGreaterThan(150);
+        }
+        assertThat(read(300, 1, 1)).isEqualTo(Arrays.copyOfRange(pass, 299 * BATCH, 300 * BATCH));
+    }
+
+    @Test
+    void aSourceThatHasGrownSinceTheFitGivesTheSameBatches() {
+        start(10, row -> row);
+        table.rows = LARGE;
+        int[] afterGrowth = read(700, 2, 2);
+        fit();
+        assertThat(read(700, 2, 2)).isEqualTo(afterGrowth);
+    }
+
+    @Test
+    void growthThatTheTablesShowCostsNoSecondScan() {
+        start(10, row -> row);
+        table.rows = LARGE;
+        table.storedRows = LARGE;
+        read(700, 2, 2);
+        assertThat(table.scans).isEqualTo(1);
+    }
+
+    @Test
+    void aTinySourceFillsEveryBatchFromOneScan() {
+        start(7, row -> row);
+        int[] values = read(1, 7, 1);
+        for (int start = 0; start < values.length; start += 7) {
+            assertThat(sorted(Arrays.copyOfRange(values, start, start + 7))).containsExactly(0, 1, 2, 3, 4, 5, 6);
+        }
+        assertThat(table.scans).isEqualTo(1);
+    }
+
+    @Test
+    void aSourceThatHasBeenEmptiedIsAnError() {
+        start(7, row -> row);
+        table.rows = 0;
+        assertThatThrownBy(() -> read(1, 1, 1))
+                .isInstanceOf(FeedException.class)
+                .hasMessageContaining("empty");
+    }
+
+    @Test
+    void aSpoolOutlivesOneOfItsNodes() {
+        start(LARGE, row -> row);
+        int[] expected = read(1, 1, 1);
+        try (Feed feed = feeds.getFirst().open(spec);
+                BatchReader reader = feeds.get(1).reader()) {
+            reader.add(feed.spool(1, 1));
+            nodes.getLast().close();
+            assertThat(batch(reader, 1)).isEqualTo(expected);
+        }
+    }
+
+    private void start(int rows, IntUnaryOperator values) {
+        table = new NumberTable(rows, values);
+        MemoryCluster cluster = new MemoryCluster();
+        IntStream.range(0, 3).forEach(_ -> nodes.add(cluster.addNode()));
+        for (ClusterNode node : nodes) {
+            Path home = directory.resolve(node.self().id());
+            stores.add(StoreNode.start(node, home));
+            feeds.add(new ClusterFeeds(
+                    node, stores.getLast(), new Scorers(node, stores.getLast(), 1, 0), home.resolve("feed"), table));
+            table.scanners.put(node.self().id(), feeds.getLast().scanner());
+        }
+        fit();
+    }
+
+    private void fit() {
+        FrozenQuery source = table.freeze(new SourceQuery("", "", "", ""), null);
+        var options = new EncodingOptions(Optional.empty(), Optional.empty(), false, false, Map.of());
+        spec = new FeedSpec(source, feeds.getFirst().fit(source, options), 7, BATCH);
+        table.scans = 0;
+    }
+
+    /** Reads batches as one job would, which asks for so many iterations at a time. */
+    private int[] read(int first, int iterations, int atATime) {
+        int[] values = new int[iterations * BATCH];
+        try (Feed feed = feeds.getFirst().open(spec);
+                BatchReader reader = feeds.get(1).reader()) {
+            Spool spool = null;
+            for (int iteration = first; iteration < first + iterations; iteration++) {
+                if (spool == null || !spool.covers(iteration)) {
+                    feed.releaseBefore(iteration);
+                    spool = feed.spool(iteration, iteration + atATime - 1);
+                    reader.add(spool);
+                }
+                System.arraycopy(batch(reader, iteration), 0, values, (iteration - first) * BATCH, BATCH);
+            }
+        }
+        return values;
+    }
+
+    private static int[] batch(BatchReader reader, int iteration) {
+        Matrix features = Matrix.zeros(BATCH, 1);
+        reader.read(iteration, BatchPart.FEATURES, Rect.of(BATCH, 1), features);
+        return IntStream.range(0, BATCH).map(row -> (int) features.get(row, 0)).toArray();
+    }
+
+    private static int[] sorted(int[] values) {
+        return Arrays.stream(values).sorted().toArray();
+    }
+
+    @AfterEach
+    void stop() {
+        stores.forEach(Store::close);
+        nodes.forEach(ClusterNode::close);
+    }
+}

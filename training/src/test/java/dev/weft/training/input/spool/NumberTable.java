@@ -1,0 +1,118 @@
+package dev.weft.training.input.spool;
+
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.training.encoding.Cells;
+import dev.weft.training.encoding.RowPage;
+import dev.weft.training.encoding.SourceColumn;
+import dev.weft.training.encoding.fit.ColumnRoles;
+import dev.weft.training.input.scan.ScanLane;
+import dev.weft.training.input.scan.SourceEngine;
+import dev.weft.training.input.scan.SourceScan;
+import dev.weft.training.input.scan.SourceScanner;
+import dev.weft.training.source.FrozenQuery;
+import dev.weft.training.source.SourceQuery;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntUnaryOperator;
+import java.util.function.ObjDoubleConsumer;
+
+/** A source of one column of small integers. Every scan deals its pages to the nodes in a new random way. */
+final class NumberTable implements SourceEngine {
+    private static final List<SourceColumn> COLUMNS =
+            List.of(new SourceColumn("x", "integer", SourceColumn.Kind.NUMBER));
+    private static final int PAGE_ROWS = 5000;
+
+    final Map<String, SourceScanner> scanners = new LinkedHashMap<>();
+    int rows;
+    int storedRows;
+    int scans;
+    private final IntUnaryOperator values;
+
+    NumberTable(int rows, IntUnaryOperator values) {
+        this.rows = rows;
+        storedRows = rows;
+        this.values = values;
+    }
+
+    @Override
+    public Map<String, Long> scan(FrozenQuery source, SourceScan scan) {
+        scans++;
+        List<Integer> starts = new ArrayList<>();
+        for (int start = 0; start < rows; start += PAGE_ROWS) {
+            starts.add(start);
+        }
+        Collections.shuffle(starts);
+        List<String> nodes = List.copyOf(scanners.keySet());
+        Map<String, Long> counts = new HashMap<>();
+        for (int page = 0; page < starts.size(); page++) {
+            String node = nodes.get(page % nodes.size());
+            int size = Math.min(PAGE_ROWS, rows - starts.get(page));
+            ScanLane lane = scanners.get(node).open(scan, COLUMNS);
+            lane.add(new RowPage(size, List.of(new Numbers(starts.get(page), values))));
+            lane.finish();
+            counts.merge(node, (long) size, Long::sum);
+        }
+        return counts;
+    }
+
+    @Override
+    public FrozenQuery freeze(SourceQuery query, Snapshot snapshot) {
+        return new FrozenQuery(query, "", List.of(), List.of(), 0);
+    }
+
+    @Override
+    public List<SourceColumn> columns(FrozenQuery source) {
+        return COLUMNS;
+    }
+
+    @Override
+    public long storedRows(FrozenQuery source) {
+        return storedRows;
+    }
+
+    @Override
+    public Map<String, Long> commonValues(FrozenQuery source, ColumnRoles roles, SourceColumn column, int limit) {
+        throw new UnsupportedOperationException();
+    }
+
+    private record Numbers(int start, IntUnaryOperator values) implements Cells {
+        @Override
+        public boolean isNull(int row) {
+            return false;
+        }
+
+        @Override
+        public double number(int row) {
+            return hash(row);
+        }
+
+        @Override
+        public long hash(int row) {
+            return values.applyAsInt(start + row);
+        }
+
+        @Override
+        public String text(int row) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public int length(int row) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void vector(int row, double[] into) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void terms(int row, ObjDoubleConsumer<String> consumer) {
+            throw new UnsupportedOperationException();
+        }
+    }
+}

@@ -1,0 +1,231 @@
+package dev.weft.training.job.control;
+
+import static dev.weft.training.job.control.JobGoal.NONE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** All times here are simulated. */
+final class JobStateMachineTest {
+    private static final JobGoal ENDLESS = new JobGoal(Long.MAX_VALUE / 4, NONE, 0);
+
+    @ParameterizedTest
+    @ValueSource(longs = {2, 100, 10_000})
+    void theNodesNeverWaitForAGrantOnceUnderWay(long iterationMillis) {
+        World world = new World(3, ENDLESS);
+        world.iterationMillis = iterationMillis;
+        world.runUntil(() -> world.iteration > 20);
+        long atFirst = world.millisWithoutGrant;
+        world.runFor(100_000);
+        assertThat(world.millisWithoutGrant).isEqualTo(atFirst);
+    }
+
+    @Test
+    void commitsTakeAboutThreePercentOfTheTime() {
+        assertThat(gapsBetweenCommits(300, 100)).allMatch(gap -> gap > 9_000 && gap < 11_000);
+    }
+
+    @Test
+    void costlyCommitsStillComeOnceAMinute() {
+        assertThat(gapsBetweenCommits(10_000, 7_000)).allMatch(gap -> gap > 45_000 && gap <= 60_000);
+    }
+
+    private static List<Long> gapsBetweenCommits(long commitMillis, long iterationMillis) {
+        World world = new World(2, ENDLESS);
+        world.commitMillis = commitMillis;
+        world.iterationMillis = iterationMillis;
+        world.runUntil(() -> world.commits.size() == 8);
+        return IntStream.range(2, 8)
+                .mapToObj(index -> world.commits.get(index).at()
+                        - world.commits.get(index - 1).at())
+                .toList();
+    }
+
+    @Test
+    void aLargeModelHasTwoUncommittedVersionsAtMost() {
+        World world = new World(2, new JobGoal(50, NONE, 5));
+        world.bytesPerNode = 1L << 30;
+        world.commitMillis = 1_000;
+        world.runUntil(() -> world.iteration >= world.committed() + 15 || world.end.isPresent());
+        assertThat(world.committed()).isEqualTo(50);
+    }
+
+    @Test
+    void aNewNodeIsNotTakenInUntilItsKernelsAreCompiled() {
+        World world = new World(2, ENDLESS);
+        world.runFor(5_000);
+        world.alive.add(new NodeProcessId("n2", "first", "node 2"));
+        world.cold.add(world.alive.getLast());
+        world.runFor(60_000);
+        assertThat(world.attempt).isEqualTo(1);
+
+        world.cold.clear();
+        world.runFor(5_000);
+        assertThat(world.crew).hasSize(3);
+    }
+
+    @Test
+    void bansGrowWhileANodeKeepsFailingAndAreForgottenWhenItHasBeenWell() {
+        World world = new World(3, ENDLESS);
+        world.iterationMillis = 1_000;
+        assertThat(List.of(secondsOut(world, 60_000), secondsOut(world, 60_000), secondsOut(world, 2_000_000)))
+                .extracting(seconds -> seconds / 10)
+                .containsExactly(2L, 4L, 2L);
+    }
+
+    private static long secondsOut(World world, long millisWellBefore) {
+        world.runFor(millisWellBefore);
+        long brokenAt = world.now;
+        world.breakLink(world.alive.getFirst(), world.alive.getLast());
+        world.runUntil(() -> world.crew.size() == 2);
+        world.runUntil(() -> world.crew.size() == 3);
+        return (world.now - brokenAt) / 1_000;
+    }
+
+    @Test
+    void sparesGetFurtherLooksEverMoreRarely() {
+        World world = new World(3, ENDLESS);
+        world.iterationMillis = 1_000;
+        world.spares.add(world.alive.getLast());
+        world.runFor(1_200_000);
+        assertThat(world.looks.stream().map(at -> at / 60_000))
+                .as("minutes")
+                .containsExactly(0L, 1L, 2L, 4L, 8L, 13L, 18L);
+        assertThat(world.attempt).isEqualTo(1);
+
+        world.spares.clear();
+        world.runUntil(() -> world.crew.size() == 3);
+        world.looks.clear();
+        world.runFor(1_200_000);
+        assertThat(world.looks).isEmpty();
+    }
+
+    @Test
+    void stopCommitsAllThatWasComputed() {
+        World world = new World(2, new JobGoal(1_000_000, NONE, 100_000));
+        world.runFor(5_000);
+        world.tell(new DriverEvent.StopRequested());
+        world.runToTheEnd();
+        assertThat(world.versions()).containsExactly(0L, world.iteration);
+        assertThat(world.now).isLessThan(6_500);
+    }
+
+    @Test
+    void aTimedJobEndsWithinAnIterationOfItsDeadline() {
+        World world = new World(2, new JobGoal(NONE, 100_000, 0));
+        world.iterationMillis = 3_000;
+        world.runToTheEnd();
+        assertThat(world.committed()).isEqualTo(world.iteration);
+        assertThat(world.now).isBetween(99_000L, 103_100L);
+    }
+
+    @Test
+    void aLargeJobWaitsOutAHiccupButNotAnAbsence() {
+        World world = new World(3, ENDLESS);
+        world.iterationMillis = 15_000;
+        world.runFor(20_000);
+        NodeProcessId absent = world.alive.removeLast();
+        world.runFor(2_500);
+        world.alive.add(absent);
+        world.runFor(20_000);
+        assertThat(world.attempt).isEqualTo(1);
+
+        world.alive.removeLast();
+        world.runFor(6_000);
+        assertThat(world.attempt).isEqualTo(2);
+    }
+
+    @Test
+    void aNodeThatLooksAliveButSaysNothingIsLeftOutAndLaterTakenBack() {
+        World world = new World(3, ENDLESS);
+        world.runFor(2_000);
+        world.frozen.add(world.alive.get(1));
+        world.runFor(8_000);
+        assertThat(world.status().stalledBecause()).isPresent();
+
+        world.runUntil(() -> world.attempt == 2);
+        assertThat(world.now).isLessThan(13_000);
+        assertThat(world.crew).containsExactly(world.alive.get(0), world.alive.get(2));
+
+        world.frozen.clear();
+        world.runUntil(() -> world.crew.isEmpty());
+        assertThat(world.committed()).as("a planned change wastes nothing").isEqualTo(world.iteration);
+        world.runUntil(() -> world.attempt == 3);
+        assertThat(world.crew).hasSize(3);
+    }
+
+    @Test
+    void ofAnAvalancheOfBrokenLinksOnlyTheFirstCostsANode() {
+        World world = new World(5, ENDLESS);
+        world.runFor(1_000);
+        List<NodeProcessId> nodes = world.crew;
+        world.breakLink(nodes.get(4), nodes.get(0));
+        world.breakLink(nodes.get(0), nodes.get(1));
+        world.breakLink(nodes.get(1), nodes.get(2));
+        world.breakLink(nodes.get(2), nodes.get(1));
+        world.runUntil(() -> world.attempt == 2);
+        assertThat(world.crew).hasSize(4).doesNotContain(nodes.get(2));
+    }
+
+    @Test
+    void faultsThatComeFasterThanCommitsDoNotStopAllProgress() {
+        World world = new World(2, new JobGoal(20, NONE, 0));
+        world.iterationMillis = 1_000;
+        world.commitMillis = 2_000;
+        world.bytesPerNode = 1L << 30;
+        for (int boot = 0; world.end.isEmpty() && boot < 100; boot++) {
+            world.runFor(10_000);
+            world.alive.set(1, new NodeProcessId("n1", "boot " + boot, "node 1"));
+        }
+        assertThat(world.committed()).isEqualTo(20);
+    }
+
+    /** {@link World} checks on the way that each commit follows its parent and holds each iteration's loss once. */
+    @Test
+    void afterAnyFaultsEachMultipleAndTheEndAreCommittedOnce() {
+        for (long seed = 0; seed < 300; seed++) {
+            Random random = new Random(seed);
+            int every = 1 + random.nextInt(40);
+            World world = new World(4, new JobGoal(301, NONE, every));
+            world.iterationMillis = 1 + random.nextInt(100);
+            world.commitMillis = 1 + random.nextInt(300);
+            for (int fault = 0; fault < 8 && world.end.isEmpty(); fault++) {
+                world.runFor(random.nextInt(2_000));
+                injure(world, random);
+            }
+            world.frozen.clear();
+            world.runToTheEnd();
+
+            assertThat(world.end).as("seed %d", seed).contains(new DriverCommand.End(Optional.empty()));
+            assertThat(world.versions())
+                    .as("seed %d", seed)
+                    .isEqualTo(LongStream.rangeClosed(0, 301)
+                            .filter(version -> version % every == 0 || version == 301)
+                            .boxed()
+                            .toList());
+        }
+    }
+
+    private static void injure(World world, Random random) {
+        int victim = random.nextInt(world.alive.size());
+        NodeProcessId worker = world.alive.get(victim);
+        switch (random.nextInt(5)) {
+            case 0 -> world.alive.set(victim, new NodeProcessId(worker.id(), "boot at " + world.now, worker.name()));
+            case 1 -> world.frozen.add(worker);
+            case 2 -> world.loseNextCommitsAnswer = true;
+            case 3 -> world.tell(new DriverEvent.LayoutOutdated(world.attempt, "a node is slow"));
+            default -> {
+                if (world.crew.contains(worker)) {
+                    world.breakLink(world.crew.getLast(), worker);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,243 @@
+package dev.weft.training.job.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.executor.WorkCounters;
+import dev.weft.training.input.Spool;
+import dev.weft.training.job.protocol.Grant;
+import dev.weft.training.job.protocol.NodeFailure;
+import dev.weft.training.job.protocol.ProgressReport;
+import dev.weft.training.job.protocol.RunId;
+import dev.weft.training.version.IterationLoss;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/** Plays the cluster for a {@link JobStateMachine}, on a clock of its own, and checks each command as it obeys it. */
+final class World {
+    private static final long SPOOL_ITERATIONS = 100_000;
+
+    private record Timer(long at, long order, Runnable action) {}
+
+    record Commit(long version, long at) {}
+
+    final List<NodeProcessId> alive = new ArrayList<>();
+    final Set<NodeProcessId> frozen = new HashSet<>();
+    final Set<NodeProcessId> cold = new HashSet<>();
+    /** Those that the planner has no use for. */
+    final Set<NodeProcessId> spares = new HashSet<>();
+
+    final List<Long> looks = new ArrayList<>();
+    final List<Commit> commits = new ArrayList<>();
+    long iterationMillis = 10;
+    long commitMillis = 20;
+    long bytesPerNode = 1000;
+    boolean loseNextCommitsAnswer;
+
+    long now;
+    long iteration;
+    long attempt;
+    long millisWithoutGrant;
+    List<NodeProcessId> crew = List.of();
+    Optional<DriverCommand.End> end = Optional.empty();
+
+    private final JobStateMachine jobStateMachine;
+    private final PriorityQueue<Timer> timers =
+            new PriorityQueue<>(Comparator.comparingLong(Timer::at).thenComparingLong(Timer::order));
+    private long timersSet;
+    private Grant grant;
+    private boolean computing;
+    private long idleSince;
+
+    World(int nodes, JobGoal goal) {
+        jobStateMachine = new JobStateMachine(goal, false);
+        IntStream.range(0, nodes).forEach(node -> alive.add(new NodeProcessId("n" + node, "first", "node " + node)));
+        tick();
+    }
+
+    void tell(DriverEvent event) {
+        jobStateMachine.handle(event, now).forEach(this::obey);
+    }
+
+    JobStatus status() {
+        return jobStateMachine.status(now);
+    }
+
+    long committed() {
+        return commits.isEmpty() ? -1 : commits.getLast().version;
+    }
+
+    List<Long> versions() {
+        return commits.stream().map(Commit::version).toList();
+    }
+
+    void runFor(long millis) {
+        long until = now + millis;
+        runUntil(() -> now >= until);
+    }
+
+    void runToTheEnd() {
+        runUntil(() -> end.isPresent());
+    }
+
+    void runUntil(BooleanSupplier done) {
+        long limit = now + 3_600_000;
+        while (!done.getAsBoolean()) {
+            Timer timer = timers.remove();
+            now = timer.at;
+            assertThat(now).as("an hour's wait").isLessThan(limit);
+            timer.action.run();
+        }
+    }
+
+    void breakLink(NodeProcessId reporter, NodeProcessId blamed) {
+        NodeFailure failure = new NodeFailure(NodeFailure.Kind.CLUSTER, "link broke", Optional.of(blamed.id()));
+        tell(report(reporter, List.of(), List.of(), Optional.of(failure)));
+    }
+
+    private void tick() {
+        tell(new DriverEvent.Tick(List.copyOf(alive), Set.copyOf(cold)));
+        crew.stream().filter(this::isWell).forEach(node -> tell(report(node, List.of(), List.of(), Optional.empty())));
+        after(100, this::tick);
+    }
+
+    private void obey(DriverCommand command) {
+        assertThat(end).as("commands after the end").isEmpty();
+        switch (command) {
+            case DriverCommand.Open open -> after(5, () -> open(open));
+            case DriverCommand.Steer steer -> inAttempt(1, () -> permit(steer.grant()));
+            case DriverCommand.Sample sample ->
+                after(
+                        50,
+                        () -> tell(new DriverEvent.Fed(
+                                sample.attempt(), new Spool(sample.from(), sample.from() + SPOOL_ITERATIONS, null))));
+            case DriverCommand.Commit commit -> after(commitMillis, () -> commit(commit));
+            case DriverCommand.Reconsider(long number, var trusted) -> reconsider(number, trusted);
+            case DriverCommand.Close _ -> crew = List.of();
+            case DriverCommand.End ending -> end = Optional.of(ending);
+            case DriverCommand.ReleaseSpools(long before) -> assertThat(before).isLessThanOrEqualTo(committed() + 1);
+            case DriverCommand.DiscardSpools _ -> {}
+        }
+    }
+
+    private void reconsider(long number, List<NodeProcessId> trusted) {
+        looks.add(now);
+        if (!spares.containsAll(
+                        trusted.stream().filter(node -> !crew.contains(node)).toList())
+                || spares.isEmpty()) {
+            after(5, () -> tell(new DriverEvent.LayoutOutdated(number, "more nodes are up")));
+        }
+    }
+
+    private void open(DriverCommand.Open open) {
+        if (open.trusted().isEmpty()) {
+            tell(new DriverEvent.NotOpened("nobody is up"));
+            return;
+        }
+        crew = open.trusted().stream().filter(node -> !spares.contains(node)).toList();
+        iteration = committed();
+        grant = new Grant(iteration, List.of(), List.of());
+        computing = false;
+        idleSince = now;
+        tell(new DriverEvent.Opened(new OpenedAttempt(
+                ++attempt, committed(), OptionalLong.empty(), crew, bytesPerNode, iterationMillis, true)));
+    }
+
+    private void permit(Grant next) {
+        assertThat(next.keep())
+                .as("versions named too late")
+                .allMatch(version -> version > grant.upTo() || grant.keep().contains(version));
+        grant = next;
+        compute();
+    }
+
+    private void compute() {
+        if (computing || iteration == grant.upTo() || !crew.stream().allMatch(this::isWell)) {
+            return;
+        }
+        assertThat(iteration < 0 || grant.spools().stream().anyMatch(spool -> spool.covers(iteration + 1)))
+                .as("fed")
+                .isTrue();
+        millisWithoutGrant += now - idleSince;
+        computing = true;
+        inAttempt(iterationMillis, () -> {
+            iteration++;
+            computing = false;
+            idleSince = now;
+            List<IterationLoss> losses = iteration == 0 ? List.of() : List.of(new IterationLoss(iteration, 1, 0));
+            List<ProgressReport.Saved> saved = grant.keep().contains(iteration)
+                    ? List.of(new ProgressReport.Saved(iteration, Optional.empty(), 0))
+                    : List.of();
+            for (NodeProcessId node : crew.stream().filter(this::isWell).toList()) {
+                DriverEvent report =
+                        report(node, node.equals(crew.getFirst()) ? losses : List.of(), saved, Optional.empty());
+                // Twice, as after a lost acknowledgement.
+                after(1, () -> tell(report));
+                after(2, () -> tell(report));
+            }
+            compute();
+        });
+    }
+
+    private void commit(DriverCommand.Commit commit) {
+        if (commit.attempt() != attempt || end.isPresent()) {
+            tell(new DriverEvent.NotCommitted(commit.attempt(), "fenced"));
+            return;
+        }
+        assertThat(commit.parent()).isEqualTo(committed());
+        assertThat(commit.losses().stream().map(IterationLoss::iteration).toList())
+                .as("each iteration once")
+                .isEqualTo(LongStream.rangeClosed(Math.max(0, commit.parent()) + 1, commit.version())
+                        .boxed()
+                        .toList());
+        commits.add(new Commit(commit.version(), now));
+        tell(
+                loseNextCommitsAnswer
+                        ? new DriverEvent.NotCommitted(attempt, "no answer")
+                        : new DriverEvent.Committed(attempt, commit.version()));
+        loseNextCommitsAnswer = false;
+    }
+
+    private DriverEvent report(
+            NodeProcessId node,
+            List<IterationLoss> losses,
+            List<ProgressReport.Saved> saved,
+            Optional<NodeFailure> failure) {
+        // A node's reports are in order, so one that only keeps in touch must not overtake one with news.
+        long finished = saved.isEmpty() && losses.isEmpty() && node.equals(crew.getFirst()) ? -1 : iteration;
+        return new DriverEvent.Reported(new ProgressReport(
+                new RunId(1, attempt),
+                node.id(),
+                finished,
+                losses,
+                saved,
+                failure,
+                Optional.empty(),
+                WorkCounters.NONE));
+    }
+
+    private boolean isWell(NodeProcessId node) {
+        return alive.contains(node) && !frozen.contains(node);
+    }
+
+    private void inAttempt(long delay, Runnable action) {
+        long started = attempt;
+        after(delay, () -> {
+            if (attempt == started && !crew.isEmpty()) {
+                action.run();
+            }
+        });
+    }
+
+    private void after(long delay, Runnable action) {
+        timers.add(new Timer(now + delay, timersSet++, action));
+    }
+}

@@ -1,0 +1,389 @@
+package dev.weft.training.job.layout;
+
+import static java.util.stream.Collectors.toMap;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.weft.cluster.ClusterNode;
+import dev.weft.executor.WorkCounters;
+import dev.weft.planner.cost.NodeLoad;
+import dev.weft.store.FileId;
+import dev.weft.store.FileRef;
+import dev.weft.testkit.MemoryCluster;
+import dev.weft.training.job.control.NodeProcessId;
+import dev.weft.training.job.layout.Balancer.Proposal;
+import dev.weft.training.job.protocol.Capacity;
+import dev.weft.training.job.protocol.JobCalls;
+import dev.weft.training.job.records.Job;
+import dev.weft.training.model.Model;
+import dev.weft.training.model.ModelDefinition;
+import dev.weft.training.source.SourceQuery;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** From the nodes' reports to new shares, with the real planner. Of six equal nodes, one is made to run slowly. */
+final class RebalancingTest {
+    private static final int NODES = 6;
+    private static final int SLOW = 2;
+    private static final double FLOPS = 100e9;
+    private static final double HOUR = 3600;
+    private static final long AMPLE_BYTES = 16L << 30;
+    private static final Model MODEL = new Model(
+            "m",
+            "id",
+            Instant.EPOCH,
+            ModelDefinition.of(
+                    Map.of(
+                            "label",
+                            "y",
+                            "hidden",
+                            Collections.nCopies(4, 8192L),
+                            "batch_size",
+                            4096L,
+                            "optimizer",
+                            "sgd"),
+                    new SourceQuery("SELECT 1", "weft", "main", "test"),
+                    Optional.empty()),
+            new Model.Inputs(new FileRef(new FileId(1, 1), 0, 4, 0, false), 1024, 10, 10, 0));
+    private static final Job JOB = jobOn(0);
+
+    private final MemoryCluster cluster = new MemoryCluster();
+    private final List<ClusterNode> nodes =
+            IntStream.range(0, NODES).mapToObj(_ -> cluster.addNode()).toList();
+    private final ClusterPlanner clusterPlanner =
+            new ClusterPlanner(nodes.getFirst().membership(), cluster.catalog());
+    private final NodeSpeeds speeds = new NodeSpeeds(nodes.getFirst());
+    private final LayoutController layoutController = new LayoutController(nodes.getFirst(), clusterPlanner, JOB);
+    private volatile double idleFlops = FLOPS;
+
+    @BeforeEach
+    void answerWhenMeasured() {
+        nodes.forEach(node -> node.rpc().handle(JobCalls.MEASURE, _ -> idleFlops));
+    }
+
+    @Test
+    void aNodeAtHalfSpeedGetsAboutHalfTheShareWithinAnIteration() {
+        Run run = new Run();
+        run.iterate(3, 1);
+        run.iterate(1, 2);
+        Proposal better = run.propose(HOUR).orElseThrow();
+
+        assertThat(better.live()).isTrue();
+        assertThat(better.seating().workers()).isEqualTo(run.seating.workers());
+        assertThat(relativeShare(run.seating)).isCloseTo(1, within(0.1));
+        assertThat(relativeShare(better.seating())).isCloseTo(0.5, within(0.12));
+    }
+
+    @Test
+    void sharesThatSuitStayAsTheyAre() {
+        Run run = new Run();
+        run.iterate(3, 2);
+        run.adopt(run.propose(HOUR).orElseThrow());
+        run.iterate(3, 2);
+        assertThat(run.propose(HOUR)).isEmpty();
+    }
+
+    @Test
+    void aNodeThatRecoversGetsItsShareBack() {
+        Run run = new Run();
+        run.iterate(3, 2);
+        run.adopt(run.propose(HOUR).orElseThrow());
+        run.iterate(5, 1);
+        assertThat(relativeShare(run.propose(HOUR).orElseThrow().seating())).isCloseTo(1, within(0.12));
+    }
+
+    @Test
+    void aJobThatIsNearlyOverKeepsItsShares() {
+        Run run = new Run();
+        run.iterate(2, 2);
+        assertThat(run.propose(0.5)).isEmpty();
+    }
+
+    @Test
+    void nodesThatKeepToThePlanKeepTheirShares() {
+        Run run = new Run();
+        run.iterate(3, 1);
+        assertThat(run.propose(HOUR)).isEmpty();
+    }
+
+    @Test
+    void withoutRoomToMoveTilesItTakesANewAttempt() {
+        Run run = new Run();
+        run.iterate(2, 2);
+        long needed =
+                run.propose(HOUR).orElseThrow().seating().plan().estimate().maxMemoryBytes();
+
+        assertThat(run.propose(HOUR, needed).orElseThrow().live()).isFalse();
+        assertThat(run.propose(HOUR, needed / 2)).isEmpty();
+    }
+
+    @Test
+    void oneMoreNodeAmongManyIsTakenBackOnlyByALongJob() {
+        IntStream.range(0, 34).forEach(_ -> offer(cluster.addNode(), AMPLE_BYTES));
+        nodes.forEach(node -> offer(node, AMPLE_BYTES));
+        List<NodeProcessId> all = clusterPlanner.workers();
+        NodeAssignment present = clusterPlanner.seat(JOB, MODEL, all.subList(1, all.size()), List.of(), Map.of());
+
+        assertThat(clusterPlanner.larger(JOB, MODEL, present, all, Map.of(), 60))
+                .isEmpty();
+        assertThat(clusterPlanner.larger(JOB, MODEL, present, all, Map.of(), HOUR))
+                .isPresent();
+    }
+
+    @Test
+    void aBurstMakesNoLaggard() {
+        Run run = new Run();
+        run.iterate(3, 1);
+        run.iterate(1, 4);
+        assertThat(ClusterPlanner.withoutLaggards(JOB, MODEL, run.seating.workers(), run.observations.lastingSpeeds()))
+                .hasSize(NODES);
+    }
+
+    @Test
+    void goodNewsIsBelievedOnlyAsItLasts() {
+        Run run = new Run();
+        run.iterate(5, 1);
+        run.iterate(1, 0.5);
+        int machine = run.seating.plan().layout().machines().get(SLOW);
+        assertThat(run.observations.forecast().orElseThrow().get(machine).flops() / FLOPS)
+                .isStrictlyBetween(1.0, 1.4);
+        run.iterate(5, 0.5);
+        assertThat(run.observations.forecast().orElseThrow().get(machine).flops() / FLOPS)
+                .isCloseTo(2, within(0.1));
+    }
+
+    @Test
+    void aLaggardIsLeftOutAndStaysOut() {
+        Run run = new Run();
+        NodeProcessId laggard = run.seating.workers().get(SLOW);
+        run.iterate(3, 5);
+        speeds.learn(run.observations.lastingSpeeds());
+
+        Run next = new Run();
+        assertThat(next.seating.workers()).hasSize(NODES - 1).doesNotContain(laggard);
+        next.iterate(3, 1);
+        speeds.learn(next.observations.lastingSpeeds());
+        assertThat(seat(AMPLE_BYTES, speeds.of(0)).workers()).doesNotContain(laggard);
+    }
+
+    @Test
+    void aLaggardThatHasRecoveredIsTakenBack() {
+        AttemptLayout first = sit(Optional.empty());
+        NodeProcessId laggard = first.seating().workers().get(SLOW);
+        AttemptLayout second = evict(first, laggard, 0);
+
+        idleFlops = FLOPS / 2;
+        assertThat(layoutController.reconsider(second, clusterPlanner.workers(), HOUR, 60_000))
+                .isEmpty();
+        idleFlops = FLOPS;
+        assertThat(layoutController.reconsider(second, clusterPlanner.workers(), HOUR, 120_000))
+                .isPresent();
+        assertThat(sit(Optional.of(second)).seating().workers()).contains(laggard);
+    }
+
+    @Test
+    void aNodeThatLagsOnlyAtWorkWaitsLongerEachTime() {
+        idleFlops = FLOPS;
+        AttemptLayout attemptLayout = sit(Optional.empty());
+        NodeProcessId laggard = attemptLayout.seating().workers().get(SLOW);
+        long now = 0;
+        for (long wait : List.of(30_000L, 120_000L, 480_000L)) {
+            attemptLayout = evict(attemptLayout, laggard, now);
+            now += wait;
+            assertThat(layoutController.reconsider(attemptLayout, clusterPlanner.workers(), HOUR, now - 1))
+                    .isEmpty();
+            assertThat(layoutController.reconsider(attemptLayout, clusterPlanner.workers(), HOUR, now))
+                    .isPresent();
+            attemptLayout = sit(Optional.of(attemptLayout));
+        }
+    }
+
+    @Test
+    void aLaggardThatCannotBeSparedDoesNotUseUpTheEvictions() {
+        AttemptLayout attemptLayout = sit(Optional.empty());
+        new Run(attemptLayout, SLOW).iterate(3, 5);
+        nodes.forEach(node -> offer(node, 1 << 20));
+        for (long now = 0; now < 60_000; now += 6_000) {
+            assertThat(layoutController.review(attemptLayout, HOUR, now)).isEmpty();
+        }
+        nodes.forEach(node -> offer(node, AMPLE_BYTES));
+        assertThat(layoutController.review(attemptLayout, HOUR, 180_000))
+                .containsInstanceOf(LayoutController.Reseat.class);
+    }
+
+    @Test
+    void aJobThatIsNearlyOverKeepsItsLaggard() {
+        AttemptLayout attemptLayout = sit(Optional.empty());
+        new Run(attemptLayout, SLOW).iterate(3, 5);
+        assertThat(layoutController.review(attemptLayout, 15, 0).filter(LayoutController.Reseat.class::isInstance))
+                .isEmpty();
+    }
+
+    @Test
+    void aNodeThatJoinsWhileAnAttemptEndsHasASeatInTheNext() {
+        AttemptLayout first = sit(Optional.empty());
+        new Run(first, SLOW).iterate(3, 5);
+        assertThat(layoutController.review(first, HOUR, 0)).containsInstanceOf(LayoutController.Reseat.class);
+        ClusterNode newcomer = cluster.addNode();
+        offer(newcomer, AMPLE_BYTES);
+        assertThat(sit(Optional.of(first)).seating().workers())
+                .extracting(NodeProcessId::id)
+                .contains(newcomer.self().id());
+    }
+
+    @Test
+    void aLaggardIsSeatedIfTheModelNeedsItsMemory() {
+        long bytes = 2 * seat(AMPLE_BYTES, Map.of()).stateBytes();
+        Map<String, Double> shown = clusterPlanner.workers().stream().collect(toMap(NodeProcessId::id, _ -> FLOPS));
+        NodeProcessId laggard = clusterPlanner.workers().get(SLOW);
+        shown.put(laggard.id(), FLOPS / 5);
+        assertThat(seat(bytes, shown).workers()).doesNotContain(laggard);
+
+        // Memory shrinks until the others cannot hold the model. Were the laggard never seated, this would throw.
+        while (!seat(bytes, shown).workers().contains(laggard)) {
+            bytes -= bytes / 20;
+        }
+        assertThat(seat(bytes, shown).workers()).hasSize(NODES);
+    }
+
+    @Test
+    void aLaggardIsSeatedIfItIsNeededToMakeUpTheNodesAskedFor() {
+        Run run = new Run();
+        NodeProcessId laggard = run.seating.workers().get(SLOW);
+        run.iterate(3, 5);
+        speeds.learn(run.observations.lastingSpeeds());
+
+        assertThat(clusterPlanner
+                        .seat(jobOn(NODES), MODEL, clusterPlanner.workers(), List.of(), speeds.of(0))
+                        .workers())
+                .hasSize(NODES);
+        assertThat(clusterPlanner
+                        .seat(jobOn(NODES - 1), MODEL, clusterPlanner.workers(), List.of(), speeds.of(0))
+                        .workers())
+                .hasSize(NODES - 1)
+                .doesNotContain(laggard);
+    }
+
+    /** @param nodes 0 for as many as help */
+    private static Job jobOn(int nodes) {
+        var terms = new Job.Terms(
+                "m", 4096, -1, OptionalLong.of(1000), Optional.empty(), 0, nodes, "test", "q", Instant.EPOCH);
+        return new Job(1, terms, 1, false, Optional.empty(), Optional.empty());
+    }
+
+    private AttemptLayout sit(Optional<AttemptLayout> previous) {
+        nodes.forEach(node -> offer(node, AMPLE_BYTES));
+        return layoutController.seat(MODEL, clusterPlanner.workers(), List.of(), previous);
+    }
+
+    private AttemptLayout evict(AttemptLayout attemptLayout, NodeProcessId laggard, long now) {
+        new Run(attemptLayout, attemptLayout.seating().workers().indexOf(laggard)).iterate(3, 5);
+        assertThat(layoutController.review(attemptLayout, HOUR, now)).containsInstanceOf(LayoutController.Reseat.class);
+        AttemptLayout next = sit(Optional.of(attemptLayout));
+        assertThat(next.seating().workers()).hasSize(NODES - 1).doesNotContain(laggard);
+        return next;
+    }
+
+    private NodeAssignment seat(long memoryBytes, Map<String, Double> shown) {
+        nodes.forEach(node -> offer(node, memoryBytes));
+        return clusterPlanner.seat(JOB, MODEL, clusterPlanner.workers(), List.of(), shown);
+    }
+
+    private static void offer(ClusterNode node, long memoryBytes) {
+        node.membership().publish(Capacity.NAME, () -> new Capacity(FLOPS, 1, memoryBytes, Map.of()));
+    }
+
+    /** The slow node's arithmetic, as a multiple of the others' mean. */
+    private static double relativeShare(NodeAssignment seating) {
+        double[] flops = seating.plan().estimate().nodes().stream()
+                .mapToDouble(NodeLoad::flops)
+                .toArray();
+        double others = IntStream.range(0, NODES)
+                .filter(place -> place != SLOW)
+                .mapToDouble(place -> flops[place])
+                .average()
+                .orElseThrow();
+        return flops[SLOW] / others;
+    }
+
+    /** An attempt in which every node takes just the time that was planned, but for the slow one. */
+    private final class Run {
+        private static final int REPORTS_PER_ITERATION = 5;
+
+        private final Balancer balancer = new Balancer(MODEL.program(), ClusterPlanner.geometryOf(MODEL, 0));
+        private final SpeedObservations observations;
+        private final int slow;
+        private final List<WorkCounters> totals;
+        private NodeAssignment seating;
+
+        Run() {
+            this(new SpeedObservations(seat(AMPLE_BYTES, speeds.of(0))), SLOW);
+        }
+
+        Run(AttemptLayout attemptLayout, int slow) {
+            this(attemptLayout.observations, slow);
+        }
+
+        private Run(SpeedObservations observations, int slow) {
+            this.observations = observations;
+            this.slow = slow;
+            this.seating = observations.seating();
+            this.totals = new ArrayList<>(Collections.nCopies(seating.workers().size(), WorkCounters.NONE));
+        }
+
+        void iterate(int iterations, double slowdown) {
+            List<NodeLoad> loads = seating.plan().estimate().nodes();
+            double[] needed = IntStream.range(0, loads.size())
+                    .mapToDouble(place -> loads.get(place).busySeconds()
+                            * seating.machine(place).flops()
+                            / FLOPS
+                            * (place == slow ? slowdown : 1))
+                    .toArray();
+            double seconds = Arrays.stream(needed).max().orElseThrow();
+            for (int report = 0; report < iterations * REPORTS_PER_ITERATION; report++) {
+                for (int place = 0; place < loads.size(); place++) {
+                    NodeLoad load = loads.get(place);
+                    // Links that work while a node waits do not count towards its busy time.
+                    double links = needed[place] * load.networkSeconds() / load.busySeconds();
+                    double busy = (needed[place] - links) / (1 - links / seconds);
+                    WorkCounters before = totals.get(place);
+                    totals.set(
+                            place,
+                            new WorkCounters(
+                                    before.elapsedSeconds() + seconds / REPORTS_PER_ITERATION,
+                                    before.busySeconds() + busy / REPORTS_PER_ITERATION,
+                                    before.flops() + load.flops() / REPORTS_PER_ITERATION,
+                                    before.bytesMoved() + load.bytesMoved() / REPORTS_PER_ITERATION));
+                    observations.add(seating.workers().get(place).id(), Optional.empty(), totals.get(place));
+                }
+            }
+        }
+
+        Optional<Proposal> propose(double secondsLeft) {
+            return propose(secondsLeft, AMPLE_BYTES);
+        }
+
+        Optional<Proposal> propose(double secondsLeft, long bytesFree) {
+            return balancer.propose(
+                    seating,
+                    observations.forecast().orElseThrow(),
+                    Collections.nCopies(totals.size(), bytesFree),
+                    secondsLeft,
+                    0);
+        }
+
+        void adopt(Proposal proposal) {
+            seating = proposal.seating();
+            observations.retiled(seating);
+        }
+    }
+}

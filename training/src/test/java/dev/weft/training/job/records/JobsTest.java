@@ -1,0 +1,241 @@
+package dev.weft.training.job.records;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.cluster.catalog.Lineage;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.catalog.Transaction;
+import dev.weft.cluster.membership.Member;
+import dev.weft.store.FileId;
+import dev.weft.store.FileRef;
+import dev.weft.store.Lease;
+import dev.weft.testkit.MemoryCatalog;
+import dev.weft.training.job.protocol.RunId;
+import dev.weft.training.model.Model;
+import dev.weft.training.model.ModelDefinition;
+import dev.weft.training.source.FrozenQuery;
+import dev.weft.training.source.SourceQuery;
+import dev.weft.training.version.TrainingRecipe;
+import dev.weft.training.version.Version;
+import dev.weft.training.version.Versions;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Each race is played by making a transaction from one snapshot, and committing it after its rival. */
+final class JobsTest {
+    private static final SourceQuery QUERY = new SourceQuery("SELECT 1", "weft", "main", "test");
+    private static final Lease LEASE = new Lease("lease/1", 1);
+    private static final Model MODEL = new Model(
+            "m",
+            "id",
+            Instant.EPOCH,
+            ModelDefinition.of(Map.of("label", "y", "keep_versions", 2L), QUERY, Optional.empty()),
+            new Model.Inputs(file(0), 1, 2, 10, 0));
+
+    private final MemoryCatalog catalog = new MemoryCatalog();
+
+    @BeforeEach
+    void createModel() {
+        apply(ModelChanges.create(now(), MODEL).put(LEASE.key(), "held").build());
+    }
+
+    @Test
+    void aNewAttemptFencesACommitThatIsOnItsWay() {
+        RunId old = startJob();
+        Transaction late = Jobs.commit(now(), old, -1, version(0), LEASE);
+        openAttempt(old.job());
+
+        assertRefused(late);
+        assertThatThrownBy(() -> Jobs.commit(now(), old, -1, version(0), LEASE)).isInstanceOf(FencedException.class);
+        assertThatThrownBy(() -> Jobs.end(now(), old, Optional.of("stale"), Instant.EPOCH))
+                .isInstanceOf(FencedException.class);
+    }
+
+    @Test
+    void noAttemptIsUsedAgainAfterTheCatalogIsRecovered() {
+        RunId run = startJob();
+        Job job = Jobs.find(now(), run.job()).orElseThrow();
+        Snapshot recovered = now().advance(Lineage.after(0, Instant.EPOCH), List.of(), List.of());
+
+        assertThat(job.nextAttempt(now())).isEqualTo(run.attempt() + 1);
+        assertThat(job.nextAttempt(recovered)).isGreaterThan(Integer.MAX_VALUE);
+    }
+
+    @Test
+    void anAttemptDoesNotOpenOnAVersionThatHasBeenOvertaken() {
+        RunId run = startJob();
+        Transaction opening =
+                Jobs.openNextAttempt(now(), Jobs.find(now(), run.job()).orElseThrow());
+        commit(run, -1, 0);
+        assertRefused(opening);
+    }
+
+    @Test
+    void aVersionHasOneChild() {
+        RunId run = startJob();
+        commit(run, -1, 0);
+        Transaction rival = Jobs.commit(now(), run, 0, version(7), LEASE);
+        commit(run, 0, 5);
+
+        assertRefused(rival);
+        assertThatThrownBy(() -> Jobs.commit(now(), run, 0, version(7), LEASE)).isInstanceOf(FencedException.class);
+    }
+
+    @Test
+    void aCommitNeedsItsLeaseItsMajorityAndTwoCopies() {
+        RunId run = startJob();
+        Version single = new Version(0, Instant.EPOCH, "bits", 1, 4, Optional.empty(), 1, file(1));
+        assertThatThrownBy(() -> Jobs.commit(now(), run, -1, single, LEASE)).hasMessageContaining("one copy");
+
+        Transaction probedFewer = Jobs.commit(now(), run, -1, version(0), LEASE);
+        apply(Transaction.on(now()).put(Member.key("newcomer"), "joined").build());
+        assertRefused(probedFewer);
+
+        Transaction outlivedItsFiles = Jobs.commit(now(), run, -1, version(0), LEASE);
+        apply(Transaction.on(now()).delete(LEASE.key()).build());
+        assertRefused(outlivedItsFiles);
+    }
+
+    @Test
+    void aJobShutsOutWhoeverSawTheModelIdle() {
+        Transaction drop = ModelChanges.drop(now(), MODEL).build();
+        Transaction alter = ModelChanges.alter(now(), MODEL).build();
+        apply(Transaction.on(now()).put("other", "so that the jobs' ids differ").build());
+        Transaction second = submission();
+        apply(Transaction.on(now()).delete("other").build());
+        startJob();
+        List.of(drop, alter, second).forEach(this::assertRefused);
+    }
+
+    @Test
+    void aRestoredVersionMustHaveTheSameBits() {
+        RunId run = startJob();
+        commit(run, -1, 0);
+        Version other = new Version(0, Instant.EPOCH, "other bits", 2, 4, Optional.empty(), 1, file(9));
+        assertThatThrownBy(() -> Jobs.restore(now(), run, other, LEASE)).hasMessageContaining("other weights");
+
+        apply(Jobs.restore(now(), run, version(0).withFiles(file(9), 2), LEASE));
+        assertThat(Versions.all(now(), MODEL)).extracting(Version::manifest).containsExactly(file(9));
+    }
+
+    @Test
+    void aRecipeLastsAsLongAsAVersionThatItMade() {
+        RunId first = startJob();
+        commit(first, -1, 0);
+        commit(first, 0, 10);
+        apply(Jobs.end(now(), first, Optional.empty(), Instant.EPOCH));
+        RunId second = startJob();
+        commit(second, 10, 20);
+        assertThat(Versions.recipe(now(), MODEL, 10).map(TrainingRecipe::after)).contains(-1L);
+        assertThat(Versions.recipe(now(), MODEL, 11).map(TrainingRecipe::after)).contains(10L);
+        assertThat(Versions.recipe(now(), MODEL, 21)).isEmpty();
+
+        commit(second, 20, 30);
+        assertThat(Versions.all(now(), MODEL)).extracting(Version::number).containsExactly(20L, 30L);
+        assertThat(Versions.recipe(now(), MODEL, 10)).isEmpty();
+
+        apply(Jobs.end(now(), second, Optional.empty(), Instant.EPOCH));
+        apply(ModelChanges.drop(now(), MODEL).build());
+        assertThat(now().scan("")).allMatch(entry -> entry.roots().isEmpty());
+    }
+
+    @Test
+    void aVersionIsKeptWhileItIsCopiedAndThenUntilANewerOneIsSafe() {
+        RunId first = startJob();
+        commit(first, -1, 0);
+        commit(first, 0, 10);
+        Lease copying = beginCopy();
+        apply(Jobs.end(now(), first, Optional.empty(), Instant.EPOCH));
+        RunId second = startJob();
+        commit(second, 10, 20);
+        commit(second, 20, 30);
+        finishCopy(10, copying);
+        commit(second, 30, 40);
+        assertThat(Versions.all(now(), MODEL)).extracting(Version::number).containsExactly(10L, 30L, 40L);
+        assertThat(Versions.recipe(now(), MODEL, 10).map(TrainingRecipe::after)).contains(-1L);
+
+        finishCopy(40, beginCopy());
+        assertThat(Versions.all(now(), MODEL)).extracting(Version::number).containsExactly(30L, 40L);
+    }
+
+    @Test
+    void aCopyThatIsGivenUpKeepsNothingAndCannotBeRecorded() {
+        RunId run = startJob();
+        commit(run, -1, 0);
+        Lease copying = beginCopy();
+        commit(run, 0, 10);
+        apply(Transaction.on(now()).delete(copying.key()).build());
+        commit(run, 10, 20);
+
+        assertThat(Versions.all(now(), MODEL)).extracting(Version::number).containsExactly(10L, 20L);
+        assertThatThrownBy(() -> finishCopy(0, copying)).hasMessageContaining("dropped");
+    }
+
+    @Test
+    void aCommitThatDidNotKnowOfACopyIsRefused() {
+        RunId run = startJob();
+        commit(run, -1, 0);
+        Transaction unaware = Jobs.commit(now(), run, 0, version(10), LEASE);
+        beginCopy();
+        assertRefused(unaware);
+    }
+
+    private Lease beginCopy() {
+        Lease lease = new Lease("lease/" + now().revision() + "/copy", 1);
+        apply(Transaction.on(now()).put(lease.key(), "held").build());
+        apply(ThirdCopyRecord.begin(now(), MODEL, lease));
+        return lease;
+    }
+
+    private void finishCopy(long number, Lease lease) {
+        apply(ThirdCopyRecord.record(now(), MODEL, version(number), file(200 + number), lease));
+        catalog.update(snapshot -> ThirdCopyRecord.dropOlder(snapshot, MODEL));
+    }
+
+    private Transaction submission() {
+        TrainRequest trainRequest =
+                new TrainRequest(new TrainRequest.Iterations(100), 0, 0, "test", "query", Instant.EPOCH);
+        FrozenQuery source = new FrozenQuery(QUERY, "", List.of(file(2).toString()), List.of(), 0);
+        return Jobs.submit(now(), Jobs.draft(now(), MODEL, trainRequest, source))
+                .build();
+    }
+
+    private RunId startJob() {
+        apply(submission());
+        return openAttempt(Jobs.activeOn(now(), MODEL).orElseThrow().id());
+    }
+
+    private RunId openAttempt(long job) {
+        apply(Jobs.openNextAttempt(now(), Jobs.find(now(), job).orElseThrow()));
+        return new RunId(job, Jobs.find(now(), job).orElseThrow().attempt());
+    }
+
+    private void commit(RunId run, long parent, long number) {
+        apply(Jobs.commit(now(), run, parent, version(number), LEASE));
+    }
+
+    private void apply(Transaction transaction) {
+        assertThat(catalog.commit(transaction).committed()).isTrue();
+    }
+
+    private void assertRefused(Transaction transaction) {
+        assertThat(catalog.commit(transaction).committed()).isFalse();
+    }
+
+    private Snapshot now() {
+        return catalog.snapshot();
+    }
+
+    private static Version version(long number) {
+        return new Version(number, Instant.EPOCH, "bits", 2, 4, Optional.empty(), 1, file(100 + number));
+    }
+
+    private static FileRef file(long serial) {
+        return new FileRef(new FileId(1, serial), 0, 4, 0, true);
+    }
+}

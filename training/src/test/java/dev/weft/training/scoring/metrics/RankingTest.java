@@ -1,0 +1,63 @@
+package dev.weft.training.scoring.metrics;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+final class RankingTest {
+    private record Example(float probability, boolean positive) {}
+
+    private final Random random = new Random(3);
+    private final List<Example> examples = new ArrayList<>();
+
+    RankingTest() {
+        for (int count = 0; count < 6000; count++) {
+            boolean positive = random.nextInt(4) == 0;
+            double logit = 4 * random.nextGaussian() + (positive ? 12 : 6);
+            examples.add(new Example((float) (1 / (1 + Math.exp(-logit))), positive));
+        }
+    }
+
+    @Test
+    void isExactWhileItHasRoom() {
+        assertThat(areaInParts(1 << 16, 1)).isCloseTo(areaByPairs(), within(1e-12));
+    }
+
+    @Test
+    void staysCloseAndIgnoresOrderWhenItRunsOutOfRoom() {
+        double area = areaInParts(256, 1);
+        assertThat(area).isCloseTo(areaByPairs(), within(1e-3));
+        Collections.shuffle(examples, random);
+        assertThat(areaInParts(256, 40)).isEqualTo(area);
+    }
+
+    private double areaInParts(int bins, int parts) {
+        Ranking total = new Ranking(bins);
+        for (int part = 0; part < parts; part++) {
+            Ranking ranking = new Ranking(bins);
+            for (int index = part; index < examples.size(); index += parts) {
+                ranking.add(
+                        examples.get(index).probability(), examples.get(index).positive());
+            }
+            total.add(Ranking.fromBytes(ranking.toBytes()));
+        }
+        return total.area().orElseThrow();
+    }
+
+    private double areaByPairs() {
+        List<Example> negatives =
+                examples.stream().filter(example -> !example.positive()).toList();
+        return examples.stream()
+                .filter(Example::positive)
+                .flatMapToDouble(positive -> negatives.stream()
+                        .mapToDouble(
+                                negative -> (Float.compare(positive.probability(), negative.probability()) + 1) / 2.0))
+                .average()
+                .orElseThrow();
+    }
+}

@@ -1,0 +1,142 @@
+package dev.weft.training.simulation.world;
+
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.rpc.Address;
+import dev.weft.store.FileRef;
+import dev.weft.store.Manifest;
+import dev.weft.training.simulation.time.Life;
+import dev.weft.training.simulation.time.Scheduler;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+
+/** One simulated cluster. */
+public final class World {
+    private static final ThreadLocal<World> CURRENT = new ThreadLocal<>();
+
+    /** Sees everything that matters to a promise, as it happens. */
+    public interface Witness {
+        default void decided(Boot proposer, Snapshot before, Snapshot after) {}
+
+        default void synced(Server server, String file) {}
+
+        default void deleted(Server server, String file) {}
+
+        default void wroteManifest(FileRef file, Manifest manifest) {}
+
+        /** A call that was sent at this time has been answered. */
+        default void answered(Server caller, String calleeId, long sentAt) {}
+    }
+
+    public final Random random;
+    public final Scheduler scheduler;
+    public final Network network = new Network(this);
+    public final Consensus consensus = new Consensus(this);
+    public final List<Server> servers = new ArrayList<>();
+
+    /** For what goes on whichever node dies. */
+    public final Life ether = new Life("ether");
+
+    public Witness witness = new Witness() {};
+    public Optional<Plant> plant = Optional.empty();
+    public Duration iterationTime = Duration.ofMillis(300);
+    public boolean verbose;
+
+    /** Whether tiles have shapes but no values, so that a model of any size fits. */
+    public boolean hollow;
+
+    final Map<String, Gang> gangs = new HashMap<>();
+    final Map<Address, Server> serversByAddress = new HashMap<>();
+
+    private final List<Server> gateways = new ArrayList<>();
+
+    public World(long seed) {
+        // Neighbouring seeds would give alike first draws.
+        random = new Random(new SplittableRandom(seed).nextLong());
+        scheduler = new Scheduler(random);
+    }
+
+    static World current() {
+        return CURRENT.get();
+    }
+
+    public void run(Runnable script) {
+        CURRENT.set(this);
+        try {
+            scheduler.spawn(ether, consensus::holdElections);
+            scheduler.run(script);
+        } finally {
+            CURRENT.remove();
+        }
+    }
+
+    public Server add(String machine, boolean gateway, boolean computes) {
+        var server = new Server(
+                this,
+                new Address("10.0.%d.%d".formatted(servers.size() / 250, servers.size() % 250), 7000),
+                machine,
+                gateway,
+                computes);
+        servers.add(server);
+        if (gateway) {
+            gateways.add(server);
+        }
+        serversByAddress.put(server.address, server);
+        return server;
+    }
+
+    public List<Server> gateways() {
+        return gateways;
+    }
+
+    /** Lets go of killed processes, so that their memory can be measured. */
+    public void forgetTheDead() {
+        consensus.forgetTheDead();
+        gangs.values().forEach(Gang::forgetTheDead);
+    }
+
+    public long now() {
+        return scheduler.now();
+    }
+
+    public long upTo(Duration duration) {
+        return random.nextLong(duration.toNanos());
+    }
+
+    public <T> T any(List<T> things) {
+        return things.get(random.nextInt(things.size()));
+    }
+
+    /** Looks a few times a second. */
+    public boolean within(Duration limit, BooleanSupplier condition) {
+        for (long end = now() + limit.toNanos(); !condition.getAsBoolean(); scheduler.pass(Duration.ofMillis(200))) {
+            if (now() > end) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    public void check(boolean holds, String format, Object... arguments) {
+        if (!holds) {
+            scheduler.fail(format.formatted(arguments), new Throwable());
+        }
+    }
+
+    public void log(String format, Object... arguments) {
+
+        if (verbose) {
+            System.out.printf("%8.3f %-8s %s%n", now() / 1e9, scheduler.life().name, format.formatted(arguments));
+        }
+    }
+
+    String newId() {
+        return "%012x".formatted(random.nextLong() >>> 16);
+    }
+}
