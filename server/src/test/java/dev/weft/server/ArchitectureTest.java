@@ -41,7 +41,7 @@ final class ArchitectureTest {
         "sql.tables, cluster store training sql.spi",
         "sql.models, tensor language planner cluster executor store training sql.spi sql.tables",
         "sql.io,     tensor cluster store training sql.spi sql.tables",
-        "sql.trino,  cluster store training sql.spi sql.tables",
+        "sql.trino,  language cluster store training sql.spi sql.tables",
     })
     void modulesDependOnlyDownwards(String module, String below) {
         String[] allowed = Stream.of((module + " " + below).split(" "))
