@@ -10,6 +10,7 @@ import dev.weft.server.cli.Quoting;
 import dev.weft.sql.io.load.Uploads;
 import dev.weft.sql.io.load.csv.CsvCutter;
 import dev.weft.sql.io.load.csv.CsvDialect;
+import dev.weft.sql.io.load.csv.CsvSniffer;
 import dev.weft.sql.io.load.csv.FieldParser;
 import dev.weft.sql.io.load.csv.TypeGuess;
 import java.io.BufferedInputStream;
@@ -20,6 +21,7 @@ import java.io.InputStream;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -28,16 +30,20 @@ import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 /** CSV files with the same header, perhaps gzipped. Each is read once, so a pipe will do. */
 final class CsvFiles implements InputFiles {
     private static final int GZIP_BUFFER_BYTES = 1 << 16;
+    private static final int SAMPLE_BYTES = 1 << 20;
+    private static final byte[] GZIP_MAGIC = {0x1F, (byte) 0x8B};
+    private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
 
     private record OpenFile(CountingInputStream input, CsvCutter cutter, List<String> columns) {}
 
     private final List<Path> files;
-    private final CsvDialect dialect;
+    private final CsvOptions options;
+    private CsvDialect dialect;
     private final OpenFile first;
 
-    CsvFiles(List<Path> files, CsvDialect dialect) throws IOException {
+    CsvFiles(List<Path> files, CsvOptions options) throws IOException {
         this.files = files;
-        this.dialect = dialect;
+        this.options = options;
         first = open(files.getFirst());
     }
 
@@ -116,12 +122,37 @@ final class CsvFiles implements InputFiles {
     private OpenFile open(Path file) throws IOException {
         var input = new CountingInputStream(new FileInputStream(file.toFile()));
         try {
-            InputStream text = file.toString().endsWith(".gz") ? unzipped(input) : input;
-            var cutter = new CsvCutter(file.toString(), text, dialect, Uploads.PIECE_BYTES_MAX);
+            var text = new BufferedInputStream(input);
+            if (Arrays.equals(peek(text, GZIP_MAGIC.length), GZIP_MAGIC)) {
+                text = new BufferedInputStream(unzipped(text));
+            }
+            if (Arrays.equals(peek(text, BYTE_ORDER_MARK.length), BYTE_ORDER_MARK)) {
+                text.skipNBytes(BYTE_ORDER_MARK.length);
+            }
+            byte[] start = peek(text, SAMPLE_BYTES);
+            FileKinds.binaryKind(start).ifPresent(kind -> {
+                throw new CommandException(file + " cannot be loaded: it is " + kind);
+            });
+            var sniffer = new CsvSniffer(file.toString(), start, start.length < SAMPLE_BYTES);
+            if (dialect == null) {
+                dialect = new CsvDialect(
+                        options.delimiter != null ? options.delimiter : sniffer.delimiter(), options.nullText);
+                if (!options.header && options.columns.isEmpty()) {
+                    sniffer.checkHasHeader(dialect.delimiter());
+                }
+            }
+            var cutter = new CsvCutter(file.toString(), text, dialect, Uploads.PIECE_BYTES_MAX, options.columns);
             return new OpenFile(input, cutter, ColumnNames.of(file, cutter.header()));
         } catch (IOException e) {
             throw unreadable(file, e);
         }
+    }
+
+    private static byte[] peek(BufferedInputStream input, int bytes) throws IOException {
+        input.mark(bytes);
+        byte[] start = input.readNBytes(bytes);
+        input.reset();
+        return start;
     }
 
     /** Not the JDK's reader, which takes damage between the parts of a file for its end. */

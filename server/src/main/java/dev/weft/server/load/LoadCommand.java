@@ -5,7 +5,6 @@ import dev.weft.server.cli.CommandException;
 import dev.weft.server.cli.Gateway;
 import dev.weft.server.cli.GatewayOptions;
 import dev.weft.server.cli.ProgressBar;
-import dev.weft.sql.io.load.csv.CsvDialect;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,7 +15,6 @@ import java.util.Locale;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "load", description = "Loads CSV or Parquet files, all or nothing. Creates the table if it is new.")
@@ -34,15 +32,8 @@ public final class LoadCommand implements Callable<Integer> {
             description = "Parquet, or CSV with a header (also .gz).")
     private List<Path> files;
 
-    @Option(names = "--delimiter", paramLabel = "C", description = "Default: a comma, or a tab for .tsv files.")
-    private Character delimiter;
-
-    @Option(
-            names = "--null",
-            paramLabel = "TEXT",
-            defaultValue = "",
-            description = "Also means NULL in CSV, such as NA.")
-    private String nullText;
+    @Mixin
+    private CsvOptions csv;
 
     private final long startNanos = System.nanoTime();
     private long bytesRead;
@@ -103,10 +94,11 @@ public final class LoadCommand implements Callable<Integer> {
                 throw new CommandException("one load cannot mix CSV and Parquet: " + files.getFirst() + ", " + file);
             }
         }
-        char usual = files.getFirst().toString().matches(".*\\.tsv(\\.gz)?") ? '\t' : ',';
-        return parquet
-                ? new ParquetFiles(files)
-                : new CsvFiles(files, new CsvDialect(delimiter != null ? delimiter : usual, nullText));
+        InputFiles source = parquet ? new ParquetFiles(files) : new CsvFiles(files, csv);
+        for (Path file : files) {
+            Partitions.checkStandsAlone(file, source.columns());
+        }
+        return source;
     }
 
     private double seconds() {

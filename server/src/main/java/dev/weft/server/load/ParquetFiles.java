@@ -16,17 +16,19 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 
 /** Parquet files with the same schema. They are uploaded as they are. */
 final class ParquetFiles implements InputFiles {
     private static final String MAGIC = "PAR1";
 
     private final List<Path> files;
+    private final List<ColumnMetadata> schema;
     private final List<String> columns;
 
     ParquetFiles(List<Path> files) {
         this.files = files;
-        List<ColumnMetadata> schema = schema(files.getFirst());
+        schema = schema(files.getFirst());
         for (Path file : files) {
             if (!schema(file).equals(schema)) {
                 throw new CommandException(file + " does not have the columns of " + files.getFirst());
@@ -69,7 +71,11 @@ final class ParquetFiles implements InputFiles {
     /** INSERT converts the values, or refuses to. */
     @Override
     public String rowsFor(List<String> types, UploadClient uploadClient) {
-        return rows(uploadClient);
+        String values = IntStream.range(0, columns.size())
+                .mapToObj(index -> Conversions.checked(
+                        columns.get(index), schema.get(index).getType().getDisplayName(), types.get(index)))
+                .collect(joining(", "));
+        return "SELECT " + values + " FROM (" + rows(uploadClient) + ")";
     }
 
     @Override

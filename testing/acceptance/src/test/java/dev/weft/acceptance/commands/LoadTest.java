@@ -1,5 +1,6 @@
 package dev.weft.acceptance.commands;
 
+import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -140,6 +141,29 @@ final class LoadTest {
     void refusesADamagedParquetFile() throws IOException {
         Path cut = Files.write(dir.resolve("cut.parquet"), Arrays.copyOf(Files.readAllBytes(PYARROW_SAMPLE), 500));
         assertThat(load("cut", cut).messages()).startsWith("weft: " + cut).hasLineCount(1);
+    }
+
+    @Test
+    void refusesWhatIsNotTheCsvThatItSeems() throws IOException {
+        Path partition = Files.createDirectories(dir.resolve("origin=ORD")).resolve("a.parquet");
+        assertThat(load("wrong", Files.copy(PYARROW_SAMPLE, partition)).messages())
+                .contains("origin=ORD");
+        assertThat(load("wrong", write("a.jsonl", "{\"a\":1}\n{\"a\":2}\n")).messages())
+                .contains("JSON");
+        assertThat(load("wrong", Files.writeString(dir.resolve("wide.csv"), "a\n1\n", UTF_16LE))
+                        .messages())
+                .contains("encoding");
+        assertThat(sql.column("SHOW TABLES")).doesNotContain("wrong");
+    }
+
+    @Test
+    void parquetIsNotBentToFitATable() {
+        String columns = "id bigint, small integer, name varchar, price %s, day date, moment timestamp(6),"
+                + " instant timestamp(6) with time zone, vector array(real), terms map(varchar, double), place %s";
+        sql.execute("CREATE TABLE whole (" + columns.formatted("bigint", "row(x bigint, y varchar)") + ")");
+        assertThat(load("whole", PYARROW_SAMPLE).messages()).contains("price holds a value that is not a valid bigint");
+        sql.execute("CREATE TABLE renamed (" + columns.formatted("double", "row(y bigint, x varchar)") + ")");
+        assertThat(load("renamed", PYARROW_SAMPLE).messages()).contains("the column place is row(");
     }
 
     @Test

@@ -24,6 +24,12 @@ public final class CsvCutter {
 
     /** @param pieceBytes also the size of the largest record */
     public CsvCutter(String file, InputStream input, CsvDialect dialect, int pieceBytes) throws IOException {
+        this(file, input, dialect, pieceBytes, List.of());
+    }
+
+    /** @param columns the names for a file that has no header, or none if it has one */
+    public CsvCutter(String file, InputStream input, CsvDialect dialect, int pieceBytes, List<String> columns)
+            throws IOException {
         this.file = file;
         this.input = input;
         this.dialect = dialect;
@@ -32,12 +38,22 @@ public final class CsvCutter {
         if (Arrays.equals(buffer, 0, filled, BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK.length)) {
             filled = 0;
         }
+        header.addAll(columns);
+        if (columns.isEmpty()) {
+            readHeader();
+        }
+    }
+
+    private void readHeader() throws IOException {
         CsvRecords records = fillAndFindFirst();
         if (records == null) {
             throw new CsvException(file, 1, "1", "the file is empty, but its first line must name the columns");
         }
         for (int field = 0; field < records.fields(); field++) {
             Slice name = records.field(field);
+            if (name != null && !ValueSyntax.isText(name)) {
+                throw records.fault(String.valueOf(field + 1), CsvReader.NOT_TEXT);
+            }
             header.add(name == null ? "" : name.toStringUtf8());
         }
         consume(records);

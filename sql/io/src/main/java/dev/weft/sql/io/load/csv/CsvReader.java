@@ -10,6 +10,8 @@ import java.util.List;
 
 /** Reads the records of one piece as rows. Every fault is a {@link CsvException}. */
 public final class CsvReader {
+    static final String NOT_TEXT = "the text is not valid UTF-8";
+
     private static final int QUOTED_CHARACTERS_MAX = 60;
 
     private final CsvRecords records;
@@ -34,6 +36,9 @@ public final class CsvReader {
                         parsers.get(column).parse(text, page.getBlockBuilder(column));
                     }
                 } catch (RuntimeException _) {
+                    if (!ValueSyntax.isText(text)) {
+                        throw fault(column, NOT_TEXT);
+                    }
                     String shown = Ascii.truncate(text.toStringUtf8(), QUOTED_CHARACTERS_MAX, "...");
                     throw fault(
                             column,
@@ -65,6 +70,9 @@ public final class CsvReader {
     private boolean nextRow() {
         while (records.next()) {
             if (records.fields() == names.size()) {
+                if (repeatsHeader()) {
+                    throw fault(0, "the header is repeated; give the files one by one instead of joining them");
+                }
                 return true;
             }
             if (!records.isBlank()) {
@@ -74,6 +82,20 @@ public final class CsvReader {
             }
         }
         return false;
+    }
+
+    /** Files that were joined end to end repeat their header, perhaps after a byte order mark. */
+    private boolean repeatsHeader() {
+        for (int column = names.size() - 1; column >= 0; column--) {
+            Slice text = records.field(column);
+            String name = names.get(column);
+            if (text == null
+                    || text.length() < name.length()
+                    || !text.toStringUtf8().replace("\uFEFF", "").strip().equalsIgnoreCase(name)) {
+                return false;
+            }
+        }
+        return names.size() > 1;
     }
 
     private CsvException fault(int column, String problem) {

@@ -100,6 +100,9 @@ public final class CsvRecords {
     private int endOfPlain(int start) {
         int at = start;
         while (at < length && bytes[at] != delimiter && bytes[at] != '\n') {
+            if (bytes[at] == '\r' && at + 1 < length && bytes[at + 1] != '\n') {
+                throw fault(String.valueOf(fields + 1), "a carriage return outside quotes has no line feed after it");
+            }
             at++;
         }
         return at;

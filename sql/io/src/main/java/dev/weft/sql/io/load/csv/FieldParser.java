@@ -3,7 +3,6 @@ package dev.weft.sql.io.load.csv;
 import static io.trino.spi.type.DateTimeEncoding.packDateTimeWithZone;
 import static io.trino.spi.type.TimeZoneKey.getTimeZoneKey;
 
-import dev.weft.cluster.base.Json;
 import io.airlift.slice.Slice;
 import io.airlift.slice.SliceUtf8;
 import io.airlift.slice.Slices;
@@ -77,7 +76,7 @@ public interface FieldParser {
                     if (ValueSyntax.isNullElement(element)) {
                         entry.appendNull();
                     } else if (element.getByte(0) == '"') {
-                        parser.parse(Slices.utf8Slice(Json.read(element.getBytes(), String.class)), entry);
+                        parser.parse(ValueSyntax.quotedElement(element), entry);
                     } else {
                         parser.parse(element, entry);
                     }
@@ -87,13 +86,12 @@ public interface FieldParser {
     }
 
     private static String word(Slice text) {
-        return text.toStringAscii().trim();
+        return text.toStringAscii().strip();
     }
 
     private static void writeText(VarcharType type, Slice text, BlockBuilder out) {
         boolean tooLong = !type.isUnbounded() && SliceUtf8.countCodePoints(text) > type.getBoundedLength();
-        if (tooLong
-                || !SliceUtf8.isAscii(text) && !SliceUtf8.fixInvalidUtf8(text).equals(text)) {
+        if (tooLong || !ValueSyntax.isText(text)) {
             throw new IllegalArgumentException();
         }
         type.writeSlice(out, text);

@@ -1,42 +1,53 @@
 package dev.weft.sql.io.load.csv;
 
+import com.google.common.primitives.Longs;
 import io.airlift.slice.Slice;
+import java.math.BigDecimal;
 import java.util.Arrays;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /**
- * The types that a new table's column may get, the most telling first. A column keeps, as a set of bits, the guesses
+ * The types that a new table's column may get, the most telling first. A value fits a type only if it loses
+ * no digit there. A column keeps, as a set of bits, the guesses
  * that every value has fitted. The sets of any pieces combine by AND, so the whole file has its say, in any order.
  */
 public enum TypeGuess {
     /** Fits no value, so it survives only in a column of NULLs. */
     NOTHING("varchar", _ -> false),
     BOOLEAN("boolean", word(text -> text.equalsIgnoreCase("true") || text.equalsIgnoreCase("false"))),
-    BIGINT("bigint", word(text -> !isCode(text) && succeeds(Long::parseLong, text))),
-    DOUBLE("double", word(text -> !isCode(text) && succeeds(ValueSyntax::doubleValue, text))),
-    DATE("date", word(text -> succeeds(ValueSyntax::date, text))),
-    TIMESTAMP("timestamp(6)", word(text -> succeeds(ValueSyntax::timestamp, text))),
-    ZONED_TIMESTAMP("timestamp(6) with time zone", word(text -> succeeds(ValueSyntax::zonedTimestamp, text))),
+    BIGINT("bigint", word(TypeGuess::isBigint)),
+    DOUBLE("double", word(TypeGuess::isDouble)),
+    DECIMAL_9("decimal(38, 9)", word(text -> isDecimal(text, 9))),
+    DECIMAL_18("decimal(38, 18)", word(text -> isDecimal(text, 18))),
+    DECIMAL_30("decimal(38, 30)", word(text -> isDecimal(text, 30))),
+    DATE("date", word(text -> ValueSyntax.date(text) != null)),
+    TIMESTAMP("timestamp(6)", word(text -> ValueSyntax.timestamp(text).getNano() % 1000 == 0)),
+    NANO_TIMESTAMP("timestamp(9)", word(text -> ValueSyntax.timestamp(text) != null)),
+    ZONED_TIMESTAMP(
+            "timestamp(6) with time zone",
+            word(text -> ValueSyntax.zonedTimestamp(text).getNano() % 1000 == 0)),
+    ZONED_NANO_TIMESTAMP("timestamp(9) with time zone", word(text -> ValueSyntax.zonedTimestamp(text) != null)),
     /** Only while a REAL holds each whole number exactly. */
-    REALS("array(real)", elements(text -> succeeds(ValueSyntax::floatValue, text) && !isLongInteger(text))),
-    BIGINTS("array(bigint)", elements(text -> succeeds(Long::parseLong, text))),
-    DOUBLES("array(double)", elements(text -> succeeds(ValueSyntax::doubleValue, text))),
-    TEXTS("array(varchar)", elements(text -> text.startsWith("\"") && text.endsWith("\""))),
+    REALS("array(real)", elements(word(text -> isReal(text) && !isLongInteger(text)))),
+    BIGINTS("array(bigint)", elements(word(TypeGuess::isBigint))),
+    DOUBLES("array(double)", elements(word(TypeGuess::isDouble))),
+    TEXTS("array(varchar)", elements(element -> ValueSyntax.quotedElement(element) != null)),
     VARCHAR("varchar", _ -> true);
 
     static final long ALL = (1L << values().length) - 1;
 
     private static final TypeGuess[] GUESSES = values();
+    private static final int DOUBLE_DIGITS = 15;
+    private static final int DECIMAL_DIGITS = 38;
     private static final Pattern LONG_INTEGER = Pattern.compile("[-+]?\\d{8,}");
 
     private final String type;
-    private final Predicate<Slice> fits;
+    private final Predicate<Slice> test;
 
-    TypeGuess(String type, Predicate<Slice> fits) {
+    TypeGuess(String type, Predicate<Slice> test) {
         this.type = type;
-        this.fits = fits;
+        this.test = test;
     }
 
     public static String bestType(long guesses) {
@@ -50,11 +61,29 @@ public enum TypeGuess {
     static long narrow(long guesses, Slice value) {
         long left = guesses;
         for (TypeGuess guess : GUESSES) {
-            if (guess.isIn(left) && !guess.fits.test(value)) {
+            if (guess.isIn(left) && !guess.fits(value)) {
                 left &= ~(1L << guess.ordinal());
             }
         }
         return left;
+    }
+
+    /** Whether the text is a number, a time or the like, and so hardly the name of a column. */
+    static boolean looksLikeValue(Slice text) {
+        String word = text.toStringAscii().strip();
+        return word.chars().anyMatch(Character::isDigit)
+                ? narrow(ALL, text) != 1L << VARCHAR.ordinal()
+                        || word.chars().noneMatch(c -> Character.isLetter(c) || c > 127 || c == '_')
+                : BOOLEAN.fits(text);
+    }
+
+    /** A test may also say no by throwing, as the parsers do. */
+    private boolean fits(Slice value) {
+        try {
+            return test.test(value);
+        } catch (RuntimeException _) {
+            return false;
+        }
     }
 
     private boolean isIn(long guesses) {
@@ -62,39 +91,49 @@ public enum TypeGuess {
     }
 
     private static Predicate<Slice> word(Predicate<String> test) {
-        return value -> test.test(value.toStringAscii().trim());
+        return value -> test.test(value.toStringAscii().strip());
     }
 
-    private static Predicate<Slice> elements(Predicate<String> test) {
-        Predicate<Slice> fits = word(test).or(ValueSyntax::isNullElement);
-        return value -> {
-            try {
-                return value.indexOfByte('[') == 0
-                        && ValueSyntax.elements(value).stream().allMatch(fits);
-            } catch (IllegalArgumentException _) {
-                return false;
-            }
-        };
+    private static Predicate<Slice> elements(Predicate<Slice> test) {
+        return value -> value.indexOfByte('[') == 0
+                && ValueSyntax.elements(value).stream()
+                        .allMatch(element -> ValueSyntax.isNullElement(element) || test.test(element));
     }
 
-    /** A postal code such as 01234, or an identifier too long for a BIGINT, would lose digits as a number. */
+    private static boolean isBigint(String text) {
+        return !isCode(text) && Longs.tryParse(text.startsWith("+") ? text.substring(1) : text) != null;
+    }
+
+    private static boolean isDouble(String text) {
+        double value = ValueSyntax.doubleValue(text);
+        boolean fewDigits = text.length() <= DOUBLE_DIGITS && Math.abs(value) >= Double.MIN_NORMAL;
+        return !isCode(text) && (fewDigits || ValueSyntax.keepsDigits(text, value, Double.toString(value)));
+    }
+
+    private static boolean isReal(String text) {
+        float value = ValueSyntax.floatValue(text);
+        return !isCode(text) && ValueSyntax.keepsDigits(text, value, Float.toString(value));
+    }
+
+    private static boolean isDecimal(String text, int scale) {
+        BigDecimal value = ValueSyntax.decimal(text);
+        return !isCode(text) && value.scale() <= scale && value.precision() - value.scale() <= DECIMAL_DIGITS - scale;
+    }
+
+    /**
+     * A postal code such as 01234, a telephone number such as +4712345678, or an identifier too long for a BIGINT,
+     * would lose something as a number.
+     */
     private static boolean isCode(String text) {
-        return text.length() > 1 && text.charAt(0) == '0' && Character.isDigit(text.charAt(1))
-                || text.length() > 18 && isLongInteger(text) && !succeeds(Long::parseLong, text);
+        int first = text.startsWith("-") || text.startsWith("+") ? 1 : 0;
+        return text.length() > first + 1 && text.charAt(first) == '0' && Character.isDigit(text.charAt(first + 1))
+                || text.startsWith("+") && isLongInteger(text)
+                || text.length() > 18 && isLongInteger(text) && Longs.tryParse(text) == null;
     }
 
     private static boolean isLongInteger(String text) {
         return text.length() >= 8
                 && text.indexOf('.') < 0
                 && LONG_INTEGER.matcher(text).matches();
-    }
-
-    private static boolean succeeds(Consumer<String> parser, String text) {
-        try {
-            parser.accept(text);
-            return true;
-        } catch (RuntimeException _) {
-            return false;
-        }
     }
 }

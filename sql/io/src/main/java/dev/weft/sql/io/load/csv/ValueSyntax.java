@@ -4,9 +4,16 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.time.format.DateTimeFormatter.ISO_LOCAL_DATE;
 import static java.time.format.DateTimeFormatter.ISO_LOCAL_TIME;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.io.NumberInput;
 import io.airlift.slice.Slice;
+import io.airlift.slice.SliceUtf8;
+import io.airlift.slice.Slices;
+import java.io.IOException;
 import java.math.BigDecimal;
+import java.math.MathContext;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZonedDateTime;
@@ -21,6 +28,7 @@ import java.util.Locale;
 final class ValueSyntax {
     private static final int DATE_LENGTH = "2026-01-01".length();
     private static final int DIGITS_MAX = 1000;
+    private static final JsonFactory JSON = new JsonFactory();
 
     /** Two bytes of text make an element, and each is an object of 32. */
     private static final int ELEMENTS_MAX = 1 << 20;
@@ -59,6 +67,38 @@ final class ValueSyntax {
         return exact;
     }
 
+    /**
+     * Whether a binary number keeps every digit of the numeral that it was read from: printed with as many digits, it
+     * gives the numeral again. That holds for whatever a program printed from such a number, in any format.
+     *
+     * @param shortest the shortest numeral that reads as the same binary number
+     */
+    static boolean keepsDigits(String numeral, double value, String shortest) {
+        if (!Double.isFinite(value) || numeral.equals(shortest)) {
+            return true;
+        }
+        BigDecimal written = decimal(numeral);
+        return written.compareTo(new BigDecimal(shortest)) == 0
+                || written.compareTo(new BigDecimal(value).round(new MathContext(written.precision()))) == 0
+                || written.compareTo(BigDecimal.valueOf(value)) == 0;
+    }
+
+    static boolean isText(Slice text) {
+        return SliceUtf8.isAscii(text) || SliceUtf8.fixInvalidUtf8(text).equals(text);
+    }
+
+    /** The text of an array's element, which must be exactly one JSON string. */
+    static Slice quotedElement(Slice element) {
+        try (JsonParser parser = JSON.createParser(element.getBytes())) {
+            checkArgument(parser.nextToken() == JsonToken.VALUE_STRING);
+            Slice text = Slices.utf8Slice(parser.getText());
+            checkArgument(parser.nextToken() == null);
+            return text;
+        } catch (IOException e) {
+            throw new IllegalArgumentException(e);
+        }
+    }
+
     static LocalDate date(String text) {
         if (text.length() != DATE_LENGTH || text.charAt(4) != '-' || text.charAt(7) != '-') {
             throw new IllegalArgumentException();
@@ -77,7 +117,7 @@ final class ValueSyntax {
     /** The elements of {@code [1, 2]} or {@code {1, 2}}, which may be arrays or quoted strings themselves. */
     static List<Slice> elements(Slice array) {
         int last = array.length() - 1;
-        if (last < 1 || !opens(array.getByte(0)) || !closes(array.getByte(last))) {
+        if (last < 1 || !opens(array.getByte(0)) || array.getByte(last) != (array.getByte(0) == '[' ? ']' : '}')) {
             throw new IllegalArgumentException();
         }
         List<Slice> elements = new ArrayList<>();

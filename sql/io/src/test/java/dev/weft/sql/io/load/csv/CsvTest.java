@@ -49,6 +49,7 @@ final class CsvTest {
             1         | column 2 (b): the header has 2 fields, but this record has 1
             1,2,3     | column 3: the header has 2 fields, but this record has 3
             1,"2      | column 2: the quote is never closed
+            A,b       | column 1 (a): the header is repeated; give the files one by one instead of joining them
             1,"2"3    | column 2: text follows the closing quote
             """)
     void refusesBrokenRecords(String record, String problem) {
@@ -94,6 +95,17 @@ final class CsvTest {
             [1, 2];[0.5,null];[]           | array(real)
             [1];[123456789]                | array(bigint)
             ["a"]                          | array(varchar)
+            1;-007                         | varchar
+            1;+4712345678                  | varchar
+            1.5;9007199254740993           | decimal(38, 9)
+            0.12345678901234567890123      | decimal(38, 30)
+            0.10000000000000001;0.000;1e-9 | double
+            1e-400                         | varchar
+            2026-01-01 10:00:00.123456789  | timestamp(9)
+            [0.123456789012]               | array(double)
+            [0.10000000149011612, 0.1]     | array(real)
+            [007]                          | varchar
+            ["a" "b"]                      | varchar
             [draft]                        | varchar
             """)
     void guessesTheTypeThatFitsEveryValue(String values, String type) {

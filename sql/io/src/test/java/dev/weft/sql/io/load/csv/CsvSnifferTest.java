@@ -1,0 +1,53 @@
+package dev.weft.sql.io.load.csv;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** In these files, a tilde stands for a line break. */
+final class CsvSnifferTest {
+    @ParameterizedTest
+    @CsvSource(delimiter = '@', quoteCharacter = '`', textBlock = """
+            a,b~1,2                 @ ,
+            a;b~1,5;2,5             @ ;
+            a|b~x|y                 @ |
+            "a";"b,c"~1;2           @ ;
+            name;price, net~x;1~y;2 @ ;
+            unit price~1~2          @ ,
+            note~x;y                @ ,
+            ,x1~0,2                 @ ,
+            """)
+    void findsTheDelimiter(String text, char delimiter) {
+        assertThat(sniff(text)).isEqualTo(delimiter);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '@', quoteCharacter = '`', textBlock = """
+            {"a":1}~{"a":2}       @ looks like JSON
+            [~{"a":1}~]           @ looks like JSON
+            [1,2]~[3,4]           @ looks like JSON
+            <?xml?>~<a/>          @ looks like JSON or XML
+            a;b,c~1;2,3           @ more than one character
+            a b~1 2               @ name the delimiter
+            a:b~1:2               @ name the delimiter
+            1,2~3,4               @ looks like a value
+            x,01234~y,01235       @ looks like a value
+            x,2026-01-01~y,       @ looks like a value
+            Ann,red~Bob,red       @ looks like a value
+            'a','b'~'x','y'       @ is not quoted as CSV is
+            "a", "b"~"x", "y"     @ is not quoted as CSV is
+            """)
+    void refusesWhatCouldBeReadInAnotherWay(String text, String problem) {
+        assertThatThrownBy(() -> sniff(text)).hasMessageContaining(problem);
+    }
+
+    private static char sniff(String text) {
+        var sniffer = new CsvSniffer("f", text.replace('~', '\n').getBytes(UTF_8), true);
+        char delimiter = sniffer.delimiter();
+        sniffer.checkHasHeader(delimiter);
+        return delimiter;
+    }
+}
