@@ -11,7 +11,7 @@ Nothing had a time limit, and a test JVM that was killed left its nodes running,
 | One Maven run with `-T` and `--fail-at-end` | Stopped after 2 minutes at the first failure, with `sql`, `server` and `acceptance` unrun |
 | The same, ignoring test failures | Not tried: it keeps the waiting, and Maven's exit code no longer means anything |
 | One JVM, classes in parallel on one cluster | Not tried: some classes damage the copies of the cluster that they use, or read its list of queries |
-| **Compile once, then independent parts, longest first** | Chosen: `acceptance/suite.sh`. Each part pays for starting Maven |
+| **Compile once, then independent parts, longest first** | Chosen: `testing/suite.sh`. Each part pays for starting Maven |
 
 Every process of a run carries the run's folder in its environment, which is how the last step finds detached nodes.
 Ports come from below the range of outgoing connections, and are claimed by listening (`PortRange`).
@@ -44,6 +44,7 @@ Later we ran more of it on two cores (`taskset -c 30,31 ./weft test NAME`) of a 
 - The script counted running parts by process id. With 32,768 ids and some fifty JVMs, ids came round again within a run,
   and it waited for strangers. It now goes by files, and the harness no longer waits for a dead node's id either.
 - Parts first picked a module's tests by package, which would silently have left out the fuzzers. They now pick by file.
+- `ConsoleTest` failed once because its cluster happened to get port 10080, which Chromium refuses with `ERR_UNSAFE_PORT`. `PortRange` now passes over it.
 - No test pinned a trained model's fingerprint, so a refactor could have changed every model unnoticed.
   `models/fingerprints.sql` pins two. It was written before four copies of SplitMix64 were merged, and passed after.
 

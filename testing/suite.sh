@@ -13,19 +13,44 @@ logs=$build/test-logs
 long_tests=(PromisesTest TrainingPromisesTest DurabilityTest GuardedClusterTest UnattendedTest SharingTest
     NodeOptionsTest WorkerLossTest MillionFilesTest FeedFaultsTest HungryQueriesTest LostDisksTest IdleMemoryTest SmallNodesTest)
 
-# The tests train on Fashion-MNIST, open the console in Chromium, and run Trino's npm client.
-install_test_tools() {
-    local missing=()
-    [ -d /usr/share/datasets/fashion-mnist ] || missing+=(dataset-fashion-mnist)
-    [ -x /usr/bin/chromium ] && [ -x /usr/bin/chromedriver ] || missing+=(chromium chromium-driver)
-    command -v npm >/dev/null || missing+=(npm)
+# ./weft test quick leaves out these unit tests, which take longer than a few seconds, and the acceptance and fuzz modules.
+slow_unit_tests=(GatewayChaosTest GatewayFailureTest LoneGatewayTest ClonedGatewayTest SimulationTest GrowthTest
+    RunningClusterTest ExecutorTest ShortOfMemoryTest FuzzTest HugeMatrixTest WarmUpTest SameBitsTest)
+
+# Installs what the given test files need. A few train on Fashion-MNIST, open the console in Chromium, or run Trino's npm client.
+install_tools_for() {
+    local missing=() needs_npm=
+    if grep -q 'fashion-mnist' "$@"; then
+        [ -d /usr/share/datasets/fashion-mnist ] || missing+=(dataset-fashion-mnist)
+    fi
+    if grep -q 'new Browser(' "$@"; then
+        [ -x /usr/bin/chromium ] && [ -x /usr/bin/chromedriver ] || missing+=(chromium chromium-driver)
+    fi
+    if grep -q 'run-sql\.js' "$@"; then
+        needs_npm=1
+        command -v npm >/dev/null || missing+=(npm)
+    fi
     if [ ${#missing[@]} != 0 ]; then
         [ "$(id -u)" = 0 ] && command -v apt-get >/dev/null ||
             fail "the tests need some Debian packages. Install them with: sudo apt-get install ${missing[*]}"
         echo "weft: installing the Debian packages that the tests need: ${missing[*]}" >&2
         apt-get install -qy "${missing[@]}" || { apt-get update -q && apt-get install -qy "${missing[@]}"; }
     fi
-    (cd "$root/testing/acceptance/src/test/node" && { npm ls >/dev/null 2>&1 || npm install --ignore-scripts --no-audit --no-fund; })
+    if [ -n "$needs_npm" ]; then
+        (cd "$root/testing/acceptance/src/test/node" && { npm ls >/dev/null 2>&1 || npm install --ignore-scripts --no-audit --no-fund; })
+    fi
+}
+
+# Prints the source files of the classes that a list in Maven's syntax names, such as MatrixTest,Gateway*,LoadTest#csv.
+test_files() {
+    local patterns pattern
+    IFS=, read -ra patterns <<<"$1"
+    for pattern in "${patterns[@]}"; do
+        [[ $pattern != !* ]] || continue
+        pattern=${pattern%%#*}
+        pattern=${pattern%.java}
+        (cd "$root" && find {*,*/*}/src/test/java -name "${pattern##*[./]}.java" | grep .) || fail "no test class is named $pattern"
+    done
 }
 
 # A part with a cluster keeps about three cores and 8 GB busy.
@@ -113,25 +138,54 @@ report() {
     ((passed > 0 && failed == 0))
 }
 
-run_suite() {
-    install_test_tools
-    build_if_stale
-    rm -rf "$logs"
-    mkdir -p "$logs" "${WEFT_TEST_DIR:=${TMPDIR:-/tmp}}"
-    WEFT_HOME=$(readlink -f "$build/current")
-    WEFT_TEST_DIR=$(mktemp -d "$WEFT_TEST_DIR/weft-test-XXXXXX")
-    export WEFT_HOME WEFT_TEST_DIR WEFT_TEST_KEEP=1
-    trap clean_up EXIT
-    width=${WEFT_TEST_PARTS:-$(parts_at_once)}
+# Readies what the given test files need, and no more. Only acceptance tests start the built product.
+prepare_for() {
+    (cd "$root" && install_tools_for "$@")
+    if [[ $* == *testing/acceptance/* ]]; then
+        build_if_stale
+        WEFT_HOME=$(readlink -f "$build/current")
+        export WEFT_HOME
+    fi
+}
 
-    # One quick test makes Maven fetch what it needs for testing now, and not in several parts at once.
+run_everything() {
     echo "weft: testing, with up to $width parts at once (the logs are in ${logs#"$root"/})"
+    # One quick test makes Maven fetch what it needs for testing now, and not in several parts at once.
     maven --no-transfer-progress -T1C test -Dtest=MatrixTest >"$logs/compile.txt" 2>&1 || {
         grep -m 40 '^\[ERROR\]\|^\[WARNING\].*\.java' "$logs/compile.txt" || true
         echo "0 passed, 1 failed"
         exit 1
     }
-    if (($#)); then start_tests chosen 1 "$@"; else start_all_parts; fi
+    start_all_parts
+}
+
+# Compiles the modules that have the given files, and those that they depend on, and runs the classes in one Maven run.
+run_classes() {
+    local files=$1 classes=$2
+    shift 2
+    echo "weft: testing (the log is in ${logs#"$root"/})"
+    start_part chosen 1 test -pl "$(sed 's|/src/test/.*||' <<<"$files" | sort -u | paste -sd,)" -am \
+        "-Dtest=$classes" "-Dtest.tmp=$WEFT_TEST_DIR" "$@"
+}
+
+run_suite() {
+    local files
+    case ${1:-} in
+        '') files=$(test_files '*Test') ;;
+        quick)
+            files=$(test_files '*Test' | grep -v '^testing/\(acceptance\|fuzz\)/')
+            set -- "*Test$(printf ',!%s' "${slow_unit_tests[@]}")" -T1C --fail-at-end "${@:2}"
+            ;;
+        *) files=$(test_files "$1") ;;
+    esac
+    prepare_for $files
+    rm -rf "$logs"
+    mkdir -p "$logs" "${WEFT_TEST_DIR:=${TMPDIR:-/tmp}}"
+    WEFT_TEST_DIR=$(mktemp -d "$WEFT_TEST_DIR/weft-test-XXXXXX")
+    export WEFT_TEST_DIR WEFT_TEST_KEEP=1
+    trap clean_up EXIT
+    width=${WEFT_TEST_PARTS:-$(parts_at_once)}
+    if (($#)); then run_classes "$files" "$@"; else run_everything; fi
     wait
     report
 }

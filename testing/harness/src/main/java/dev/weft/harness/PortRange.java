@@ -16,6 +16,9 @@ public final class PortRange implements AutoCloseable {
     /** Below the ports that Linux hands out to outgoing connections. */
     private static final String DEFAULT_PORTS = "10000-19999";
 
+    /** Browsers refuse to connect to this port, so the console of a node that listened there could not be opened. */
+    private static final int BLOCKED_BY_BROWSERS = 10080;
+
     private static final int BLOCK = 1000;
     private static final int STRIDE = 200;
     private static final int SLOT = 10;
@@ -37,6 +40,9 @@ public final class PortRange implements AutoCloseable {
                 block + BLOCK - 1 <= Integer.parseInt(bounds[1]);
                 block += BLOCK) {
             for (int first = block; first + width <= block + STRIDE; first += width) {
+                if (first <= BLOCKED_BY_BROWSERS && BLOCKED_BY_BROWSERS < first + width) {
+                    continue;
+                }
                 try {
                     return claim(first, width);
                 } catch (IOException _) {
@@ -45,6 +51,11 @@ public final class PortRange implements AutoCloseable {
             }
         }
         throw new IllegalStateException("No free ports for " + nodes + " nodes in " + ports);
+    }
+
+    /** Claims room for 9 nodes at exactly this port, or throws if one of the ports is taken. */
+    public static PortRange claimFrom(int first) throws IOException {
+        return claim(first, SLOT);
     }
 
     private static PortRange claim(int first, int width) throws IOException {
