@@ -12,11 +12,11 @@ import java.util.Map;
  * printed, in lines that start with {@code >}. Rows are compared in order, so queries need ORDER BY. After the
  * comment {@code -- quiet}, the next statement prints only errors: that is for rows that hold timings.
  */
-final class Script {
+public final class Script {
     private Script() {}
 
     /** Runs the statements and returns the script as it should then read. */
-    static String replay(String script, Sql sql) {
+    public static String replay(String script, Sql sql) {
         var transcript = new StringBuilder();
         var statement = new StringBuilder();
         boolean quiet = false;
