@@ -20,6 +20,7 @@ import dev.weft.sql.trino.admission.QuotaTaskExecutor;
 import dev.weft.sql.trino.admission.RequestMeter;
 import dev.weft.sql.trino.admission.RestartYoungestQuery;
 import dev.weft.sql.trino.admission.TokenBucketQuota;
+import dev.weft.sql.trino.assignment.AssignmentAnalyzers;
 import dev.weft.sql.trino.command.Commands;
 import dev.weft.sql.trino.command.Dialect;
 import dev.weft.sql.trino.command.LateColumns;
@@ -74,6 +75,7 @@ import io.trino.server.ServerMainModule;
 import io.trino.server.SessionSupplier;
 import io.trino.server.security.ServerSecurityModule;
 import io.trino.spi.NodeVersion;
+import io.trino.sql.analyzer.AnalyzerFactory;
 import io.trino.sql.parser.SqlParser;
 import io.trino.sql.planner.LocalExecutionPlanner;
 import io.trino.sql.planner.PlanOptimizers;
@@ -170,6 +172,7 @@ final class TrinoModules {
                 .to(InternalSessions.class)
                 .in(Singleton.class);
         binder.bind(PlanOptimizersFactory.class).to(Optimizers.class).in(Singleton.class);
+        binder.bind(AnalyzerFactory.class).to(AssignmentAnalyzers.class).in(Singleton.class);
         binder.bind(PlanOptimizers.class).in(Singleton.class);
         binder.bind(TableExecuteContextManager.class)
                 .to(RestartableProcedures.class)

@@ -133,7 +133,8 @@ public final class StoredType {
                 .toList());
     }
 
-    private static List<Type> parts(Type type) {
+    /** The types of an array's elements, a map's keys and values, or a row's fields. Other types have none. */
+    public static List<Type> parts(Type type) {
         return switch (type) {
             case ArrayType array -> List.of(array.getElementType());
             case MapType map -> List.of(map.getKeyType(), map.getValueType());

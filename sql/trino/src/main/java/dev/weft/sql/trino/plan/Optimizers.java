@@ -3,6 +3,7 @@ package dev.weft.sql.trino.plan;
 import com.google.inject.Inject;
 import dev.weft.sql.spi.query.InternalQuery;
 import dev.weft.sql.trino.admission.Admission;
+import dev.weft.sql.trino.assignment.CheckAssignments;
 import io.trino.cost.CostCalculator;
 import io.trino.cost.StatsCalculator;
 import io.trino.metadata.Metadata;
@@ -49,6 +50,7 @@ public final class Optimizers implements PlanOptimizersFactory {
         optimizers.addAll(
                 0,
                 List.of(
+                        new CheckAssignments(planner),
                         new WhenRepeatable(new RefuseNondeterminism()),
                         new WhenRepeatable(new MakeAggregatesExact(metadata)),
                         new WhenRepeatable(new SortHistograms(metadata)),
