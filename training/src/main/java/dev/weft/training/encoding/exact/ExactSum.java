@@ -90,14 +90,19 @@ public final class ExactSum {
     }
 
     public double value() {
-        return isFinite() ? exact().doubleValue() : nonFinite;
+        return isFinite() ? exact().doubleValue() : nonFiniteValue();
+    }
+
+    /** Which of two NaNs survives an addition depends on their order, so the result is always the standard one. */
+    private double nonFiniteValue() {
+        return Double.isNaN(nonFinite) ? Double.NaN : nonFinite;
     }
 
     public double dividedBy(long count) {
         return isFinite()
                 ? exact().divide(BigDecimal.valueOf(count), MathContext.DECIMAL128)
                         .doubleValue()
-                : nonFinite;
+                : nonFiniteValue();
     }
 
     @JsonValue

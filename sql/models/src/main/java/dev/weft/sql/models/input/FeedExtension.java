@@ -3,6 +3,7 @@ package dev.weft.sql.models.input;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.sql.models.input.exact.DoubleAggregates;
 import dev.weft.sql.models.input.exact.RealAggregates;
+import dev.weft.sql.models.input.exact.TwinFunctions;
 import dev.weft.sql.spi.Extension;
 import dev.weft.sql.spi.function.TableFunction;
 import dev.weft.sql.spi.query.InternalQueries;
@@ -48,7 +49,7 @@ public final class FeedExtension implements Extension {
         return List.of(new Plugin() {
             @Override
             public Set<Class<?>> getFunctions() {
-                return Set.of(DoubleAggregates.class, RealAggregates.class);
+                return Set.of(DoubleAggregates.class, RealAggregates.class, TwinFunctions.class, TwinFunctions.Bits.class, TwinFunctions.Identity.class);
             }
         });
     }

@@ -28,8 +28,8 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * Makes every order that matters total, by sorting ties on all other columns: rows that tie even then are alike, so it
- * cannot matter which comes first. It runs once unused columns have been pruned.
+ * Makes every order that matters total, by sorting ties on all other columns: rows that tie even then are equal, and are
+ * left to {@link OrderTwins}. It runs once unused columns have been pruned.
  */
 record BreakTies() implements PlanOptimizer {
     private static final Set<String> BY_PEERS = Set.of("rank", "dense_rank", "percent_rank", "cume_dist");
@@ -96,7 +96,7 @@ record BreakTies() implements PlanOptimizer {
                 : new WindowNode(ids.getNextId(), result, window.getSpecification(), byPeers, Set.of(), 0);
     }
 
-    private static boolean seesPositions(WindowNode.Function function) {
+    static boolean seesPositions(WindowNode.Function function) {
         String name = function.getResolvedFunction().name().functionName();
         WindowNode.Frame frame = function.getFrame();
         boolean whole = frame.getStartType() == UNBOUNDED_PRECEDING && frame.getEndType() == UNBOUNDED_FOLLOWING;

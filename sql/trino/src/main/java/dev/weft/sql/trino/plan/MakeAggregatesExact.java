@@ -24,7 +24,7 @@ import java.util.Set;
 
 /**
  * Leaves only aggregates whose results do not depend on the order of their rows. Floating-point ones are replaced by
- * their exact twins. Any that is not known to be safe is refused.
+ * their exact versions. Any that is not known to be safe is refused.
  */
 record MakeAggregatesExact(Metadata metadata) implements PlanOptimizer {
     private static final String EXACT = "exact_";
@@ -47,7 +47,7 @@ record MakeAggregatesExact(Metadata metadata) implements PlanOptimizer {
             "checksum",
             "histogram");
 
-    private static final Set<String> SAFE_WHEN_ORDERED = Set.of("array_agg", "listagg", "map_agg", "multimap_agg");
+    static final Set<String> SAFE_WHEN_ORDERED = Set.of("array_agg", "listagg", "map_agg", "multimap_agg");
 
     @Override
     public PlanNode optimize(PlanNode plan, Context context) {

@@ -17,6 +17,7 @@ import io.trino.sql.planner.optimizations.PlanOptimizer;
 import io.trino.sql.planner.plan.PlanNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Trino's optimizers, with ours among them. */
 public final class Optimizers implements PlanOptimizersFactory {
@@ -46,6 +47,10 @@ public final class Optimizers implements PlanOptimizersFactory {
             CostCalculator costs) {
         this.trinos = trinos;
         List<PlanOptimizer> optimizers = new ArrayList<>(trinos.getPlanOptimizers());
+        var twins = new Twins(metadata);
+        optimizers.add(indexOf("ReorderJoins", optimizers), new WhenRepeatable(new SeparateTwins(twins)));
+        optimizers.add(
+                indexOf("ImplementSetOperationsAsUnion", optimizers) + 1, new WhenRepeatable(new OrderTwins(twins)));
         optimizers.add(CLEANING_OPTIMIZERS, new WhenRepeatable(new BreakTies()));
         optimizers.addAll(
                 0,
@@ -53,13 +58,21 @@ public final class Optimizers implements PlanOptimizersFactory {
                         new CheckAssignments(planner),
                         new WhenRepeatable(new RefuseNondeterminism()),
                         new WhenRepeatable(new MakeAggregatesExact(metadata)),
-                        new WhenRepeatable(new SortHistograms(metadata)),
+                        new WhenRepeatable(new OrderAggregateResults(twins)),
                         new SplitTimestampCasts(rules -> new IterativeOptimizer(
                                 "SplitTimestampCasts", planner, ruleStats, statistics, costs, rules)),
                         new SplitTableFunctions(),
                         new PassStubs()));
         optimizers.add(admission);
         all = List.copyOf(optimizers);
+    }
+
+    private static int indexOf(String name, List<PlanOptimizer> optimizers) {
+        return IntStream.range(0, optimizers.size())
+                .filter(index -> optimizers.get(index) instanceof IterativeOptimizer rules
+                        && rules.getName().equals(name))
+                .findFirst()
+                .orElseThrow(() -> new IllegalStateException("Trino has no optimizer named " + name));
     }
 
     @Override

@@ -1,0 +1,200 @@
+package dev.weft.sql.trino.plan;
+
+import static io.trino.spi.type.BigintType.BIGINT;
+
+import io.trino.spi.connector.SortOrder;
+import io.trino.spi.type.ArrayType;
+import io.trino.spi.type.RowType;
+import io.trino.spi.type.Type;
+import io.trino.sql.ir.ComparisonOperator;
+import io.trino.sql.ir.Constant;
+import io.trino.sql.ir.IrExpressions;
+import io.trino.metadata.ResolvedFunction;
+import io.trino.sql.ir.Expression;
+import io.trino.sql.ir.Reference;
+import io.trino.sql.planner.OrderingScheme;
+import io.trino.sql.planner.Symbol;
+import io.trino.sql.planner.optimizations.PlanOptimizer;
+import io.trino.sql.planner.plan.AggregationNode;
+import io.trino.sql.planner.plan.AggregationNode.Aggregation;
+import io.trino.sql.planner.plan.PlanNode;
+import io.trino.sql.planner.plan.WindowNode;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * Removes the last traces of the rows' order from the aggregates that {@link MakeAggregatesExact} allows. A histogram's
+ * entries come in the order in which its keys arrived, and any aggregate that returns some of its arguments keeps the
+ * first of two {@link Twins}.
+ */
+record OrderAggregateResults(Twins twins) implements PlanOptimizer {
+    /** What an aggregate and a window function have in common. */
+    private record AggregateCall(
+            ResolvedFunction function, List<Expression> arguments, boolean distinct, Optional<OrderingScheme> order) {}
+
+    @Override
+    public PlanNode optimize(PlanNode plan, Context context) {
+        return PlanRewrite.bottomUp(plan, node -> switch (node) {
+            case AggregationNode aggregation -> rewrite(aggregation, context);
+            case WindowNode window -> rewrite(window, context);
+            default -> node;
+        });
+    }
+
+    private PlanNode rewrite(AggregationNode node, Context context) {
+        var rewrite = new Rewrite<Aggregation>(node.getSource(), context);
+        node.getAggregations()
+                .forEach((output, old) -> rewrite.add(
+                        output,
+                        new AggregateCall(
+                                old.getResolvedFunction(), old.getArguments(), old.isDistinct(), old.getOrderingScheme()),
+                        call -> new Aggregation(
+                                call.function(),
+                                call.arguments(),
+                                call.distinct(),
+                                old.getFilter(),
+                                call.order(),
+                                old.getMask())));
+        PlanNode rewritten = AggregationNode.builderFrom(node)
+                .setSource(rewrite.extra.source())
+                .setAggregations(rewrite.calls)
+                .build();
+        return ExtraColumns.likeOriginal(node, rewritten, rewrite.results, context);
+    }
+
+    private PlanNode rewrite(WindowNode node, Context context) {
+        var rewrite = new Rewrite<WindowNode.Function>(node.getSource(), context);
+        node.getWindowFunctions()
+                .forEach((output, old) -> rewrite.add(
+                        output,
+                        new AggregateCall(
+                                old.getResolvedFunction(), old.getArguments(), old.isDistinct(), old.getOrderingScheme()),
+                        call -> new WindowNode.Function(
+                                call.function(),
+                                call.arguments(),
+                                call.order(),
+                                old.getFrame(),
+                                old.isIgnoreNulls(),
+                                call.distinct())));
+        PlanNode rewritten = new WindowNode(
+                node.getId(),
+                rewrite.extra.source(),
+                node.getSpecification(),
+                rewrite.calls,
+                node.getPrePartitionedInputs(),
+                node.getPreSortedOrderPrefix());
+        return ExtraColumns.likeOriginal(node, rewritten, rewrite.results, context);
+    }
+
+    private static boolean isNested(Type type) {
+        return type instanceof ArrayType || type instanceof RowType;
+    }
+
+    private static RuntimeException distinctRefused(String construct) {
+        return Unrepeatable.because(construct + " of this type", "select the distinct rows in a subquery instead");
+    }
+
+    /** The new calls of one node, the columns that they need, and the results that are computed from theirs. */
+    private final class Rewrite<C> {
+        private final Context context;
+        private final ExtraColumns extra;
+        private final Map<Symbol, C> calls = new LinkedHashMap<>();
+        private final Map<Symbol, Expression> results = new LinkedHashMap<>();
+
+        Rewrite(PlanNode source, Context context) {
+            this.context = context;
+            extra = new ExtraColumns(source, context);
+        }
+
+        void add(Symbol output, AggregateCall call, Function<AggregateCall, C> form) {
+            String name = call.function().name().functionName();
+            boolean hasTwins = call.arguments().stream().anyMatch(argument -> Twins.occurIn(argument.type()));
+            boolean isExtreme = name.equals("min") || name.equals("max");
+            if (isExtreme && call.distinct() && call.arguments().size() > 1
+                    && (hasTwins || isNested(call.arguments().getFirst().type()))) {
+                throw distinctRefused(name + "(DISTINCT value, n)");
+            } else if (name.equals("histogram")) {
+                results.put(output, histogram(call, hasTwins, form));
+            } else if (isExtreme && call.arguments().size() > 1 && isNested(call.arguments().getFirst().type())) {
+                results.put(output, sortedExtremes(name, call, form));
+            } else if (hasTwins && isExtreme) {
+                calls.put(output, form.apply(extreme(name, call)));
+            } else if (hasTwins && name.equals("array_agg") && call.distinct()) {
+                results.put(output, twins.call("array_distinct", compute(ordered(call), form)));
+            } else if (hasTwins && name.equals("multimap_agg") && call.distinct()) {
+                throw distinctRefused("multimap_agg(DISTINCT ...)");
+            } else if (hasTwins && MakeAggregatesExact.SAFE_WHEN_ORDERED.contains(name)) {
+                calls.put(output, form.apply(ordered(call)));
+            } else {
+                calls.put(output, form.apply(call));
+            }
+        }
+
+        private Expression compute(AggregateCall call, Function<AggregateCall, C> form) {
+            Symbol result = context.symbolAllocator()
+                    .newSymbol(call.function().name().functionName(), call.function().signature().getReturnType());
+            calls.put(result, form.apply(call));
+            return result.toSymbolReference();
+        }
+
+        /** The second argument, if there is one, asks for so many values. */
+        private AggregateCall extreme(String name, AggregateCall call) {
+            List<Expression> arguments = new ArrayList<>(call.arguments());
+            arguments.add(1, extra.add(twins.rank(arguments.getFirst(), name.equals("min"))).toSymbolReference());
+            return plain(name + "_by", arguments, Optional.empty());
+        }
+
+        /**
+         * Trino 483 keeps the n least or greatest values in a heap whose memory it reuses without clearing it. Arrays and rows
+         * can then come back with NULLs in them, depending on the order of the rows, so these are sorted instead.
+         */
+        private Expression sortedExtremes(String name, AggregateCall call, Function<AggregateCall, C> form) {
+            List<Expression> value = List.of(call.arguments().getFirst());
+            Symbol key = extra.add(twins.withTieBreaker(value.getFirst()));
+            SortOrder direction = name.equals("min") ? SortOrder.ASC_NULLS_LAST : SortOrder.DESC_NULLS_LAST;
+            var order = new OrderingScheme(List.of(key), Map.of(key, direction));
+            Expression sorted = compute(plain("array_agg", value, Optional.of(order)), form);
+            Expression present = compute(plain("count", value, Optional.empty()), form);
+            Expression wanted = compute(plain("max", List.of(call.arguments().getLast()), Optional.empty()), form);
+            return IrExpressions.ifExpression(
+                    IrExpressions.comparison(
+                            twins.metadata(), ComparisonOperator.LESS_THAN, new Constant(BIGINT, 0L), present),
+                    twins.call("slice", sorted, new Constant(BIGINT, 1L), twins.call("least", wanted, present)));
+        }
+
+        private AggregateCall plain(String name, List<Expression> arguments, Optional<OrderingScheme> order) {
+            return new AggregateCall(twins.resolve(name, arguments), arguments, false, order);
+        }
+
+        /** DISTINCT would drop twins before they are sorted. A map keeps the first value of each key without it. */
+        private AggregateCall ordered(AggregateCall call) {
+            List<Symbol> values = call.arguments().stream()
+                    .filter(Reference.class::isInstance)
+                    .map(Symbol::from)
+                    .toList();
+            return new AggregateCall(
+                    call.function(), call.arguments(), false, new OrderTwins(twins).refine(call.order(), values, extra));
+        }
+
+        private Expression histogram(AggregateCall call, boolean hasTwins, Function<AggregateCall, C> form) {
+            Expression value = call.arguments().getFirst();
+            if (!value.type().isOrderable()) {
+                throw Unrepeatable.because("histogram() of this type", "its entries could not be put in order");
+            }
+            Expression sorted = twins.call(
+                    "map_from_entries", twins.call("array_sort", twins.call("map_entries", compute(call, form))));
+            if (!hasTwins) {
+                return sorted;
+            }
+            // A second histogram keeps twins apart. Sorted, its keys collapse to the first twin of each value.
+            List<Expression> pair = List.of(extra.add(twins.withTieBreaker(value)).toSymbolReference());
+            Expression apart = compute(plain("histogram", pair, Optional.empty()), form);
+            Expression firsts = twins.call("multimap_from_entries", twins.call("array_sort", twins.call("map_keys", apart)));
+            return twins.call("map", twins.call("map_keys", firsts), twins.call("map_values", sorted));
+        }
+    }
+}
