@@ -49,7 +49,12 @@ public final class FeedExtension implements Extension {
         return List.of(new Plugin() {
             @Override
             public Set<Class<?>> getFunctions() {
-                return Set.of(DoubleAggregates.class, RealAggregates.class, TwinFunctions.class, TwinFunctions.Bits.class, TwinFunctions.Identity.class);
+                return Set.of(
+                        DoubleAggregates.class,
+                        RealAggregates.class,
+                        TwinFunctions.class,
+                        TwinFunctions.Bits.class,
+                        TwinFunctions.Identity.class);
             }
         });
     }

@@ -2,15 +2,15 @@ package dev.weft.sql.trino.plan;
 
 import static io.trino.spi.type.BigintType.BIGINT;
 
+import io.trino.metadata.ResolvedFunction;
 import io.trino.spi.connector.SortOrder;
 import io.trino.spi.type.ArrayType;
 import io.trino.spi.type.RowType;
 import io.trino.spi.type.Type;
 import io.trino.sql.ir.ComparisonOperator;
 import io.trino.sql.ir.Constant;
-import io.trino.sql.ir.IrExpressions;
-import io.trino.metadata.ResolvedFunction;
 import io.trino.sql.ir.Expression;
+import io.trino.sql.ir.IrExpressions;
 import io.trino.sql.ir.Reference;
 import io.trino.sql.planner.OrderingScheme;
 import io.trino.sql.planner.Symbol;
@@ -51,7 +51,10 @@ record OrderAggregateResults(Twins twins) implements PlanOptimizer {
                 .forEach((output, old) -> rewrite.add(
                         output,
                         new AggregateCall(
-                                old.getResolvedFunction(), old.getArguments(), old.isDistinct(), old.getOrderingScheme()),
+                                old.getResolvedFunction(),
+                                old.getArguments(),
+                                old.isDistinct(),
+                                old.getOrderingScheme()),
                         call -> new Aggregation(
                                 call.function(),
                                 call.arguments(),
@@ -72,7 +75,10 @@ record OrderAggregateResults(Twins twins) implements PlanOptimizer {
                 .forEach((output, old) -> rewrite.add(
                         output,
                         new AggregateCall(
-                                old.getResolvedFunction(), old.getArguments(), old.isDistinct(), old.getOrderingScheme()),
+                                old.getResolvedFunction(),
+                                old.getArguments(),
+                                old.isDistinct(),
+                                old.getOrderingScheme()),
                         call -> new WindowNode.Function(
                                 call.function(),
                                 call.arguments(),
@@ -114,12 +120,16 @@ record OrderAggregateResults(Twins twins) implements PlanOptimizer {
             String name = call.function().name().functionName();
             boolean hasTwins = call.arguments().stream().anyMatch(argument -> Twins.occurIn(argument.type()));
             boolean isExtreme = name.equals("min") || name.equals("max");
-            if (isExtreme && call.distinct() && call.arguments().size() > 1
+            if (isExtreme
+                    && call.distinct()
+                    && call.arguments().size() > 1
                     && (hasTwins || isNested(call.arguments().getFirst().type()))) {
                 throw distinctRefused(name + "(DISTINCT value, n)");
             } else if (name.equals("histogram")) {
                 results.put(output, histogram(call, hasTwins, form));
-            } else if (isExtreme && call.arguments().size() > 1 && isNested(call.arguments().getFirst().type())) {
+            } else if (isExtreme
+                    && call.arguments().size() > 1
+                    && isNested(call.arguments().getFirst().type())) {
                 results.put(output, sortedExtremes(name, call, form));
             } else if (hasTwins && isExtreme) {
                 calls.put(output, form.apply(extreme(name, call)));
@@ -136,7 +146,9 @@ record OrderAggregateResults(Twins twins) implements PlanOptimizer {
 
         private Expression compute(AggregateCall call, Function<AggregateCall, C> form) {
             Symbol result = context.symbolAllocator()
-                    .newSymbol(call.function().name().functionName(), call.function().signature().getReturnType());
+                    .newSymbol(
+                            call.function().name().functionName(),
+                            call.function().signature().getReturnType());
             calls.put(result, form.apply(call));
             return result.toSymbolReference();
         }
@@ -144,7 +156,10 @@ record OrderAggregateResults(Twins twins) implements PlanOptimizer {
         /** The second argument, if there is one, asks for so many values. */
         private AggregateCall extreme(String name, AggregateCall call) {
             List<Expression> arguments = new ArrayList<>(call.arguments());
-            arguments.add(1, extra.add(twins.rank(arguments.getFirst(), name.equals("min"))).toSymbolReference());
+            arguments.add(
+                    1,
+                    extra.add(twins.rank(arguments.getFirst(), name.equals("min")))
+                            .toSymbolReference());
             return plain(name + "_by", arguments, Optional.empty());
         }
 
@@ -177,7 +192,10 @@ record OrderAggregateResults(Twins twins) implements PlanOptimizer {
                     .map(Symbol::from)
                     .toList();
             return new AggregateCall(
-                    call.function(), call.arguments(), false, new OrderTwins(twins).refine(call.order(), values, extra));
+                    call.function(),
+                    call.arguments(),
+                    false,
+                    new OrderTwins(twins).refine(call.order(), values, extra));
         }
 
         private Expression histogram(AggregateCall call, boolean hasTwins, Function<AggregateCall, C> form) {
@@ -191,9 +209,11 @@ record OrderAggregateResults(Twins twins) implements PlanOptimizer {
                 return sorted;
             }
             // A second histogram keeps twins apart. Sorted, its keys collapse to the first twin of each value.
-            List<Expression> pair = List.of(extra.add(twins.withTieBreaker(value)).toSymbolReference());
+            List<Expression> pair =
+                    List.of(extra.add(twins.withTieBreaker(value)).toSymbolReference());
             Expression apart = compute(plain("histogram", pair, Optional.empty()), form);
-            Expression firsts = twins.call("multimap_from_entries", twins.call("array_sort", twins.call("map_keys", apart)));
+            Expression firsts =
+                    twins.call("multimap_from_entries", twins.call("array_sort", twins.call("map_keys", apart)));
             return twins.call("map", twins.call("map_keys", firsts), twins.call("map_values", sorted));
         }
     }

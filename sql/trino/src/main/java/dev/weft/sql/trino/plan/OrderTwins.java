@@ -43,7 +43,8 @@ record OrderTwins(Twins twins) implements PlanOptimizer {
                             .orElseThrow();
                     yield new SortNode(sort.getId(), extra.source(), order, sort.isPartial());
                 }
-                case WindowNode window when window.getWindowFunctions().values().stream().anyMatch(BreakTies::seesPositions) -> {
+                case WindowNode window
+                when window.getWindowFunctions().values().stream().anyMatch(BreakTies::seesPositions) -> {
                     var specification = new DataOrganizationSpecification(
                             window.getPartitionBy(), refine(window.getOrderingScheme(), columns, extra));
                     yield new WindowNode(

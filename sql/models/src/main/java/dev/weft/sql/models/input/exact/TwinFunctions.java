@@ -117,7 +117,8 @@ public final class TwinFunctions {
             }
             case Type _ when type.getJavaType() == long.class -> out.writeLong(type.getLong(block, position));
             case Type _ when type.getJavaType() == Slice.class -> write(type.getSlice(block, position), out);
-            default -> write(Slices.utf8Slice(type.getObjectValue(block, position).toString()), out);
+            default ->
+                write(Slices.utf8Slice(type.getObjectValue(block, position).toString()), out);
         }
     }
 
