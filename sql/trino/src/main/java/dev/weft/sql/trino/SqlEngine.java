@@ -14,6 +14,7 @@ import dev.weft.sql.tables.connector.scope.OpenScopes;
 import dev.weft.sql.trino.admission.TokenBucketQuota;
 import dev.weft.sql.trino.command.CommandFunction;
 import dev.weft.sql.trino.command.Commands;
+import dev.weft.sql.trino.guard.SessionProperties;
 import dev.weft.sql.trino.guard.SystemGuard;
 import dev.weft.sql.trino.internal.GatewayQueries;
 import dev.weft.sql.trino.nodes.LiveNodes;
@@ -31,6 +32,7 @@ import io.trino.dispatcher.DispatchManager;
 import io.trino.eventlistener.EventListenerManager;
 import io.trino.execution.QueryManagerStats;
 import io.trino.metadata.CatalogManager;
+import io.trino.metadata.SessionPropertyManager;
 import io.trino.security.AccessControlManager;
 import io.trino.server.PluginInstaller;
 import io.trino.server.StartupStatus;
@@ -150,6 +152,7 @@ public final class SqlEngine implements AutoCloseable {
     }
 
     private void startGateway() {
+        SessionProperties.restrict(part(SessionPropertyManager.class));
         part(CatalogStoreManager.class).loadConfiguredCatalogStore();
         part(ConnectorServicesProvider.class).loadInitialCatalogs();
         part(EventListenerManager.class).loadEventListeners();

@@ -41,6 +41,9 @@ public record TableGuard(Access access) implements ConnectorAccessControl {
     /** The same, in order to list its batches. */
     public static final String BATCHES = "$batches";
 
+    /** The text in the row filter that marks a view which runs with someone else's rights, for the planner to find. */
+    public static final String FOREIGN_VIEW = "$foreign_view";
+
     private static final Set<String> ABOUT_THE_SOURCE = Set.of("inputs", BATCHES);
     /** Their tables show each user their own rows. */
     private static final Set<String> OPEN_SCHEMAS = Set.of(TableFunction.SCHEMA, "information_schema");
@@ -81,7 +84,11 @@ public record TableGuard(Access access) implements ConnectorAccessControl {
         if (!needsNoRight(context, table)) {
             requireSight(context, table);
         }
-        return List.of();
+        return isForeignView(context, table)
+                ? List.of(ViewExpression.builder()
+                        .expression("'%s' IS NOT NULL".formatted(FOREIGN_VIEW))
+                        .build())
+                : List.of();
     }
 
     @Override
@@ -301,6 +308,18 @@ public record TableGuard(Access access) implements ConnectorAccessControl {
     private static boolean needsNoRight(ConnectorSecurityContext context, SchemaTableName table) {
         return OPEN_SCHEMAS.contains(table.getSchemaName())
                 || StatementScope.of(context.getTransactionHandle()).isFrozen(Tables.key(table));
+    }
+
+    private boolean isForeignView(ConnectorSecurityContext context, SchemaTableName name) {
+        if (!access.enforced() || OPEN_SCHEMAS.contains(name.getSchemaName())) {
+            return false;
+        }
+        Permissions permissions = viewer(context);
+        return !permissions.isAdministrator()
+                && Tables.view(permissions.snapshot(), name)
+                        .flatMap(view -> view.decoded().getOwner())
+                        .filter(owner -> !owner.equals(permissions.user()))
+                        .isPresent();
     }
 
     private static boolean seesSource(Permissions permissions, SchemaTableName table) {

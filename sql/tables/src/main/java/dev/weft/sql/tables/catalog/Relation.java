@@ -2,6 +2,8 @@ package dev.weft.sql.tables.catalog;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.airlift.json.JsonCodec;
+import io.trino.spi.connector.ConnectorViewDefinition;
 
 /** What a name in a schema stands for. The names of the kinds carry the version of their format. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "is")
@@ -20,5 +22,16 @@ public sealed interface Relation {
             implements Relation {}
 
     /** @param definition in Trino's own JSON */
-    record View(String definition) implements Relation {}
+    record View(String definition) implements Relation {
+        private static final JsonCodec<ConnectorViewDefinition> CODEC =
+                JsonCodec.jsonCodec(ConnectorViewDefinition.class);
+
+        public static View of(ConnectorViewDefinition view) {
+            return new View(CODEC.toJson(view));
+        }
+
+        public ConnectorViewDefinition decoded() {
+            return CODEC.fromJson(definition);
+        }
+    }
 }

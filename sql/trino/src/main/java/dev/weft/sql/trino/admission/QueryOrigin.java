@@ -20,7 +20,7 @@ public final class QueryOrigin {
                 : session;
     }
 
-    static boolean isSystem(Session session) {
+    public static boolean isSystem(Session session) {
         return session.getSource().equals(Optional.of(SYSTEM));
     }
 }

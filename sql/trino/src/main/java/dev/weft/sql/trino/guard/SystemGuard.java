@@ -42,6 +42,12 @@ public final class SystemGuard extends DefaultSystemAccessControl {
         AccessDeniedException.denyDropCatalog(catalog);
     }
 
+    /** Only the sample catalogs have any, and they set how many splits a scan has. */
+    @Override
+    public void checkCanSetCatalogSessionProperty(SystemSecurityContext context, String catalog, String property) {
+        AccessDeniedException.denySetCatalogSessionProperty(catalog, property);
+    }
+
     @Override
     public boolean canAccessCatalog(SystemSecurityContext context, String catalog) {
         return OPEN_CATALOGS.contains(catalog) || isAdministrator(context.getIdentity());

@@ -9,6 +9,7 @@ import dev.weft.sql.spi.query.InternalQuery;
 import dev.weft.sql.tables.connector.WeftConnector;
 import dev.weft.sql.tables.connector.scope.ConnectorScope;
 import dev.weft.sql.tables.connector.scope.OpenScopes;
+import dev.weft.sql.trino.guard.RestrictedQueries;
 import io.opentelemetry.api.trace.Span;
 import io.trino.Session;
 import io.trino.client.ClientCapabilities;
@@ -139,7 +140,10 @@ public final class GatewayQueries implements InternalQueries {
         });
         if (done.getState() != QueryState.FINISHED) {
             ExecutionFailureInfo failure = done.getFullQueryInfo().getFailureInfo();
-            throw new TrinoException(failure::errorCode, failure.message(), failure.toException());
+            throw trino.getInstance(RestrictedQueries.class)
+                    .substituteMessage(done.getQueryId(), failure.errorCode())
+                    .map(message -> new TrinoException(failure::errorCode, message))
+                    .orElseGet(() -> new TrinoException(failure::errorCode, failure.message(), failure.toException()));
         }
     }
 

@@ -41,6 +41,7 @@ public final class Optimizers implements PlanOptimizersFactory {
             PlanOptimizers trinos,
             Metadata metadata,
             Admission admission,
+            ViewBarriers barriers,
             PlannerContext planner,
             RuleStatsRecorder ruleStats,
             StatsCalculator statistics,
@@ -52,19 +53,17 @@ public final class Optimizers implements PlanOptimizersFactory {
         optimizers.add(
                 indexOf("ImplementSetOperationsAsUnion", optimizers) + 1, new WhenRepeatable(new OrderTwins(twins)));
         optimizers.add(CLEANING_OPTIMIZERS, new WhenRepeatable(new BreakTies()));
-        optimizers.addAll(
-                0,
-                List.of(
-                        new CheckAssignments(planner),
-                        new WhenRepeatable(new RefuseNondeterminism()),
-                        new WhenRepeatable(new MakeAggregatesExact(metadata)),
-                        new WhenRepeatable(new OrderAggregateResults(twins)),
-                        new SplitTimestampCasts(rules -> new IterativeOptimizer(
-                                "SplitTimestampCasts", planner, ruleStats, statistics, costs, rules)),
-                        new SplitTableFunctions(),
-                        new PassStubs()));
-        optimizers.add(admission);
-        all = List.copyOf(optimizers);
+        all = List.of(
+                new CheckAssignments(planner),
+                new WhenRepeatable(new RefuseNondeterminism()),
+                new WhenRepeatable(new MakeAggregatesExact(metadata)),
+                new WhenRepeatable(new OrderAggregateResults(twins)),
+                new SplitTimestampCasts(rules ->
+                        new IterativeOptimizer("SplitTimestampCasts", planner, ruleStats, statistics, costs, rules)),
+                new SplitTableFunctions(),
+                new PassStubs(),
+                barriers.around(optimizers),
+                admission);
     }
 
     private static int indexOf(String name, List<PlanOptimizer> optimizers) {

@@ -10,10 +10,7 @@ import dev.weft.sql.tables.catalog.WeftError;
 import dev.weft.sql.tables.connector.scope.WriteOutcomes;
 import io.trino.client.QueryError;
 import io.trino.client.QueryResults;
-import io.trino.spi.ErrorCode;
 import io.trino.spi.ErrorCodeSupplier;
-import io.trino.spi.TrinoException;
-import io.trino.util.Failures;
 import jakarta.ws.rs.container.ContainerRequestContext;
 import jakarta.ws.rs.container.ContainerResponseContext;
 import jakarta.ws.rs.container.ContainerResponseFilter;
@@ -61,20 +58,10 @@ public record RetryAdvice(WriteOutcomes outcomes) implements ContainerResponseFi
             return error;
         }
         if (!outcomes.ruleOutCommit(queryId)) {
-            return error(WeftError.OUTCOME_UNKNOWN, LOOK_FIRST);
+            return QueryErrors.of(WeftError.OUTCOME_UNKNOWN, LOOK_FIRST);
         }
-        return error.getMessage().contains(SEND_AGAIN) ? error : error(code, error.getMessage() + "; " + SEND_AGAIN);
-    }
-
-    private static QueryError error(ErrorCodeSupplier kind, String message) {
-        ErrorCode code = kind.toErrorCode();
-        return new QueryError(
-                message,
-                null,
-                code.getCode(),
-                code.getName(),
-                code.getType().name(),
-                null,
-                Failures.toFailure(new TrinoException(kind, message)).toFailureInfo());
+        return error.getMessage().contains(SEND_AGAIN)
+                ? error
+                : QueryErrors.of(code, error.getMessage() + "; " + SEND_AGAIN);
     }
 }

@@ -86,7 +86,7 @@ abstract class DefiningMetadata extends ReadMetadata {
             throw new TrinoException(NOT_SUPPORTED, "A view cannot call " + Command.ROUTINE);
         }
         committer.apply(change -> {
-            TableRules.createView(change, name, new Relation.View(VIEW_JSON.toJson(view)), replace);
+            TableRules.createView(change, name, Relation.View.of(view), replace);
             claim(session, name).accept(change);
         });
     }

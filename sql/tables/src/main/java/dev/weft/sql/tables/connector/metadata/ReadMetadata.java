@@ -19,7 +19,6 @@ import dev.weft.sql.tables.connector.read.SmallScan;
 import dev.weft.sql.tables.connector.scope.ConnectorScope;
 import dev.weft.sql.tables.connector.scope.NameResolver;
 import dev.weft.sql.tables.connector.scope.ResolvedTable;
-import io.airlift.json.JsonCodec;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.Assignment;
 import io.trino.spi.connector.ColumnHandle;
@@ -57,7 +56,6 @@ import java.util.stream.Stream;
 
 /** What Trino asks of the catalog to plan a query. {@link DefiningMetadata} and {@link WeftMetadata} add what changes it. */
 abstract class ReadMetadata implements ConnectorMetadata {
-    static final JsonCodec<ConnectorViewDefinition> VIEW_JSON = JsonCodec.jsonCodec(ConnectorViewDefinition.class);
     private static final int RANGES_PER_COLUMN_MAX = 1000;
 
     final ConnectorScope scope;
@@ -96,7 +94,7 @@ abstract class ReadMetadata implements ConnectorMetadata {
 
     @Override
     public Optional<ConnectorViewDefinition> getView(ConnectorSession session, SchemaTableName name) {
-        return nameResolver.view(name).map(view -> VIEW_JSON.fromJson(view.definition()));
+        return nameResolver.view(name).map(Relation.View::decoded);
     }
 
     @Override

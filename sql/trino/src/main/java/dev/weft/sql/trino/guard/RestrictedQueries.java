@@ -1,0 +1,127 @@
+package dev.weft.sql.trino.guard;
+
+import static io.trino.spi.StandardErrorCode.ABANDONED_QUERY;
+import static io.trino.spi.StandardErrorCode.ADMINISTRATIVELY_KILLED;
+import static io.trino.spi.StandardErrorCode.CONSTRAINT_VIOLATION;
+import static io.trino.spi.StandardErrorCode.GENERIC_INTERNAL_ERROR;
+import static io.trino.spi.StandardErrorCode.PERMISSION_DENIED;
+import static io.trino.spi.StandardErrorCode.TRANSACTION_CONFLICT;
+import static io.trino.spi.StandardErrorCode.USER_CANCELED;
+
+import com.google.common.collect.MapMaker;
+import com.google.inject.Inject;
+import com.google.inject.Provider;
+import dev.weft.sql.tables.access.Permissions;
+import dev.weft.sql.trino.web.QueryErrors;
+import io.trino.client.QueryError;
+import io.trino.client.QueryResults;
+import io.trino.client.StatementStats;
+import io.trino.dispatcher.DispatchManager;
+import io.trino.dispatcher.DispatchQuery;
+import io.trino.execution.QueryState;
+import io.trino.spi.ErrorCode;
+import io.trino.spi.ErrorType;
+import io.trino.spi.QueryId;
+import io.trino.spi.StandardErrorCode;
+import jakarta.ws.rs.container.ContainerRequestContext;
+import jakarta.ws.rs.container.ContainerResponseContext;
+import jakarta.ws.rs.container.ContainerResponseFilter;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The statements that read a view whose hidden rows their sender may not see. Estimates, row counts and sizes all
+ * describe those rows too, so such a statement cannot be explained, and its client gets no figures of its work.
+ */
+public final class RestrictedQueries implements ContainerResponseFilter {
+    private static final Set<ErrorCode> NEVER_QUOTE_ROWS = Stream.of(
+                    USER_CANCELED,
+                    ADMINISTRATIVELY_KILLED,
+                    ABANDONED_QUERY,
+                    PERMISSION_DENIED,
+                    TRANSACTION_CONFLICT,
+                    CONSTRAINT_VIOLATION)
+            .map(StandardErrorCode::toErrorCode)
+            .collect(Collectors.toSet());
+
+    private final Provider<DispatchManager> dispatcher;
+
+    /** Whether one of its views can fail. An entry lasts for as long as the engine can answer for its statement. */
+    private final Map<DispatchQuery, Boolean> queries =
+            new MapMaker().weakKeys().makeMap();
+
+    @Inject
+    RestrictedQueries(Provider<DispatchManager> dispatcher) {
+        this.dispatcher = dispatcher;
+    }
+
+    /** Called when a statement's plan turns out to hold such a view. */
+    public void add(QueryId id, boolean explainsAnalysis, boolean viewCanFail) {
+        // EXPLAIN and SHOW STATS make their plans before this state.
+        Optional<DispatchQuery> query = find(id).filter(found -> found.getState() == QueryState.PLANNING);
+        Permissions.require(
+                query.isPresent() && !explainsAnalysis,
+                "show the plan or the statistics of a view without the right to read its tables");
+        queries.put(query.orElseThrow(), viewCanFail);
+    }
+
+    /** The message to give in place of a failed statement's own, if that could quote a hidden row. */
+    public Optional<String> substituteMessage(QueryId id, ErrorCode code) {
+        boolean aboutValues = code.equals(GENERIC_INTERNAL_ERROR.toErrorCode())
+                || (code.getType() == ErrorType.USER_ERROR && !NEVER_QUOTE_ROWS.contains(code));
+        return aboutValues && find(id).map(queries::get).orElse(false)
+                ? Optional.of(code.getName()
+                        + ": the details are withheld, since they could show a row that a view hides."
+                        + " The view's owner sees them")
+                : Optional.empty();
+    }
+
+    @Override
+    public void filter(ContainerRequestContext request, ContainerResponseContext response) {
+        if (response.getEntity() instanceof QueryResults results
+                && find(new QueryId(results.getId()))
+                        .filter(queries::containsKey)
+                        .isPresent()) {
+            response.setEntity(new QueryResults(
+                    results.getId(),
+                    results.getInfoUri(),
+                    null,
+                    results.getNextUri(),
+                    results.getColumns(),
+                    results.getData(),
+                    withoutFigures(results.getStats()),
+                    results.getError() == null ? null : withoutValues(new QueryId(results.getId()), results.getError()),
+                    List.of(),
+                    results.getUpdateType(),
+                    results.getUpdateCount()));
+        }
+    }
+
+    private QueryError withoutValues(QueryId id, QueryError error) {
+        var code = new ErrorCode(error.getErrorCode(), error.getErrorName(), ErrorType.valueOf(error.getErrorType()));
+        return substituteMessage(id, code)
+                .map(message -> QueryErrors.of(() -> code, message))
+                .orElse(error);
+    }
+
+    private static StatementStats withoutFigures(StatementStats stats) {
+        return StatementStats.builder()
+                .setState(stats.getState())
+                .setQueued(stats.isQueued())
+                .setScheduled(stats.isScheduled())
+                .setProgressPercentage(OptionalDouble.empty())
+                .setRunningPercentage(OptionalDouble.empty())
+                .setQueuedTimeMillis(stats.getQueuedTimeMillis())
+                .setElapsedTimeMillis(stats.getElapsedTimeMillis())
+                .build();
+    }
+
+    private Optional<DispatchQuery> find(QueryId id) {
+        return dispatcher.get().getQueryTracker().tryGetQuery(id);
+    }
+}

@@ -1,0 +1,20 @@
+package dev.weft.sql.trino.plan;
+
+import com.google.inject.Inject;
+import io.trino.cost.ComposableStatsCalculator;
+import io.trino.cost.PlanNodeStatsEstimate;
+import io.trino.cost.StatsCalculator;
+import io.trino.sql.planner.plan.PlanNode;
+
+/** Lets the optimizer's estimates pass through a {@link BarrierNode}, so that joins with a view are still ordered well. */
+public record BarrierStatistics(ComposableStatsCalculator trinos) implements StatsCalculator {
+    @Inject
+    public BarrierStatistics {}
+
+    @Override
+    public PlanNodeStatsEstimate calculateStats(PlanNode node, StatsCalculator.Context context) {
+        return node instanceof BarrierNode barrier
+                ? context.statsProvider().getStats(barrier.source())
+                : trinos.calculateStats(node, context);
+    }
+}
