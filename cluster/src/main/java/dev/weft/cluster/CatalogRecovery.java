@@ -17,7 +17,7 @@ public final class CatalogRecovery {
     private CatalogRecovery() {}
 
     /**
-     * Has the waiting gateways go on with the newest catalog that any of those running holds. A majority must be
+     * Tells the waiting gateways to go on with the newest catalog that any of those running holds. A majority must be
      * running, if need be on empty disks. Changes that only the absent gateways or lost disks held are lost.
      *
      * @return a line to print for each gateway

@@ -19,7 +19,10 @@ import dev.weft.cluster.rpc.Unreachable;
 import java.time.Duration;
 import java.util.List;
 
-/** Makes a starting node a member, waiting for the gateways unless it is plain that they will never have it. */
+/**
+ * Makes a starting node a member. It waits for the gateways for as long as it takes, unless most of them refuse this
+ * node.
+ */
 final class ClusterJoiner {
     private static final String CLUSTER_KEY = "cluster/id";
     private static final Endpoint<Void, String> CLUSTER_ID = new Endpoint<>("cluster.id", Void.class, String.class);
@@ -74,7 +77,7 @@ final class ClusterJoiner {
         Snapshot snapshot;
         Transaction joining;
         do {
-            snapshot = catalog.snapshot(Member.key(self.id()), MembershipRules.seatKey(self.address()));
+            snapshot = catalog.snapshot(Member.key(self.id()), MembershipRules.addressKey(self.address()));
             Member.in(snapshot, self.id())
                     .filter(known -> !known.address().equals(self.address()))
                     .ifPresent(this::checkGone);
@@ -106,7 +109,10 @@ final class ClusterJoiner {
         return change.build();
     }
 
-    /** Fails if most of the gateways turn this node away. One that does may itself be the stranger. */
+    /**
+     * Fails if most of the gateways turn this node away. A single refusal proves nothing, since that gateway may be the
+     * one that is set up wrongly.
+     */
     private void checkWelcome() {
         int majority = gateways.size() / 2 + 1;
         List<String> objections = ReplyPoll.gather(

@@ -11,7 +11,7 @@ import dev.weft.cluster.rpc.Secret;
 import java.net.InetAddress;
 import java.util.function.UnaryOperator;
 
-/** This process's place in a cluster. */
+/** This process as a member of a cluster: the way to its catalog, its membership and its calls to other nodes. */
 public interface ClusterNode extends AutoCloseable {
     /**
      * Starts a node, and returns once it is a member with a current view of the catalog. It waits for the gateways for
@@ -29,7 +29,7 @@ public interface ClusterNode extends AutoCloseable {
         return membership().self();
     }
 
-    /** Differs for each start of the process. */
+    /** An id that differs for each start of the process. */
     String bootId();
 
     Rpc rpc();
@@ -42,7 +42,7 @@ public interface ClusterNode extends AutoCloseable {
 
     Secret secret();
 
-    /** Authenticates links that others open for themselves. */
+    /** The handshake for links that other modules open themselves, such as the executor's. */
     default Handshake handshake() {
         return new Handshake(secret(), self().id());
     }

@@ -16,9 +16,15 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 
-/** Which node a disk is, and of which cluster. Holding it locks the directory against a second process. */
+/**
+ * Records which node a directory belongs to, and in which cluster. While it is open, it locks the directory against a
+ * second process.
+ */
 final class Identity implements AutoCloseable {
-    /** Stands for the whole directory. It is read before anything else, and must rise with any format that is stored. */
+    /**
+     * The format of the whole directory. It is read before anything else, and must rise whenever any stored format
+     * changes.
+     */
     private static final int FORMAT = 1;
 
     private static final SecureRandom RANDOM = new SecureRandom();
@@ -97,7 +103,7 @@ final class Identity implements AutoCloseable {
         return stored.nodeId();
     }
 
-    /** Empty until the node has first joined. */
+    /** The cluster's id, which is empty until the node has first joined. */
     String clusterId() {
         return stored.clusterId();
     }

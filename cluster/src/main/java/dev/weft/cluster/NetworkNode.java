@@ -45,7 +45,7 @@ final class NetworkNode implements ClusterNode {
     private final Catalog catalog;
     private final Membership membership;
 
-    /** @param gatewayLinks stands between the gateways and their sockets, where a test can cut the network */
+    /** @param gatewayLinks wraps the calls between gateways, so that a test can cut the network */
     NetworkNode(NodeSettings settings, UnaryOperator<Rpc> gatewayLinks) {
         this.settings = settings;
         this.location = NodeLocation.of(settings);
@@ -62,23 +62,23 @@ final class NetworkNode implements ClusterNode {
             Member self = describeSelf();
             ClusterJoiner joiner = new ClusterJoiner(identity, bootId, self, settings.gateways(), rpc);
             Liveness liveness;
-            Optional<WorkerLiveness> hearsay = Optional.empty();
+            Optional<WorkerLiveness> workerLiveness = Optional.empty();
             if (location.gateway()) {
                 RaftCatalog replicated = startReplica(directory.resolve("raft"), gatewayLinks);
                 catalog = replicated;
-                joiner.join(replicated, () -> replicated.claimSeat(settings.gateways()));
+                joiner.join(replicated, () -> replicated.claimVote(settings.gateways()));
                 liveness = startMonitor(replicated);
             } else {
                 RemoteCatalog remote =
                         new RemoteCatalog(rpc, this::gateways, bootId.hashCode(), listenerThread("catalog-listeners"));
                 catalog = remote;
                 joiner.join(remote, () -> {});
-                hearsay = Optional.of(new WorkerLiveness(remote, clock(), listenerThread("member-listeners")));
-                liveness = hearsay.get();
+                workerLiveness = Optional.of(new WorkerLiveness(remote, clock(), listenerThread("member-listeners")));
+                liveness = workerLiveness.get();
             }
             LocalReports reports = new LocalReports(self.id(), bootId);
             membership = new CatalogMembership(self, catalog, rpc, liveness, reports, Thread::startVirtualThread);
-            parts.register(new HeartbeatSender(clusterId(), reports, catalog, rpc, hearsay)::close);
+            parts.register(new HeartbeatSender(clusterId(), reports, catalog, rpc, workerLiveness)::close);
             log.info("Node %s at %s has joined cluster %s", self.id(), self.address(), clusterId());
         } catch (RuntimeException e) {
             close();
@@ -127,7 +127,7 @@ final class NetworkNode implements ClusterNode {
         return monitor;
     }
 
-    /** Those named at the start, until the catalog can say. */
+    /** The gateways in the catalog, or those on the command line until this node has fetched the list of members. */
     private List<Address> gateways() {
         Snapshot latest = catalog.latest();
         if (!latest.covers(Member.PREFIX)) {
@@ -139,7 +139,7 @@ final class NetworkNode implements ClusterNode {
                 .toList();
     }
 
-    /** One thread, which ends by itself when there is nothing to tell. */
+    /** An executor with one thread, which ends by itself while there is nothing to tell the listeners. */
     private static Executor listenerThread(String name) {
         return new ThreadPoolExecutor(
                 0,

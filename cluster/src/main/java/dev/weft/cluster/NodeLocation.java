@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
-/** Where a node finds itself, given a command line that is the same on every machine. */
+/** This node's own address and role, worked out from a command line that is the same on every machine. */
 record NodeLocation(Address address, boolean gateway, InetAddress bindAddress) {
     static NodeLocation of(NodeSettings settings) {
         List<Address> gateways = settings.gateways();
@@ -66,7 +66,10 @@ record NodeLocation(Address address, boolean gateway, InetAddress bindAddress) {
         }
     }
 
-    /** Connecting a datagram socket sends nothing, but has the system choose a route. */
+    /**
+     * Finds the local address from which the gateways are reached. Connecting a datagram socket sends nothing, but
+     * makes the system choose a route.
+     */
     private static String hostFacing(List<Address> gateways) {
         for (Address gateway : gateways) {
             try (DatagramSocket socket = new DatagramSocket()) {

@@ -52,13 +52,13 @@ public record NodeSettings(
             this.port = port;
         }
 
-        /** Null keeps the default. */
+        /** A null host keeps the default. */
         public Builder host(String host) {
             this.host = host;
             return this;
         }
 
-        /** Null keeps the default. */
+        /** A null machine keeps the default. */
         public Builder machine(String machine) {
             this.machine = machine;
             return this;

@@ -98,8 +98,8 @@ final class RunningClusterTest {
             Membership view = cluster.node(gateway).membership();
             await(
                     "the report",
-                    () -> view.pulse(worker.self().id())
-                            .flatMap(pulse -> pulse.report("speed", Integer.class))
+                    () -> view.lastReport(worker.self().id())
+                            .flatMap(last -> last.report("speed", Integer.class))
                             .equals(Optional.of(42)));
         }
         Member leader = cluster.node(cluster.awaitLeaderAmong(0, 1, 2)).self();
@@ -111,7 +111,7 @@ final class RunningClusterTest {
         String id = cluster.node(5).self().id();
         Membership gateway = cluster.node(0).membership();
         gateway.setState(id, Member.State.DRAINING);
-        await("a heartbeat", () -> gateway.pulse(id).isPresent());
+        await("a heartbeat", () -> gateway.lastReport(id).isPresent());
         List<Change> changes = new CopyOnWriteArrayList<>();
         gateway.onChange(changes::add);
 

@@ -214,8 +214,8 @@ public final class TestCluster implements AutoCloseable {
         }
 
         @Override
-        public <Q, R> void handleParcels(Endpoint<Q, R> endpoint, Handler<RpcMessage<Q>, RpcMessage<R>> handler) {
-            real.handleParcels(endpoint, handler);
+        public <Q, R> void handleWithBytes(Endpoint<Q, R> endpoint, Handler<RpcMessage<Q>, RpcMessage<R>> handler) {
+            real.handleWithBytes(endpoint, handler);
         }
 
         @Override

@@ -17,7 +17,7 @@ public record CopyPlacement(int copies, int minCopies, OptionalLong key) {
         }
     }
 
-    /** Three copies, and never fewer than two unless the cluster has only one machine. */
+    /** The placement of table files: three copies, and never fewer than two unless the cluster has only one machine. */
     public static CopyPlacement table() {
         return upTo(3);
     }
@@ -27,7 +27,7 @@ public record CopyPlacement(int copies, int minCopies, OptionalLong key) {
         return new CopyPlacement(copies, 1, OptionalLong.empty());
     }
 
-    /** Two copies on two machines, or an error. */
+    /** The placement of a model's version: two copies on two machines, or else the write fails. */
     public static CopyPlacement modelVersion() {
         return exactly(2);
     }

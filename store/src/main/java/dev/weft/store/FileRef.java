@@ -23,7 +23,7 @@ public record FileRef(FileId id, int group, long size, int checksum, boolean man
         }
     }
 
-    /** The inverse of {@link #toString}. */
+    /** Reads a reference that {@link #toString} wrote. */
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     public static FileRef parse(String text) {
         String[] parts = text.split("-");
@@ -47,7 +47,7 @@ public record FileRef(FileId id, int group, long size, int checksum, boolean man
         return new FileRef(id, other, size, checksum, manifest);
     }
 
-    /** Also the name of each copy on its disk. */
+    /** The reference as a short string, which is also the name of each copy on its disk. */
     @JsonValue
     @Override
     public String toString() {

@@ -7,7 +7,7 @@ import dev.weft.store.StoreException.Reason;
 
 /**
  * The right to write files that no catalog entry names yet. While the lease's key is in the catalog, nothing written
- * under it is collected. Send it, as JSON, to whichever nodes do the writing.
+ * under it is collected. A lease can be sent, as JSON, to whichever nodes do the writing.
  *
  * @param number the catalog's revision when the lease began
  */
@@ -31,12 +31,15 @@ public record Lease(String key, long number) {
         return transaction.requirePresent(key);
     }
 
-    /** If so the lease is void though its key may remain: its files may be in copy groups that the catalog has lost. */
+    /**
+     * Whether the lease began before the catalog was last recovered. If so it is void though its key may remain,
+     * because its files may be in copy groups that the catalog has lost.
+     */
     public boolean predatesRecoveryIn(Snapshot snapshot) {
         return number < Lineage.startOf(snapshot.revision());
     }
 
-    /** Like {@link #guard}, and the same transaction ends the lease. */
+    /** Guards the transaction as {@link #guard} does, and makes the same transaction end the lease. */
     public Transaction.Builder guardAndEnd(Transaction.Builder transaction) {
         return guard(transaction).delete(key);
     }

@@ -7,7 +7,10 @@ package dev.weft.store;
 public interface OpenLease extends AutoCloseable {
     Lease lease();
 
-    /** Never blocks or fails. Files of the lease that no catalog entry keeps alive are collected within seconds. */
+    /**
+     * Ends the lease, and never blocks or fails. Those of its files that no catalog entry keeps alive are collected
+     * within seconds.
+     */
     @Override
     void close();
 }

@@ -12,15 +12,16 @@ public interface PinnedSnapshot extends AutoCloseable {
     Snapshot snapshot();
 
     /**
-     * Makes a transaction commit only if this pin has not lapsed. Needed to name files of this snapshot in a new entry,
-     * unless the transaction requires that the entry they came from is unchanged. Close the pin after the commit.
+     * Makes a transaction commit only if this pin has not lapsed. This is needed to name files of this snapshot in a
+     * new entry, unless the transaction requires that the entry they came from is unchanged. Close the pin after the
+     * commit.
      */
     Transaction.Builder guard(Transaction.Builder transaction);
 
     /** From now on, keeps only the files of these entries. The snapshot itself stays whole. */
     void keepOnly(Set<String> keys);
 
-    /** Never blocks or fails. */
+    /** Releases the pin, and never blocks or fails. */
     @Override
     void close();
 }

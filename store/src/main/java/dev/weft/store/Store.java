@@ -15,11 +15,11 @@ import java.util.Map;
  * <pre>{@code
  * try (OpenLease open = store.openLease("INSERT INTO shipments")) {
  *     FileRef data;
- *     try (FileWriter writer = store.create(open.lease(), Placement.table())) {   // on any node
+ *     try (FileWriter writer = store.create(open.lease(), CopyPlacement.table())) {   // on any node
  *         writer.write(bytes);
  *         data = writer.finish().ref();
  *     }
- *     FileRef root = store.writeManifest(open.lease(), Placement.table(), new Manifest(List.of(data), statistics)).ref();
+ *     FileRef root = store.writeManifest(open.lease(), CopyPlacement.table(), new Manifest(List.of(data), statistics)).ref();
  *     catalog.update(snapshot -> open.lease().guardAndEnd(Transaction.on(snapshot))
  *             .requireUnchanged(key)
  *             .put(key, new Table(root), FileRef.names(List.of(root)))
@@ -39,13 +39,21 @@ import java.util.Map;
  * }</pre>
  */
 public interface Store extends AutoCloseable {
-    /** A read costs as much as reading all the units that it touches, since each has one checksum. */
+    /**
+     * The unit in which files are read. Each unit has one checksum, so a read costs as much as reading all the units
+     * that it touches.
+     */
     int READ_UNIT_BYTES = 64 * 1024;
 
-    /** Costs one commit. The purpose is for operators to read. */
+    /**
+     * Opens a lease under which files can be written, at the cost of one commit. The purpose is for operators to read.
+     */
     OpenLease openLease(String purpose);
 
-    /** Costs one linearizable read of the whole catalog, which is cheap on a gateway, and no commit. */
+    /**
+     * Takes a snapshot and keeps its files readable. That costs one linearizable read of the whole catalog, which is
+     * cheap on a gateway, and no commit.
+     */
     PinnedSnapshot pin();
 
     FileWriter create(Lease lease, CopyPlacement placement);
@@ -74,16 +82,22 @@ public interface Store extends AutoCloseable {
         return bytes;
     }
 
-    /** Cached. */
+    /** Reads a manifest, from this node's cache if possible. */
     Manifest readManifest(FileRef file);
 
-    /** The live nodes that should have a copy, in no useful order. Cheap, and only a hint: it asks none of them. */
+    /**
+     * The live nodes that should have a copy, in no useful order. This is cheap, and only a hint, because it asks none
+     * of them.
+     */
     List<Member> holders(FileRef file);
 
     /** The live nodes that say, when asked now, that they have a copy of each file. */
     Map<FileRef, List<Member>> locate(Collection<FileRef> files);
 
-    /** Frees a file's space before its lease ends, if its holders can be reached. Never for a file that was committed. */
+    /**
+     * Frees a file's space before its lease ends, if its holders can be reached. It must never be called for a file
+     * that was committed.
+     */
     void discard(FileRef file);
 
     StoreStatus status();

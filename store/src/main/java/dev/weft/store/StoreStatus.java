@@ -3,7 +3,7 @@ package dev.weft.store;
 import java.util.List;
 
 /**
- * The store's health, as of the last round of upkeep. It counts the files that the catalog keeps alive.
+ * The store's health, as of the last round of maintenance. It counts the files that the catalog keeps alive.
  *
  * @param missingCopies copies that should exist and are gone, corrupt, on a node that is down, or not made yet
  */

@@ -3,7 +3,7 @@ package dev.weft.store;
 import java.util.List;
 
 /**
- * A writer's receipt.
+ * A file that has been written, and where its copies are.
  *
  * @param machines the distinct machines that have synced a copy
  */

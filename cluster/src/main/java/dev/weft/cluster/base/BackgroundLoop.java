@@ -15,7 +15,7 @@ public final class BackgroundLoop implements Registration {
         thread = builder.unstarted(() -> run(pause, step));
     }
 
-    /** On a thread of the operating system, which gets its turn however busy the virtual threads are. */
+    /** Runs the loop on a platform thread, which gets its turn however busy the virtual threads are. */
     public static BackgroundLoop start(String name, Supplier<Duration> pause, Runnable step) {
         return start(Thread.ofPlatform().daemon().name(name), pause, step);
     }

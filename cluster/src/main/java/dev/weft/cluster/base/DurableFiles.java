@@ -12,7 +12,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** Writes that a power loss leaves either undone or whole. */
+/** Writes to files that, after a power loss, have either happened whole or not at all. */
 public final class DurableFiles {
     private DurableFiles() {}
 
@@ -28,7 +28,7 @@ public final class DurableFiles {
         rename(draft, file);
     }
 
-    /** Gives a synced file its name, in place of any that had it. */
+    /** Renames a synced file, replacing any file that has the new name, and syncs the directory. */
     public static void rename(Path draft, Path file) throws IOException {
         Files.move(draft, file, ATOMIC_MOVE);
         sync(file.toAbsolutePath().getParent());

@@ -62,7 +62,7 @@ public final class Json {
         }
     }
 
-    /** Compressed, for a value that grows with the cluster and that every node reads. */
+    /** Writes a value as compressed JSON. This is for values that grow with the cluster and that every node reads. */
     public static byte[] pack(Object value) {
         var packed = new ByteArrayOutputStream();
         try (var out = new GZIPOutputStream(packed)) {

@@ -1,6 +1,6 @@
 package dev.weft.cluster.base;
 
-/** A listener's place in a list. Closing it stops the calls. */
+/** A handle on a listener or a background task. Closing it stops the calls. */
 public interface Registration extends AutoCloseable {
     @Override
     void close();

@@ -13,7 +13,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
-/** Asks many at once, without waiting for the slowest. */
+/** Asks many nodes at once, without waiting for the slowest. */
 public final class ReplyPoll {
     private ReplyPoll() {}
 

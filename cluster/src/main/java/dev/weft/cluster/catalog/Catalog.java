@@ -12,8 +12,8 @@ import java.util.function.Function;
  */
 public interface Catalog {
     /**
-     * A linearizable snapshot: it holds every commit acknowledged, on any node, before the call. Cheap on a gateway. A
-     * worker fetches the whole catalog, so there prefer {@link #snapshot(String...)}.
+     * A linearizable snapshot: it holds every commit acknowledged, on any node, before the call. This is cheap on a
+     * gateway. A worker fetches the whole catalog, so there prefer {@link #snapshot(String...)}.
      */
     default Snapshot snapshot() {
         return snapshot("");
@@ -23,24 +23,28 @@ public interface Catalog {
     Snapshot snapshot(String... prefixes);
 
     /**
-     * What this node knows, at once. It may be stale but never goes backwards while the process lives. On a gateway it
-     * covers everything and holds the gateway's own acknowledged commits; on a worker it covers the followed prefixes.
+     * Returns the snapshot that this node already has, without any call. It may be stale but never goes backwards while
+     * the process lives. On a gateway it covers everything and holds the gateway's own acknowledged commits; on a
+     * worker it covers the followed prefixes.
      */
     Snapshot latest();
 
-    /** Makes {@link #latest} cover a prefix from now on. Every worker gets its changes, so keep it small and quiet. */
+    /**
+     * Makes {@link #latest} cover a prefix from now on. Every worker is sent its changes, so follow only prefixes that
+     * are small and seldom change.
+     */
     void follow(String prefix);
 
     /**
-     * Decides a transaction, once however often it is sent.
+     * Commits a transaction or reports a conflict. It is decided only once, however often it is sent.
      *
      * @throws CatalogUnavailable if the outcome is unknown; committing the same transaction again resolves it
      */
     TransactionOutcome commit(Transaction transaction);
 
     /**
-     * Commits what a rule makes of a fresh snapshot, at most once, and starts again after each conflict. The rule refuses
-     * by throwing, or does nothing by writing nothing.
+     * Builds a transaction by applying the rule to a fresh snapshot, commits it at most once, and starts again after
+     * each conflict. The rule refuses by throwing, or does nothing by writing nothing.
      *
      * @return the snapshot to which the rule was applied
      * @throws CatalogUnavailable nothing was changed, unless it is a {@link CatalogUnavailable.DuringCommit}
@@ -75,11 +79,15 @@ public interface Catalog {
     }
 
     /**
-     * Tells of each newer {@link #latest}, skipping some under load. All listeners share a thread, which is not the one
-     * that applies commits: they may call the catalog, but should hand long work to another.
+     * Calls the listener with each newer {@link #latest} snapshot, skipping some under load. All listeners share a
+     * thread, which is not the one that applies commits: they may call the catalog, but should hand long work to
+     * another thread.
      */
     Registration onChange(Consumer<Snapshot> listener);
 
-    /** Whether this node leads the gateways. A hint: two may briefly think so, so fence with conditions. */
+    /**
+     * Whether this node leads the gateways. This is only a hint: two nodes may briefly think so, so a leader's
+     * transactions need conditions that fence out the other.
+     */
     boolean isLeader();
 }

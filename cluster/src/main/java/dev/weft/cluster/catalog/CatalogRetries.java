@@ -4,7 +4,9 @@ import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Deadline;
 import java.time.Duration;
 
-/** Repeats a harmless-to-repeat call to the catalog for long enough to outlast an election, and no longer. */
+/**
+ * Retries a call to the catalog for long enough to outlast an election, and no longer. The call must be safe to repeat.
+ */
 public final class CatalogRetries {
     public static final Duration PATIENCE = Duration.ofSeconds(5);
     private static final Duration PAUSE = Duration.ofMillis(40);
@@ -12,7 +14,7 @@ public final class CatalogRetries {
     private CatalogRetries() {}
 
     public interface Attempt<T> {
-        /** @throws ClusterException to be tried again */
+        /** @throws ClusterException if the call failed and should be tried again */
         T run(Deadline deadline) throws InterruptedException;
     }
 

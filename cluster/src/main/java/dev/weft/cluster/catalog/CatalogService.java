@@ -12,14 +12,17 @@ public final class CatalogService {
     static final Endpoint<Transaction, TransactionOutcome> COMMIT =
             new Endpoint<>("catalog.commit", Transaction.class, TransactionOutcome.class);
 
-    private static final int DIGESTS_MAX = 8;
+    private static final int INDEXES_MAX = 8;
 
     private final Catalog catalog;
 
-    /** Workers follow the same prefixes, except while they start, so one digest serves them all. */
+    /**
+     * An index for each set of followed prefixes. Workers follow the same prefixes, except while they start, so one
+     * index serves them all.
+     */
     private final Map<List<String>, DeltaIndex> followed = CacheBuilder.newBuilder()
             .concurrencyLevel(1)
-            .maximumSize(DIGESTS_MAX)
+            .maximumSize(INDEXES_MAX)
             .<List<String>, DeltaIndex>build()
             .asMap();
 
@@ -31,24 +34,24 @@ public final class CatalogService {
 
     private Delta read(Delta.Since since) {
         Snapshot snapshot = catalog.snapshot();
-        DeltaIndex digest = followed.containsKey(since.prefixes())
-                ? digest(snapshot, since.prefixes())
+        DeltaIndex index = followed.containsKey(since.prefixes())
+                ? index(snapshot, since.prefixes())
                 : DeltaIndex.NONE.advance(snapshot, since.prefixes());
-        return digest.since(since.revision());
+        return index.since(since.revision());
     }
 
-    /** What a follower lacks of this gateway's latest snapshot. */
+    /** The changes that bring a worker's copy up to this gateway's latest snapshot. */
     public Delta news(Delta.Since since) {
-        return digest(catalog.latest(), since.prefixes()).since(since.revision());
+        return index(catalog.latest(), since.prefixes()).since(since.revision());
     }
 
-    /** Of this snapshot or a later one. */
-    private synchronized DeltaIndex digest(Snapshot snapshot, List<String> prefixes) {
-        DeltaIndex digest = followed.getOrDefault(prefixes, DeltaIndex.NONE);
-        if (digest.revision() < snapshot.revision()) {
-            digest = digest.advance(snapshot, prefixes);
-            followed.put(prefixes, digest);
+    /** Returns the index of these prefixes at this snapshot or a later one, and builds it if necessary. */
+    private synchronized DeltaIndex index(Snapshot snapshot, List<String> prefixes) {
+        DeltaIndex index = followed.getOrDefault(prefixes, DeltaIndex.NONE);
+        if (index.revision() < snapshot.revision()) {
+            index = index.advance(snapshot, prefixes);
+            followed.put(prefixes, index);
         }
-        return digest;
+        return index;
     }
 }

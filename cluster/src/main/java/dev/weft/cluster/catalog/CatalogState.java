@@ -20,7 +20,10 @@ public final class CatalogState {
         return snapshot;
     }
 
-    /** Decides a transaction, or repeats the decision. Empty if it is so old that its decision may be forgotten. */
+    /**
+     * Decides a transaction, or repeats the earlier decision on it. The result is empty if the transaction is so old
+     * that its decision may have been forgotten.
+     */
     public Optional<TransactionOutcome> apply(Transaction transaction) {
         TransactionOutcome earlier = outcomes.get(transaction.requestId());
         if (earlier != null) {
@@ -44,12 +47,12 @@ public final class CatalogState {
      */
     public void enter(long term) {
         if (snapshot.revision() < Lineage.startOf(term)) {
-            // The gap keeps the last revisions of the lineage before from seeming recent.
+            // The gap keeps the last revisions of the previous lineage from seeming recent.
             snapshot = snapshot.advance(Lineage.startOf(term) + OUTCOMES_REMEMBERED, List.of(), List.of());
         }
     }
 
-    /** What to tell the sender when {@link #apply} gives nothing. */
+    /** The error for the sender of a transaction for which {@link #apply} gave no outcome. */
     public static CatalogUnavailable forgotten() {
         return new CatalogUnavailable("The catalog has moved on too far to tell whether this change was made");
     }

@@ -12,7 +12,10 @@ public sealed class CatalogUnavailable extends ClusterException {
         super(message, cause);
     }
 
-    /** For callers that must tell an outage during a commit from one before it. */
+    /**
+     * An outage that struck after a transaction had been sent, so that it may have taken effect. Some callers must tell
+     * that from an outage before the commit.
+     */
     public static final class DuringCommit extends CatalogUnavailable {
         DuringCommit(CatalogUnavailable outage) {
             super(

@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Some prefixes at one revision, arranged so that a {@link Delta} costs only as much as it holds. Every worker asks for one
- * every second, so anything more would grow with the square of the cluster.
+ * The entries under some prefixes at one revision, sorted so that the cost of making a {@link Delta} depends only on
+ * its size. Every worker asks for one every second, so any further cost would grow with the square of the cluster.
  *
  * @param entries newest first
  * @param deletions newest first, each with the revision at which it was noticed

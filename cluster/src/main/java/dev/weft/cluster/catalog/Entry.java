@@ -6,7 +6,7 @@ import dev.weft.cluster.base.Json;
 import java.util.List;
 import java.util.Objects;
 
-/** One record of the catalog. Not a Java record only because it remembers its decoded value. */
+/** One key of the catalog with its value. It would be a Java record, except that it caches its decoded value. */
 public final class Entry {
     private final String key;
     private final String json;

@@ -19,12 +19,15 @@ public final class Lineage {
 
     private Lineage() {}
 
-    /** The first number of the lineage that a term or a revision is in: 0 until the first recovery. */
+    /** The first number of the lineage that a term or a revision is in. It is 0 until the first recovery. */
     public static long startOf(long number) {
         return number >> SHIFT << SHIFT;
     }
 
-    /** The start of a lineage after that of the term. The time puts it after those that only the lost disks knew, too. */
+    /**
+     * The start of a new lineage, after the one that the term is in. It is derived from the time, so that it also comes
+     * after any lineage that only the lost disks knew.
+     */
     public static long after(long term, Instant now) {
         long minutes = Math.min(Duration.between(ORIGIN, now).toMinutes(), MINUTES_MAX);
         return Math.max((term >> SHIFT) + 1, minutes) << SHIFT;

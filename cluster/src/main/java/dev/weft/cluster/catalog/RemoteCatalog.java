@@ -24,7 +24,7 @@ public final class RemoteCatalog implements Catalog {
     private final Rpc rpc;
     private final Supplier<List<Address>> gateways;
     private final SnapshotPublisher publisher;
-    /** Stays with a gateway while it answers. */
+    /** The gateway that is asked first. It stays the same for as long as that gateway answers. */
     private volatile int gatewayIndex;
 
     private volatile Snapshot lastRead = Snapshot.EMPTY;
@@ -64,7 +64,10 @@ public final class RemoteCatalog implements Catalog {
         }
     }
 
-    /** Brings the followed prefixes up to date, by asking a gateway once or, after a deletion that it does not recall, twice. */
+    /**
+     * Brings the followed prefixes up to date. That takes one call to a gateway, or two after a deletion that the
+     * gateway no longer remembers.
+     */
     public void catchUp(Function<Delta.Since, Delta> ask) {
         publisher.offer(refresh(latest(), ask));
     }
@@ -77,7 +80,7 @@ public final class RemoteCatalog implements Catalog {
 
     @Override
     public TransactionOutcome commit(Transaction transaction) {
-        transaction.encode(); // Refuses one that is too large, which no resending would cure.
+        transaction.encode(); // Encoding refuses a transaction that is too large, which no resending would cure.
         return call(CatalogService.COMMIT, transaction);
     }
 

@@ -7,8 +7,9 @@ import java.util.Optional;
 import org.pcollections.TreePMap;
 
 /**
- * The catalog at one revision. Immutable, and free to keep: snapshots share what they have in common. A worker's
- * snapshot may cover only some prefixes; reading outside them throws, rather than pretend that a key is absent.
+ * The catalog at one revision. A snapshot is immutable and cheap to keep, because snapshots share what they have in
+ * common. A worker's snapshot may cover only some prefixes; reading outside them throws, rather than pretend that a key
+ * is absent.
  */
 public final class Snapshot {
     public static final Snapshot EMPTY = empty(List.of(""));
@@ -28,7 +29,10 @@ public final class Snapshot {
         return new Snapshot(0, List.copyOf(prefixes), TreePMap.empty());
     }
 
-    /** Rises by one with every transaction decided, leaps at a new {@link Lineage}, and means the same on every node. */
+    /**
+     * The revision rises by one with every transaction decided, leaps at a new {@link Lineage}, and means the same on
+     * every node.
+     */
     public long revision() {
         return revision;
     }

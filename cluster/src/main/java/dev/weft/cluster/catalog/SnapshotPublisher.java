@@ -43,7 +43,7 @@ public final class SnapshotPublisher {
         }
     }
 
-    /** Whether the latest snapshot reached the revision in time. */
+    /** Waits for the latest snapshot to reach the revision, and tells whether it did so in time. */
     public synchronized boolean awaitRevision(long revision, Deadline deadline) throws InterruptedException {
         while (latest.revision() < revision && !deadline.passed()) {
             NANOSECONDS.timedWait(this, deadline.remaining().toNanos());

@@ -15,7 +15,7 @@ import java.util.UUID;
 
 /**
  * Writes that happen together, if every condition holds. The catalog decides each request id once and repeats its
- * answer, so after an unknown outcome the same transaction can be sent again, to any gateway. At most 1 MB as JSON.
+ * answer, so after an unknown outcome the same transaction can be sent again, to any gateway. It may take at most 1 MB as JSON.
  *
  * <pre>{@code
  * Transaction.on(snapshot).requireUnchanged(key).put(key, table, List.of(manifest)).build()
@@ -48,7 +48,7 @@ public record Transaction(
         return new Builder(snapshot);
     }
 
-    /** As it travels and is logged. */
+    /** The transaction as it is sent and logged. */
     public byte[] encode() {
         byte[] json = Json.toBytes(this);
         if (json.length > BYTES_MAX) {
@@ -62,7 +62,7 @@ public record Transaction(
         return puts.isEmpty() && deletes.isEmpty();
     }
 
-    /** The last put or delete of a key wins. */
+    /** Collects conditions and writes. If a key is put or deleted more than once, the last write wins. */
     public static final class Builder {
         private final Snapshot snapshot;
         private final List<Condition> conditions = new ArrayList<>();
@@ -83,14 +83,14 @@ public record Transaction(
             return this;
         }
 
-        /** The key is as in the snapshot: at the same revision, or still absent. */
+        /** Requires that the key is as in the snapshot: at the same revision, or still absent. */
         public Builder requireUnchanged(String key) {
             return snapshot.get(key)
                     .map(entry -> requireRevision(key, entry.revision()))
                     .orElseGet(() -> requireAbsent(key));
         }
 
-        /** No key under the prefix differs from the snapshot. */
+        /** Requires that no key under the prefix differs from the snapshot. */
         public Builder requireUnchangedUnder(String prefix) {
             return require(new Condition.PrefixUnchanged(
                     prefix, snapshot.revision(), snapshot.scan(prefix).size()));

@@ -61,8 +61,8 @@ public final class CatalogMembership implements Membership {
     }
 
     @Override
-    public Optional<NodeReport> pulse(String id) {
-        return liveness.pulse(id);
+    public Optional<NodeReport> lastReport(String id) {
+        return liveness.lastReport(id);
     }
 
     @Override

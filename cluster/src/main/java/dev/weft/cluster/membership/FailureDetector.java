@@ -9,22 +9,33 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 
-/** Judges members by their heartbeats. Pure: it is told how much time passes, and returns what changed. */
+/**
+ * Decides from their heartbeats which members are alive. It has no clock: it is told how much time has passed, and
+ * returns what changed.
+ */
 final class FailureDetector {
     static final Duration SILENCE_MAX = Duration.ofMillis(4500);
 
-    /** Time during which the judge itself was stalled says nothing of the others, so no tick counts for more. */
+    /**
+     * The most that one tick counts for. Time during which this node itself was stalled says nothing about the others.
+     */
     static final Duration TICK_MAX = Duration.ofMillis(500);
 
-    /** A joiner must fetch the list of members before it can beat, and hundreds may be doing so at once. */
+    /**
+     * The extra time that a new member gets. It must fetch the list of members before it can send heartbeats, and
+     * hundreds may be doing so at once.
+     */
     static final Duration JOINING_TIME = Duration.ofSeconds(10);
 
     private final Map<String, Health> members = new TreeMap<>();
     private Duration now = Duration.ZERO;
 
-    private record Health(boolean alive, Duration heardAt, Optional<NodeReport> pulse) {}
+    private record Health(boolean alive, Duration heardAt, Optional<NodeReport> lastReport) {}
 
-    /** Follows the catalog's list. When a gateway starts, all count as just heard from; a newcomer gets longer. */
+    /**
+     * Updates the set of members that are watched. When a gateway starts, all count as just heard from; a member that
+     * joins later gets extra time.
+     */
     List<Change> track(Set<String> ids) {
         Duration heardAt = members.isEmpty() ? now : now.plus(JOINING_TIME);
         List<Change> changes = new ArrayList<>();
@@ -41,17 +52,17 @@ final class FailureDetector {
         return changes;
     }
 
-    List<Change> heard(NodeReport pulse) {
-        String id = pulse.nodeId();
-        Health before = members.replace(id, new Health(true, now, Optional.of(pulse)));
+    List<Change> heard(NodeReport report) {
+        String id = report.nodeId();
+        Health before = members.replace(id, new Health(true, now, Optional.of(report)));
         if (before == null) {
             return List.of();
         }
         if (!before.alive()) {
             return List.of(new Change(id, true));
         }
-        boolean restarted = before.pulse()
-                .filter(last -> !last.bootId().equals(pulse.bootId()))
+        boolean restarted = before.lastReport()
+                .filter(last -> !last.bootId().equals(report.bootId()))
                 .isPresent();
         return restarted ? List.of(new Change(id, false), new Change(id, true)) : List.of();
     }
@@ -73,7 +84,7 @@ final class FailureDetector {
         return List.of(new Change(id, false));
     }
 
-    Optional<NodeReport> pulse(String id) {
-        return Optional.ofNullable(members.get(id)).flatMap(Health::pulse);
+    Optional<NodeReport> lastReport(String id) {
+        return Optional.ofNullable(members.get(id)).flatMap(Health::lastReport);
     }
 }

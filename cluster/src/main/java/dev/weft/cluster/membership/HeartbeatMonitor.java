@@ -25,7 +25,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** A gateway's ear: it answers heartbeats, and runs the {@link FailureDetector} on them. */
+/** Answers heartbeats on a gateway, and runs the {@link FailureDetector} on them. */
 public final class HeartbeatMonitor implements Liveness, AutoCloseable {
     private static final Logger log = Logger.get(HeartbeatMonitor.class);
     private static final Duration TICK = Duration.ofMillis(200);
@@ -61,16 +61,17 @@ public final class HeartbeatMonitor implements Liveness, AutoCloseable {
             if (!beat.clusterId().equals(clusterId)) {
                 throw new ClusterException("That gateway belongs to another cluster");
             }
-            heard(beat.pulse());
+            heard(beat.report());
             return new Heartbeat.Reply(leader.get(), down, beat.following().map(service::news));
         });
-        // Virtual, as the handlers are: whatever holds heartbeats up on this side also stops the clock that they race.
+        // This thread is virtual, as the handlers' are, so whatever delays heartbeats on this side also stops the clock
+        // that times them.
         this.loop = BackgroundLoop.start(Thread.ofVirtual().name("liveness"), () -> TICK, this::tick);
     }
 
     /** A node's connections have closed. That is how a killed process looks, so check now rather than wait. */
     public void suspect(String id) {
-        Optional<NodeReport> before = pulse(id);
+        Optional<NodeReport> before = lastReport(id);
         try {
             Member.in(catalog.latest(), id)
                     .ifPresent(member -> rpc.call(member, CatalogMembership.PROBE, null, CHECK_TIMEOUT));
@@ -82,13 +83,13 @@ public final class HeartbeatMonitor implements Liveness, AutoCloseable {
     }
 
     private synchronized void goneUnlessHeardSince(String id, Optional<NodeReport> before) {
-        if (detector.pulse(id).orElse(null) == before.orElse(null)) {
+        if (detector.lastReport(id).orElse(null) == before.orElse(null)) {
             announce(detector.gone(id));
         }
     }
 
     private synchronized void heard(NodeReport nodeReport) {
-        if (detector.pulse(nodeReport.nodeId()).isEmpty()) {
+        if (detector.lastReport(nodeReport.nodeId()).isEmpty()) {
             trackMembers();
         }
         announce(detector.heard(nodeReport));
@@ -134,8 +135,8 @@ public final class HeartbeatMonitor implements Liveness, AutoCloseable {
     }
 
     @Override
-    public synchronized Optional<NodeReport> pulse(String id) {
-        return detector.pulse(id);
+    public synchronized Optional<NodeReport> lastReport(String id) {
+        return detector.lastReport(id);
     }
 
     @Override

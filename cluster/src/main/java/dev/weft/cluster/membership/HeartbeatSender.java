@@ -27,20 +27,20 @@ public final class HeartbeatSender implements AutoCloseable {
     private final LocalReports reports;
     private final Catalog catalog;
     private final Rpc rpc;
-    private final Optional<WorkerLiveness> hearsay;
+    private final Optional<WorkerLiveness> workerLiveness;
     private final Map<Address, BackgroundLoop> loops = new HashMap<>();
     private final BackgroundLoop supervisor;
     private volatile Duration interval = Duration.ofMillis(INTERVAL_MILLIS_MIN);
     private boolean closed;
 
-    /** @param hearsay present on a worker */
+    /** @param workerLiveness takes the replies; it is present only on a worker */
     public HeartbeatSender(
-            String clusterId, LocalReports reports, Catalog catalog, Rpc rpc, Optional<WorkerLiveness> hearsay) {
+            String clusterId, LocalReports reports, Catalog catalog, Rpc rpc, Optional<WorkerLiveness> workerLiveness) {
         this.clusterId = clusterId;
         this.reports = reports;
         this.catalog = catalog;
         this.rpc = rpc;
-        this.hearsay = hearsay;
+        this.workerLiveness = workerLiveness;
         this.supervisor = BackgroundLoop.start("heartbeats", () -> interval, this::followGateways);
     }
 
@@ -64,9 +64,9 @@ public final class HeartbeatSender implements AutoCloseable {
 
     private void beat(Address gateway) {
         Function<Optional<Delta.Since>, Heartbeat.Reply> send = following -> rpc.call(
-                Peer.at(gateway), Heartbeat.ENDPOINT, new Heartbeat(clusterId, reports.pulse(), following), TIMEOUT);
+                Peer.at(gateway), Heartbeat.ENDPOINT, new Heartbeat(clusterId, reports.report(), following), TIMEOUT);
         try {
-            hearsay.ifPresentOrElse(worker -> worker.beat(gateway, send), () -> send.apply(Optional.empty()));
+            workerLiveness.ifPresentOrElse(worker -> worker.beat(gateway, send), () -> send.apply(Optional.empty()));
         } catch (RpcException e) {
             log.debug("A heartbeat failed: %s", e.getMessage());
         }

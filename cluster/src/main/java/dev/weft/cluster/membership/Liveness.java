@@ -7,10 +7,10 @@ import java.util.function.Consumer;
 
 /** Where a node gets its opinion of who is up: a gateway from heartbeats, and a worker from the gateways. */
 public interface Liveness {
-    /** A member of which nothing is known yet is given the benefit of the doubt. */
+    /** Whether the member is known to be down. One of which nothing is known yet counts as up. */
     boolean isDown(String id);
 
-    Optional<NodeReport> pulse(String id);
+    Optional<NodeReport> lastReport(String id);
 
     Optional<Address> leader();
 

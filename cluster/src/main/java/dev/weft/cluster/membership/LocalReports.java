@@ -24,8 +24,8 @@ public final class LocalReports {
         suppliers.put(name, report);
     }
 
-    /** One gateway's heartbeat at a time, so that suppliers need not be thread-safe. */
-    public synchronized NodeReport pulse() {
+    /** Builds the report for one heartbeat. Calls take turns, so that suppliers need not be thread-safe. */
+    public synchronized NodeReport report() {
         Map<String, String> reports = new HashMap<>();
         suppliers.forEach((name, supplier) -> {
             try {

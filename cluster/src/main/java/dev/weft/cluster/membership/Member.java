@@ -31,7 +31,7 @@ public record Member(
 
     public enum State {
         ACTIVE,
-        /** Still serves what it holds, but takes no new files or work. */
+        /** The member still serves what it holds, but takes no new files or work. */
         DRAINING
     }
 
@@ -39,7 +39,7 @@ public record Member(
         return PREFIX + id;
     }
 
-    /** In the order of their ids. */
+    /** All members, in the order of their ids. */
     public static List<Member> allIn(Snapshot snapshot) {
         return snapshot.scan(PREFIX, Member.class);
     }

@@ -13,7 +13,7 @@ import java.util.function.Supplier;
  * so later. Liveness is a hint for placing work; no promise may rest on it.
  */
 public interface Membership {
-    /** A member came up or went down. One that restarted unnoticed is told as down and then up. */
+    /** A member came up or went down. One that restarted unnoticed is reported as down and then up. */
     record Change(String nodeId, boolean alive) {}
 
     Member self();
@@ -21,23 +21,32 @@ public interface Membership {
     /** All members, alive or not, in the order of their ids, from the node's latest and possibly stale snapshot. */
     List<Member> members();
 
-    /** Empty if the id has been removed or replaced, or joined within the last second or so. */
+    /**
+     * The member with this id. The result is empty if it has been removed or replaced, or joined within the last second
+     * or so.
+     */
     Optional<Member> member(String id);
 
-    /** False within about a second of a member's process ending, and within five of its falling silent. */
+    /**
+     * Whether the member is up. This turns false within about a second of its process ending, and within five of its
+     * falling silent.
+     */
     boolean isAlive(String id);
 
     default List<Member> alive() {
         return members().stream().filter(member -> isAlive(member.id())).toList();
     }
 
-    /** The last heartbeat of a live member. Only gateways have them. */
-    Optional<NodeReport> pulse(String id);
+    /** The report in the last heartbeat of a live member. Only gateways have these. */
+    Optional<NodeReport> lastReport(String id);
 
     /** Adds a small record to this node's heartbeats. The supplier is asked about once a second and must not block. */
     void publish(String name, Supplier<?> report);
 
-    /** Listeners share a thread, and should hand long work to another. */
+    /**
+     * Calls the listener whenever a member comes up or goes down. Listeners share a thread, and should hand long work
+     * to another.
+     */
     Registration onChange(Consumer<Change> listener);
 
     /** The gateway that leads, as far as this node knows. */
@@ -54,11 +63,14 @@ public interface Membership {
     /** Marks a member as draining, or as active again. */
     void setState(String id, Member.State state);
 
-    /** Forgets a member for good, and with it any files it still holds. Needs a majority of all members. */
+    /** Forgets a member for good, and with it any files it still holds. This needs a majority of all members. */
     default void remove(String id) {
         removeIf(id, _ -> true);
     }
 
-    /** Does nothing unless the condition holds in a fresh snapshot, whose members are still the same at the commit. */
+    /**
+     * Removes a member only if the condition holds in a fresh snapshot, and that snapshot's members are still the same
+     * at the commit.
+     */
     void removeIf(String id, Predicate<Snapshot> condition);
 }

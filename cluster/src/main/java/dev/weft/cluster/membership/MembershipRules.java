@@ -8,35 +8,42 @@ import java.util.Optional;
 
 /** The rules for the catalog's list of members, as pure functions. */
 public final class MembershipRules {
-    /** Who holds each address. Joins contend on these keys only, so that hundreds can join at once. */
-    private static final String SEAT_PREFIX = "seat/";
+    /**
+     * The prefix of the keys that record which node holds each address. Joins contend on these keys only, so that
+     * hundreds can join at once.
+     */
+    private static final String ADDRESS_PREFIX = "seat/";
 
-    /** @param holder empty once a gateway has been removed, when another may have its vote */
-    private record Seat(Optional<String> holder) {}
+    /**
+     * Which node listens at an address.
+     *
+     * @param holder empty once a gateway has been removed, when another may have its vote
+     */
+    private record AddressHolder(Optional<String> holder) {}
 
     private MembershipRules() {}
 
     /** Records a node that has started. It displaces any other at its address, which cannot still be listening there. */
     public static Transaction join(Snapshot snapshot, Member joining) {
-        String seatKey = seatKey(joining.address());
+        String addressKey = addressKey(joining.address());
         Transaction.Builder change = Transaction.on(snapshot)
                 .requireUnchanged(Member.key(joining.id()))
-                .requireUnchanged(seatKey);
+                .requireUnchanged(addressKey);
         Optional<Member> before = Member.in(snapshot, joining.id());
         Member after = before.map(known -> joining.withState(known.state())).orElse(joining);
         if (before.equals(Optional.of(after))) {
             return change.build();
         }
-        before.ifPresent(known -> change.delete(seatKey(known.address())));
-        snapshot.get(seatKey, Seat.class).flatMap(Seat::holder).ifPresent(holder -> change.delete(Member.key(holder)));
+        before.ifPresent(known -> change.delete(addressKey(known.address())));
+        snapshot.get(addressKey, AddressHolder.class).flatMap(AddressHolder::holder).ifPresent(holder -> change.delete(Member.key(holder)));
         return change.put(Member.key(after.id()), after)
-                .put(seatKey, new Seat(Optional.of(after.id())))
+                .put(addressKey, new AddressHolder(Optional.of(after.id())))
                 .build();
     }
 
     public static boolean wasRemoved(Snapshot snapshot, Address gateway) {
-        return snapshot.get(seatKey(gateway), Seat.class)
-                .filter(seat -> seat.holder().isEmpty())
+        return snapshot.get(addressKey(gateway), AddressHolder.class)
+                .filter(occupant -> occupant.holder().isEmpty())
                 .isPresent();
     }
 
@@ -48,21 +55,24 @@ public final class MembershipRules {
                 .build();
     }
 
-    /** Valid only for the members of this snapshot, a majority of whom the caller has heard from. */
+    /**
+     * Removes a member. The transaction commits only if the members are still those of this snapshot, a majority of
+     * whom the caller has heard from.
+     */
     static Transaction remove(Snapshot snapshot, String id) {
         Member member = require(snapshot, id);
         Transaction.Builder change =
                 Transaction.on(snapshot).requireUnchangedUnder(Member.PREFIX).delete(Member.key(id));
-        String seatKey = seatKey(member.address());
-        return (member.gateway() ? change.put(seatKey, new Seat(Optional.empty())) : change.delete(seatKey)).build();
+        String addressKey = addressKey(member.address());
+        return (member.gateway() ? change.put(addressKey, new AddressHolder(Optional.empty())) : change.delete(addressKey)).build();
     }
 
     private static Member require(Snapshot snapshot, String id) {
         return Member.in(snapshot, id).orElseThrow(() -> new ClusterException("There is no node " + id));
     }
 
-    /** With its own key, all that a joining node needs to read. */
-    public static String seatKey(Address address) {
-        return SEAT_PREFIX + address;
+    /** The key that says who holds an address. A joining node needs to read only this key and its own. */
+    public static String addressKey(Address address) {
+        return ADDRESS_PREFIX + address;
     }
 }

@@ -88,7 +88,7 @@ public final class WorkerLiveness implements Liveness {
     }
 
     @Override
-    public Optional<NodeReport> pulse(String id) {
+    public Optional<NodeReport> lastReport(String id) {
         return Optional.empty();
     }
 

@@ -42,7 +42,10 @@ import org.apache.ratis.util.MD5FileUtil;
 
 /** Feeds Raft's log to the pure state machine, and saves and loads its image. */
 final class CatalogMachine extends BaseStateMachine {
-    /** The first byte of every log entry and saved image. It covers the JSON of every kind of record too. */
+    /**
+     * The first byte of every log entry and saved image. It also stands for the format of the JSON in every kind of
+     * record.
+     */
     private static final byte FORMAT = 1;
 
     private final CatalogState state = new CatalogState();
@@ -61,7 +64,7 @@ final class CatalogMachine extends BaseStateMachine {
         return Message.valueOf(ByteString.copyFrom(new byte[] {FORMAT}).concat(ByteString.copyFrom(transaction)));
     }
 
-    /** Whether the log was applied and published up to the index in time. */
+    /** Waits until the log has been applied and published up to the index, and tells whether that happened in time. */
     boolean awaitApplied(long index, Deadline deadline) throws InterruptedException {
         synchronized (progress) {
             while (getLastAppliedTermIndex().getIndex() < index && !deadline.passed()) {
@@ -84,7 +87,7 @@ final class CatalogMachine extends BaseStateMachine {
         return CompletableFuture.completedFuture(Message.valueOf(ByteString.copyFrom(outcome, UTF_8)));
     }
 
-    /** Called for every entry, including the one with which each leader opens its term. */
+    /** Ratis calls this for every entry, including the one with which each leader opens its term. */
     @Override
     public synchronized void notifyTermIndexUpdated(long term, long index) {
         state.enter(term);
@@ -109,13 +112,16 @@ final class CatalogMachine extends BaseStateMachine {
         return storage;
     }
 
-    /** While it has none, the storage searches its directory at every call, and trips over the first one being saved. */
+    /**
+     * Returns the image that we remember. Ratis's storage would search its directory at every call while it has no
+     * image, and trip over the first one being saved.
+     */
     @Override
     public SnapshotInfo getLatestSnapshot() {
         return latestImage;
     }
 
-    /** Called before the leader's image takes the place of ours. */
+    /** Ratis calls this before it replaces our image with the leader's. */
     @Override
     public void pause() {
         if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {

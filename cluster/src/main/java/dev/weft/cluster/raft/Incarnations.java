@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.weft.cluster.base.DurableFiles;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.rpc.Address;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.airlift.log.Logger;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,58 +19,68 @@ import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
- * The latest start of a replica at each gateway's address, as far as this gateway has heard. {@link RejoinRule} takes a
- * gateway's earlier lives to be over, but after a machine was cloned one may still run. {@link QuorumCaller} uses this record to
- * make it as good as dead.
+ * The latest incarnation of the replica at each gateway's address, as far as this gateway has heard. Each start of a
+ * replica is a new incarnation. {@link RejoinRule} takes a gateway's earlier incarnations to be over, but after a
+ * machine was cloned one may still run. {@link QuorumCaller} uses this record to ignore such a one.
  */
 final class Incarnations {
     private static final Logger log = Logger.get(Incarnations.class);
     private static final int FORMAT = 1;
-    private static final Comparator<Life> ORDER = comparingLong(Life::number).thenComparingLong(Life::lot);
+    private static final Comparator<Incarnation> ORDER = comparingLong(Incarnation::number).thenComparingLong(Incarnation::lot);
 
-    /** @param lot drawn at random, since two clones may well take the same number */
-    record Life(Address address, long number, long lot) {
-        Life {
+    /**
+     * One start of a replica.
+     *
+     * @param lot a random number that breaks ties, since two clones may well take the same number
+     */
+    record Incarnation(Address address, long number, long lot) {
+        Incarnation {
             requireNonNull(address, "address");
         }
     }
 
-    private record Stored(int format, List<Life> lives) {}
+    private record Stored(int format, @JsonProperty("lives") List<Incarnation> incarnations) {}
 
     private final Path file;
-    private final Map<Address, Life> latest = new HashMap<>();
+    private final Map<Address, Incarnation> latest = new HashMap<>();
     private long changes;
 
-    /** A file that cannot be read or written makes this a disk that forgets, as a minority of them may. */
+    /**
+     * Loads the record from a file. If that cannot be read or written, this gateway counts as one whose disk has
+     * forgotten, which a minority of the gateways may do.
+     */
     Incarnations(Path file) {
         this.file = file;
         try {
             if (Files.exists(file)) {
                 Json.read(Files.readAllBytes(file), Stored.class)
-                        .lives()
-                        .forEach(life -> latest.put(life.address(), life));
+                        .incarnations()
+                        .forEach(incarnation -> latest.put(incarnation.address(), incarnation));
             }
         } catch (IOException | RuntimeException e) {
             log.warn("Cannot read %s, so it is learned again from the other gateways: %s", file, e.getMessage());
         }
     }
 
-    /** The time only spares an empty disk a second start: a life that turns out to be too early is ended like any other. */
-    synchronized Life begin(Address self) {
+    /**
+     * Starts a new incarnation of this gateway. Its number is at least the current time, but only to spare an empty
+     * disk a second start: an incarnation whose number turns out too low is superseded like any other.
+     */
+    synchronized Incarnation begin(Address self) {
         long next = latest.containsKey(self) ? latest.get(self).number() + 1 : 0;
-        var life = new Life(
+        var incarnation = new Incarnation(
                 self,
                 Math.max(next, System.currentTimeMillis()),
                 ThreadLocalRandom.current().nextLong());
-        hear(List.of(life));
-        return life;
+        hear(List.of(incarnation));
+        return incarnation;
     }
 
-    synchronized void hear(Collection<Life> lives) {
+    synchronized void hear(Collection<Incarnation> lives) {
         long before = changes;
-        for (Life life : lives) {
-            if (!latest.containsKey(life.address()) || ORDER.compare(life, latest.get(life.address())) > 0) {
-                latest.put(life.address(), life);
+        for (Incarnation incarnation : lives) {
+            if (!latest.containsKey(incarnation.address()) || ORDER.compare(incarnation, latest.get(incarnation.address())) > 0) {
+                latest.put(incarnation.address(), incarnation);
                 changes++;
             }
         }
@@ -78,15 +89,15 @@ final class Incarnations {
         }
     }
 
-    synchronized List<Life> all() {
+    synchronized List<Incarnation> all() {
         return List.copyOf(latest.values());
     }
 
-    synchronized boolean isLatest(Life life) {
-        return life.equals(latest.get(life.address()));
+    synchronized boolean isLatest(Incarnation incarnation) {
+        return incarnation.equals(latest.get(incarnation.address()));
     }
 
-    /** Rises whenever a later life is heard of. */
+    /** A counter that rises whenever this gateway hears of a later incarnation. */
     synchronized long changes() {
         return changes;
     }

@@ -1,6 +1,6 @@
 package dev.weft.cluster.raft;
 
-import dev.weft.cluster.raft.Incarnations.Life;
+import dev.weft.cluster.raft.Incarnations.Incarnation;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Endpoint;
 import dev.weft.cluster.rpc.Peer;
@@ -13,24 +13,25 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /**
- * One life's end of the calls whose answers are counted towards a majority. Every message lists the {@link Incarnations} that its
- * sender knows, and an answer counts only if neither end has been superseded.
+ * Makes and answers, for one incarnation of a replica, the calls whose answers count towards a majority. Every message
+ * lists the {@link Incarnations} that its sender knows, and an answer counts only if neither end has been superseded.
  *
- * <p>A new life takes no part until a majority of the voters, not counting itself, have heard of it and told it what they
- * have promised. Any majority that an earlier life belongs to includes one of them. If that one helped before it heard,
- * the new life was told. If it helped afterwards, its answer gives the earlier life away.
+ * <p>A new incarnation takes no part until a majority of the voters, not counting itself, have heard of it and told it
+ * what they have promised. Any majority that an earlier incarnation belongs to includes one of those voters. If that
+ * voter helped the earlier one before it heard, the new one was told. If it helped afterwards, its answer shows that
+ * the earlier one is superseded.
  */
 final class QuorumCaller {
-    record Stamp(Life sender, List<Life> known) {}
+    record Stamp(Incarnation sender, List<Incarnation> known) {}
 
     private final Rpc rpc;
     private final Incarnations incarnations;
-    private final Life life;
+    private final Incarnation incarnation;
 
     QuorumCaller(Address self, Rpc rpc, Incarnations incarnations) {
         this.rpc = rpc;
         this.incarnations = incarnations;
-        this.life = incarnations.begin(self);
+        this.incarnation = incarnations.begin(self);
     }
 
     static Endpoint<Stamp, Stamp> endpoint(String name) {
@@ -47,23 +48,29 @@ final class QuorumCaller {
         return answer.data();
     }
 
-    /** The answer is stamped last, so one that omits a life was earned before that life was told anything here. */
+    /**
+     * Answers a call. The answer is stamped last, so if it omits an incarnation, its work was done before this gateway
+     * told that incarnation anything.
+     */
     RpcMessage<Stamp> answer(RpcMessage<Stamp> request, Rpc.Handler<ByteBuffer, byte[]> handler) throws Exception {
         incarnations.hear(request.value().known());
         return stamped(handler.handle(request.data()));
     }
 
-    /** For one who collects answers: whether those since this call all still count. A later one may give an earlier away. */
+    /**
+     * Returns a check of whether all answers received since this call still count. A later answer may show that the
+     * sender of an earlier one has been superseded.
+     */
     BooleanSupplier watchAnswers() {
         long changes = incarnations.changes();
         return () -> incarnations.changes() == changes;
     }
 
     boolean isSuperseded() {
-        return !incarnations.isLatest(life);
+        return !incarnations.isLatest(incarnation);
     }
 
     private RpcMessage<Stamp> stamped(byte[] message) {
-        return new RpcMessage<>(new Stamp(life, incarnations.all()), ByteBuffer.wrap(message));
+        return new RpcMessage<>(new Stamp(incarnation, incarnations.all()), ByteBuffer.wrap(message));
     }
 }

@@ -52,7 +52,10 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     private static final Endpoint<Void, Long> READ_INDEX = new Endpoint<>("raft.read-index", Void.class, Long.class);
     private static final Endpoint<Address, Void> ADMIT = new Endpoint<>("raft.admit", Address.class, Void.class);
 
-    /** Short enough to turn from a frozen leader to its successor within one call's patience. */
+    /**
+     * How long to wait for the leader. It is short enough for one call to the catalog to turn from a frozen leader to
+     * its successor.
+     */
     private static final Duration LEADER_TIMEOUT = Duration.ofMillis(1500);
 
     private static final Duration ADMIT_TIMEOUT = Duration.ofSeconds(30);
@@ -60,7 +63,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     private final Address self;
     private final Rpc rpc;
     private final SnapshotPublisher publisher;
-    private final ReplicaSupervisor keeper;
+    private final ReplicaSupervisor supervisor;
     private final Map<Address, Semaphore> questionPermits = new ConcurrentHashMap<>();
     private final SharedBarrier barrier = new SharedBarrier();
     private final ExecutorService threads = Executors.newCachedThreadPool(
@@ -80,7 +83,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
         this.self = self;
         this.rpc = rpc;
         this.publisher = new SnapshotPublisher(Snapshot.EMPTY, listenerThread);
-        this.keeper = new ReplicaSupervisor(directory, self, gateways, clusterId, rpc, threads, publisher::offer);
+        this.supervisor = new ReplicaSupervisor(directory, self, gateways, clusterId, rpc, threads, publisher::offer);
         serve(
                 RatisTransport.VOTE,
                 (replica, in) ->
@@ -93,9 +96,9 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
                 RatisTransport.INSTALL,
                 (replica, in) -> replica.install(InstallSnapshotRequestProto.parseFrom(in))
                         .toByteArray());
-        serve(ReplicaStatus.ASK, (replica, _) -> Json.toBytes(replica.standing(clusterId.get())));
+        serve(ReplicaStatus.ASK, (replica, _) -> Json.toBytes(replica.status(clusterId.get())));
         rpc.handle(READ_INDEX, _ -> confirmedCommitIndex());
-        rpc.handleParcels(
+        rpc.handleWithBytes(
                 SUBMIT,
                 in -> RpcMessage.of(replica()
                         .submit(in.data().array(), Deadline.after(CatalogRetries.PATIENCE))
@@ -108,11 +111,14 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
         byte[] handle(Replica replica, ByteBuffer request) throws IOException, InterruptedException;
     }
 
-    /** The replica that does the work is the one that signs the answer, even if another is opened meanwhile. */
+    /**
+     * Serves an endpoint. The replica that does the work also stamps the answer, even if another replica is opened
+     * meanwhile.
+     */
     private void serve(Endpoint<Stamp, Stamp> endpoint, ReplicaHandler handler) {
-        rpc.handleParcels(endpoint, request -> {
+        rpc.handleWithBytes(endpoint, request -> {
             Replica replica = replica();
-            return replica.voice().answer(request, bytes -> handler.handle(replica, bytes));
+            return replica.quorumCaller().answer(request, bytes -> handler.handle(replica, bytes));
         });
     }
 
@@ -155,23 +161,26 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
         };
         List<Address> others =
                 voters.all().stream().filter(voter -> !voter.equals(self)).toList();
-        BooleanSupplier answersCount = replica.voice().watchAnswers();
+        BooleanSupplier answersCount = replica.quorumCaller().watchAnswers();
         List<ReplicaStatus> answers =
-                ReplyPoll.gather(others, other -> askStanding(replica, other), confirmed, LEADER_TIMEOUT, threads);
+                ReplyPoll.gather(others, other -> askStatus(replica, other), confirmed, LEADER_TIMEOUT, threads);
         if (!confirmed.test(answers) || !answersCount.getAsBoolean()) {
             throw new ClusterException("No majority confirms that this gateway leads");
         }
         return index;
     }
 
-    /** A frozen gateway would otherwise hold a thread and a connection for every read. */
-    private ReplicaStatus askStanding(Replica asker, Address other) {
+    /**
+     * Asks another gateway for its status. The questions under way are limited, since a frozen gateway would otherwise
+     * hold a thread and a connection for every read.
+     */
+    private ReplicaStatus askStatus(Replica asker, Address other) {
         Semaphore permits = questionPermits.computeIfAbsent(other, _ -> new Semaphore(16));
         if (!permits.tryAcquire()) {
             throw new ClusterException("The gateway at " + other + " is not answering");
         }
         try {
-            return ReplicaStatus.ask(other, asker.voice(), LEADER_TIMEOUT);
+            return ReplicaStatus.ask(other, asker.quorumCaller(), LEADER_TIMEOUT);
         } finally {
             permits.release();
         }
@@ -209,15 +218,15 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     private Address requireLeader() {
         if (!replica().isCaughtUp()) {
             throw new ClusterException("This gateway is not answering, because "
-                    + keeper.rejoiner().reason());
+                    + supervisor.rejoiner().reason());
         }
         return leader().orElseThrow(() -> new ClusterException("The gateways have no leader"));
     }
 
-    /** If the leader does not count this gateway as a voter, asks for the seat of one that has been removed. */
-    public void claimSeat(List<Address> gateways) {
+    /** If the leader does not count this gateway as a voter, asks for the vote of a gateway that has been removed. */
+    public void claimVote(List<Address> gateways) {
         for (ReplicaStatus other : ReplyPoll.gather(
-                gateways, gateway -> askStanding(replica(), gateway), _ -> false, LEADER_TIMEOUT, threads)) {
+                gateways, gateway -> askStatus(replica(), gateway), _ -> false, LEADER_TIMEOUT, threads)) {
             if (other.leader() && !other.voters().contains(self)) {
                 rpc.call(Peer.at(other.address()), ADMIT, self, ADMIT_TIMEOUT);
             }
@@ -244,14 +253,14 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
         if (replica().isCaughtUp()) {
             return null;
         }
-        Rejoiner rejoiner = keeper.rejoiner();
+        Rejoiner rejoiner = supervisor.rejoiner();
         String reason = rejoiner.reason();
         rejoiner.force();
         return reason;
     }
 
     private Replica replica() {
-        return keeper.replica();
+        return supervisor.replica();
     }
 
     @Override
@@ -269,11 +278,11 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
 
     @Override
     public boolean isLeader() {
-        return keeper.leads();
+        return supervisor.leads();
     }
 
     @Override
     public void close() {
-        keeper.close();
+        supervisor.close();
     }
 }

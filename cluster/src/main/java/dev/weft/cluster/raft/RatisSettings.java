@@ -20,13 +20,19 @@ import org.apache.ratis.util.TimeDuration;
 
 /** Where we depart from Ratis's defaults, and why. */
 final class RatisSettings {
-    /** The operator's word that the only copy of the log may be cut short where it is damaged. */
+    /** The system property by which an operator allows the only copy of the log to be cut short where it is damaged. */
     static final String ACCEPT_DAMAGE = "weft.catalog.accept-damage";
 
-    /** Tests lower it, so that images are taken and sent in the midst of their faults. */
+    /**
+     * How many log entries come between two images. Tests lower it, so that images are taken and sent in the midst of
+     * their faults.
+     */
     private static final int ENTRIES_PER_IMAGE = Integer.getInteger("weft.catalog.entries-per-image", 4096);
 
-    /** Ratis narrates every step, and every retry to a dead peer. Held here, because loggers are held weakly. */
+    /**
+     * The loggers that we turn down, since Ratis logs every step and every retry to a dead peer. They are held here
+     * because the logging library holds them only weakly.
+     */
     private static final List<Logger> QUIETED = List.of(
             Logger.getLogger("org.apache.ratis"), Logger.getLogger("org.apache.ratis.server.leader.LogAppender"));
 

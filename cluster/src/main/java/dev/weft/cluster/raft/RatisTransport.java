@@ -93,7 +93,9 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
         return parameters;
     }
 
-    /** Tells followers of a commit now. Not those that lag, for whom heartbeats would crowd out the entries. */
+    /**
+     * Tells followers of a commit at once. It skips those that lag, for whom heartbeats would crowd out the entries.
+     */
     void announceCommit(long index) {
         for (LogAppender appender : appenders.values()) {
             if (appender.getFollower().getNextIndex() >= index) {
@@ -166,8 +168,9 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
     }
 
     /**
-     * Left to Ratis, the second appender to hear of a later term waits for a lock, whose holder waits five seconds for
-     * that appender. Ratis also counts the refusal as a sign of support; a failure it does not.
+     * Makes the leader step down because a follower has seen a later term. If that were left to Ratis, the second
+     * appender to hear of the term would wait for a lock, whose holder waits five seconds for that appender. Ratis
+     * would also count the refusal as a sign of support, which it does not do for the exception returned here.
      */
     private static IOException stepDown(LogAppender appender, long laterTerm) {
         appender.getLeaderState().onFollowerTerm(appender.getFollower(), laterTerm);
@@ -236,7 +239,7 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
         return self.socket(self.raftPort());
     }
 
-    // The connections are the Rpc's to open, mend and close.
+    // Our Rpc opens, mends and closes the connections, so these methods have nothing to do.
 
     @Override
     public void start() {}

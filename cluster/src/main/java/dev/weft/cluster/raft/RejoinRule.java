@@ -9,7 +9,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * Decides, from what the others say, how much a restarted gateway may have promised in its earlier life.
+ * Decides, from what the other gateways say, how much a restarted gateway may have promised before its restart.
  *
  * <p>Raft needs a voter to remember two things: the highest term it has seen, and the entries it has acknowledged. A
  * restarted gateway cannot tell whether its disk does. So it finds a bound on both, in one of two ways.
@@ -19,9 +19,9 @@ import java.util.stream.Stream;
  * The leader of that term must be among them, because it may still count our lost acknowledgement of an entry that only
  * it holds. Its log has everything committed, and everything we acknowledged to it.
  *
- * <p><b>From everyone</b>. Every election and commit reached a majority; if only a minority of the disks have forgotten,
- * someone remembers each. Nobody can be left out, since the one who remembers may be the absent one. Old disks cannot
- * be counted, but empty ones can, and with too many of those we refuse.
+ * <p><b>From everyone</b>. Every election and commit reached a majority; if only a minority of the disks have
+ * forgotten, someone remembers each. Nobody can be left out, since the one who remembers may be the absent one. Old
+ * disks cannot be counted, but empty ones can, and with too many of those we refuse.
  */
 final class RejoinRule {
     private RejoinRule() {}

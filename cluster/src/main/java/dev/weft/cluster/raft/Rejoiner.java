@@ -25,8 +25,9 @@ final class Rejoiner {
     private final WaitLogger waitLogger = new WaitLogger();
 
     /**
-     * A candidate may still be collecting votes to add to one from our earlier life. Among three gateways we hear from
-     * it in any case. Among five we may not, so we let its window close first: then those who elected it can tell us.
+     * A candidate may still be collecting votes to add to one that we gave before our restart. Among three gateways we
+     * hear from it in any case. Among five we may not, so we let its window close first: then those who elected it can
+     * tell us.
      */
     private final Deadline earlierElectionsOver = Deadline.after(RatisTransport.ELECTION_WINDOW.plusMillis(500));
 
@@ -39,7 +40,10 @@ final class Rejoiner {
         this.threads = threads;
     }
 
-    /** The operator's word holds for the situation that the operator saw, so it soon lapses. */
+    /**
+     * Lets the replica go on without proof, as {@code weft recover} asks. The permission is for the situation that the
+     * operator saw, so it soon lapses.
+     */
     void force() {
         forcedUntil = Deadline.after(Duration.ofSeconds(15));
     }
@@ -49,14 +53,14 @@ final class Rejoiner {
     }
 
     void step(String clusterId) {
-        ReplicaStatus self = replica.standing(clusterId);
+        ReplicaStatus self = replica.status(clusterId);
         known.addAll(self.voters());
         known.remove(self.address());
         boolean patient = !earlierElectionsOver.passed();
-        BooleanSupplier answersCount = replica.voice().watchAnswers();
+        BooleanSupplier answersCount = replica.quorumCaller().watchAnswers();
         List<ReplicaStatus> answers = ReplyPoll.gather(
                 List.copyOf(known),
-                other -> ReplicaStatus.ask(other, replica.voice(), TIMEOUT),
+                other -> ReplicaStatus.ask(other, replica.quorumCaller(), TIMEOUT),
                 sofar -> !patient && RejoinRule.decide(self, sofar, false) instanceof Bound,
                 TIMEOUT,
                 threads);

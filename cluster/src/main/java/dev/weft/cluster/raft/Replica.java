@@ -49,7 +49,7 @@ import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage.StartupOption;
 import org.apache.ratis.statemachine.SnapshotInfo;
 
-/** One life of a Ratis server, with every message to or from it passing a {@link VoterGate}. */
+/** One incarnation of a Ratis server. Every message to or from it passes a {@link VoterGate}. */
 final class Replica implements AutoCloseable {
     private static final Logger log = Logger.get(Replica.class);
     private static final RaftGroupId GROUP = RaftGroupId.valueOf(new UUID(0x57454654, 1));
@@ -113,16 +113,19 @@ final class Replica implements AutoCloseable {
         return gate;
     }
 
-    QuorumCaller voice() {
+    QuorumCaller quorumCaller() {
         return quorumCaller;
     }
 
-    /** False once it has closed itself, as after a disk error, or has got stuck, or has been superseded. */
+    /**
+     * Whether the replica still works. It does not once it has closed itself, as after a disk error, or has got stuck,
+     * or has been superseded.
+     */
     boolean isWorking() {
         return division.getInfo().isAlive() && !stalls.isStalled() && !quorumCaller.isSuperseded();
     }
 
-    /** Whether it leads, and has committed an entry of its own term. */
+    /** Whether this replica leads, and has committed an entry of its own term. */
     boolean isLeader() {
         return division.getInfo().isLeaderReady();
     }
@@ -139,7 +142,7 @@ final class Replica implements AutoCloseable {
         return Voters.of(division.getRaftConf());
     }
 
-    ReplicaStatus standing(String clusterId) {
+    ReplicaStatus status(String clusterId) {
         // The term is read on both sides, so that leadership of one term is never claimed for another.
         long term = term();
         boolean leads = isLeader();
@@ -168,7 +171,7 @@ final class Replica implements AutoCloseable {
         return applied;
     }
 
-    /** On the leader, orders and applies a transaction. Empty if it is too old to judge. */
+    /** On the leader, orders and applies a transaction. The result is empty if the transaction is too old to judge. */
     Optional<TransactionOutcome> submit(byte[] transaction, Deadline deadline) throws InterruptedException {
         RaftClientRequest request = RaftClientRequest.newBuilder()
                 .setClientId(clientId)

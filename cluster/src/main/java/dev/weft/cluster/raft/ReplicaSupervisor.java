@@ -62,7 +62,7 @@ final class ReplicaSupervisor implements AutoCloseable {
         this.onSnapshot = onSnapshot;
         this.incarnations = new Incarnations(directory.resolveSibling("lives.json"));
         open();
-        this.loop = BackgroundLoop.start("catalog-keeper", () -> TICK, this::tick);
+        this.loop = BackgroundLoop.start("catalog-supervisor", () -> TICK, this::tick);
     }
 
     Replica replica() {
@@ -95,7 +95,7 @@ final class ReplicaSupervisor implements AutoCloseable {
 
     private synchronized void reopen() {
         if (!closed && nextReopen.passed()) {
-            if (replica.voice().isSuperseded()) {
+            if (replica.quorumCaller().isSuperseded()) {
                 log.warn(
                         "Another process has started as the gateway %s. If this line repeats, one is a clone: stop it",
                         self);
@@ -127,7 +127,7 @@ final class ReplicaSupervisor implements AutoCloseable {
         String problem = "Cannot open the catalog in %s: %s"
                 .formatted(directory, Throwables.getRootCause(damage).getMessage());
         try {
-            // With another explanation at hand, or with no other copy, it is not for us to give this one up.
+            // Keep the log if the failure has an explanation other than damage, or if there is no other copy.
             if (Throwables.getRootCause(damage) instanceof UnknownFormat
                     || Thread.currentThread().isInterrupted()
                     || Files.getFileStore(directory).getUsableSpace() < ROOM_BYTES_MIN) {

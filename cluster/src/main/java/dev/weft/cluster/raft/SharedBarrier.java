@@ -8,7 +8,10 @@ import dev.weft.cluster.catalog.CatalogRetries.Attempt;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 
-/** Lets concurrent readers share one round trip. A round serves only those who had arrived before it began. */
+/**
+ * Lets concurrent readers share one round trip to the leader. A round serves only the readers that had arrived before
+ * it began.
+ */
 final class SharedBarrier {
     private final AtomicLong arrivals = new AtomicLong();
     private final ReentrantLock running = new ReentrantLock(true);

@@ -21,7 +21,10 @@ final class StallDetector {
         stalled = false;
     }
 
-    /** The leader named a commit, and we did not reach it in time. Once is no proof: the leader may just have died. */
+    /**
+     * Notes that the leader named a commit which this replica did not reach in time. One such miss proves nothing,
+     * since the leader may just have died.
+     */
     synchronized void fellShort() {
         if (progressDue == null) {
             progressDue = Deadline.after(PATIENCE, clock);

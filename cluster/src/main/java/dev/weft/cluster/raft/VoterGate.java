@@ -20,7 +20,10 @@ final class VoterGate {
         bound = bound == null ? found : new Bound(bound.term(), found.last(), found.leaderless());
     }
 
-    /** The operator's bound may give up commits, so from now on we help only a leader of a new {@link Lineage}. */
+    /**
+     * Takes a bound that the operator forced. It may give up commits, so from now on we help only a leader of a new
+     * {@link Lineage}.
+     */
     synchronized void learnByForce(Bound found, Instant now) {
         long term = forced ? bound.term() : Lineage.after(Math.max(found.term(), termFloor()), now);
         bound = new Bound(term, found.last(), found.leaderless());
@@ -37,7 +40,10 @@ final class VoterGate {
         return caughtUp;
     }
 
-    /** A leader of an earlier term may have been replaced with our forgotten vote, and must not have our help. */
+    /**
+     * The lowest term whose leader we may follow. A leader of an earlier term may have been replaced with our forgotten
+     * vote, and must not have our help.
+     */
     synchronized long termFloor() {
         return bound == null ? 0 : bound.term();
     }

@@ -22,7 +22,10 @@ import java.util.function.UnaryOperator;
 final class Acceptor implements AutoCloseable {
     private static final Logger log = Logger.get(Acceptor.class);
     private static final int CONNECTIONS_MAX = 20_000;
-    /** Callers give up their idle connections first, so this only frees those whose caller has vanished. */
+    /**
+     * How long a connection may be silent. Callers give up their idle connections sooner, so this only frees those
+     * whose caller has vanished.
+     */
     private static final Duration SILENCE_MAX = ConnectionPool.IDLE_MAX.multipliedBy(2);
 
     private final ServerSocketChannel port;

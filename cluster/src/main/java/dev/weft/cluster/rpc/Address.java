@@ -35,12 +35,12 @@ public record Address(String host, int port) {
         return port + STEP;
     }
 
-    /** Calls between gateways. */
+    /** The port for calls between gateways. */
     public int raftPort() {
         return port + 2 * STEP;
     }
 
-    /** The block executor's own links. */
+    /** The port for the block executor's links. */
     public int blockPort() {
         return port + 3 * STEP;
     }

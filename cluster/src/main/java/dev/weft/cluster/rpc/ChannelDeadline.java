@@ -9,7 +9,10 @@ import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.atomic.AtomicBoolean;
 
-/** A deadline for a blocking channel, which has none of its own: unless the alarm is closed first, the channel is. */
+/**
+ * Gives a blocking channel a deadline, which it otherwise lacks, by closing the channel when the time is up. Closing
+ * this object first cancels that.
+ */
 public final class ChannelDeadline implements AutoCloseable {
     private static final ScheduledThreadPoolExecutor TIMER = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("rpc-deadlines").daemon().factory());
@@ -42,7 +45,7 @@ public final class ChannelDeadline implements AutoCloseable {
         }
     }
 
-    /** False if it is too late, and the channel is closed or about to be. */
+    /** Cancels the deadline. Returns false if it is too late, and the channel is closed or about to be. */
     boolean disarm() {
         pending.cancel(false);
         return armed.getAndSet(false);

@@ -11,7 +11,10 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 
-/** Authenticated connections between calls. The last one returned is the first one taken, so spare ones expire. */
+/**
+ * Keeps authenticated connections open between calls. The last one returned is the first one taken, so spare ones
+ * expire.
+ */
 final class ConnectionPool implements AutoCloseable {
     static final Duration IDLE_MAX = Duration.ofMinutes(2);
     private static final int IDLE_PER_PEER_MAX = 16;
@@ -21,7 +24,7 @@ final class ConnectionPool implements AutoCloseable {
 
     private record Idle(PeerConnection session, Deadline expiry) {}
 
-    /** A connection that the peer has not closed, as it has all of them if it restarted. */
+    /** Takes an idle connection that the peer has not closed. A peer that restarted has closed all of them. */
     Optional<PeerConnection> take(Peer peer) {
         for (Idle link = pop(peer); link != null; link = pop(peer)) {
             if (!link.expiry().passed() && isQuiet(link.session().socket())) {
@@ -41,7 +44,10 @@ final class ConnectionPool implements AutoCloseable {
         }
     }
 
-    /** After a power loss a peer's connections all look sound, and each would cost a call to find out. */
+    /**
+     * Closes all idle connections to a peer. After it has lost power they all look sound, and each would cost a failed
+     * call to find out.
+     */
     void discard(Peer peer) {
         for (Idle link = pop(peer); link != null; link = pop(peer)) {
             ChannelDeadline.closeQuietly(link.session());

@@ -42,8 +42,8 @@ public final class Dispatcher {
         }
     }
 
-    public static <Q> RpcFrame request(Endpoint<Q, ?> endpoint, RpcMessage<Q> parcel) {
-        return encode(endpoint.name(), parcel);
+    public static <Q> RpcFrame request(Endpoint<Q, ?> endpoint, RpcMessage<Q> message) {
+        return encode(endpoint.name(), message);
     }
 
     public static <R> RpcMessage<R> result(Peer peer, Endpoint<?, R> endpoint, RpcFrame response) {
@@ -57,9 +57,9 @@ public final class Dispatcher {
         };
     }
 
-    private static RpcFrame encode(String name, RpcMessage<?> parcel) {
-        ByteBuffer data = parcel.data() == null ? ByteBuffer.allocate(0) : parcel.data();
-        return new RpcFrame(name, Json.toBytes(parcel.value()), data);
+    private static RpcFrame encode(String name, RpcMessage<?> message) {
+        ByteBuffer data = message.data() == null ? ByteBuffer.allocate(0) : message.data();
+        return new RpcFrame(name, Json.toBytes(message.value()), data);
     }
 
     private static <T> RpcMessage<T> decode(RpcFrame frame, Class<T> type) {

@@ -35,7 +35,7 @@ public final class Handshake {
         }
     }
 
-    /** For links in the clear. */
+    /** Makes a handshake for links that are not encrypted. */
     public Handshake(Secret secret, String selfId) {
         this(secret, selfId, false);
     }
@@ -50,7 +50,10 @@ public final class Handshake {
         this.encrypt = encrypt;
     }
 
-    /** The connecting side. Fails unless the other is the node {@code expectedId}, which may be Peer.ANYONE. */
+    /**
+     * Shakes hands as the connecting side. Fails unless the other side is the node {@code expectedId}, which may be
+     * {@link Peer#ANYONE}.
+     */
     public PeerConnection initiate(SocketChannel channel, String expectedId) throws IOException {
         try (ChannelDeadline _ = ChannelDeadline.closing(channel, TIMEOUT)) {
             byte[] mine = hello();
@@ -67,7 +70,7 @@ public final class Handshake {
         }
     }
 
-    /** The accepting side. */
+    /** Shakes hands as the accepting side. */
     public PeerConnection accept(SocketChannel channel) throws IOException {
         try (ChannelDeadline _ = ChannelDeadline.closing(channel, TIMEOUT)) {
             byte[] mine = hello();
@@ -112,7 +115,10 @@ public final class Handshake {
         return new String(hello, HELLO_BYTES - ID_BYTES, ID_BYTES, UTF_8).trim();
     }
 
-    /** A proof or a key. Its use is signed too, so that a proof cannot be reflected, and tells nothing of a key. */
+    /**
+     * Derives a proof or a key from the two greetings. The letter for its use is signed too, so that a proof cannot be
+     * reflected, and tells nothing of a key.
+     */
     private byte[] sign(char use, byte[] clientHello, byte[] serverHello) {
         return secret.sign(ByteBuffer.allocate(1 + 2 * HELLO_BYTES)
                 .put((byte) use)

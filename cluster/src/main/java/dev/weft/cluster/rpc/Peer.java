@@ -1,6 +1,6 @@
 package dev.weft.cluster.rpc;
 
-/** Whom a call is for. A node that answers at the address under another id refuses the call. */
+/** The node that a call is for. A node that answers at the address under another id refuses the call. */
 public interface Peer {
     /** The id that every node answers to. */
     String ANYONE = "";

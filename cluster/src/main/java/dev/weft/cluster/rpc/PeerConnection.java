@@ -13,7 +13,7 @@ import java.nio.channels.SocketChannel;
 public final class PeerConnection implements ByteChannel, GatheringByteChannel {
     private final String peerId;
     private final SocketChannel socket;
-    /** Null for a link in the clear. */
+    /** The cipher, or null if the link is not encrypted. */
     private final RecordCipher recordCipher;
 
     PeerConnection(String peerId, SocketChannel socket, RecordCipher recordCipher) {

@@ -18,7 +18,10 @@ import javax.crypto.spec.SecretKeySpec;
 final class RecordCipher {
     private static final int PLAIN_BYTES_MAX = 16 << 10;
     private static final int TAG_BYTES = 16;
-    /** Then both ends move on to the key's hash. That is 16 GB at most, far below AES-GCM's limit for one key. */
+    /**
+     * After this many records, both ends replace the key by its hash. That is 16 GB at most, far below AES-GCM's limit
+     * for one key.
+     */
     private static final long RECORDS_PER_KEY = 1 << 20;
 
     private final Direction out;

@@ -3,7 +3,7 @@ package dev.weft.cluster.rpc;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The handler threw. This has its message, and {@link #is} tells its type. */
+/** The handler on the other node threw an exception. This one has its message, and {@link #is} tells its type. */
 public final class RemoteFailure extends RpcException {
     private final List<String> types;
 

@@ -7,13 +7,18 @@ import java.time.Duration;
  * never resent. Calls do not queue behind one another, and keep no order. A node may call itself.
  */
 public interface Rpc {
-    /** Runs on a virtual thread of its own, and may block. What it throws reaches the caller as a RemoteFailure. */
+    /**
+     * Answers one call. It runs on a virtual thread of its own, and may block. What it throws reaches the caller as a
+     * {@link RemoteFailure}.
+     */
     interface Handler<Q, R> {
         R handle(Q request) throws Exception;
     }
 
-    /** Serves an endpoint that takes or gives bytes. The request's buffer is on the heap, and the handler's to keep. */
-    <Q, R> void handleParcels(Endpoint<Q, R> endpoint, Handler<RpcMessage<Q>, RpcMessage<R>> handler);
+    /**
+     * Serves an endpoint that takes or gives bytes. The request's buffer is on the heap, and the handler may keep it.
+     */
+    <Q, R> void handleWithBytes(Endpoint<Q, R> endpoint, Handler<RpcMessage<Q>, RpcMessage<R>> handler);
 
     /**
      * Makes a call that takes or gives bytes. The request's buffer, heap or direct, keeps its position.
@@ -24,7 +29,7 @@ public interface Rpc {
     <Q, R> RpcMessage<R> exchange(Peer peer, Endpoint<Q, R> endpoint, RpcMessage<Q> request, Duration timeout);
 
     default <Q, R> void handle(Endpoint<Q, R> endpoint, Handler<Q, R> handler) {
-        handleParcels(endpoint, request -> RpcMessage.of(handler.handle(request.value())));
+        handleWithBytes(endpoint, request -> RpcMessage.of(handler.handle(request.value())));
     }
 
     /** Makes a call without bytes; it fails as {@link #exchange} does. */

@@ -14,7 +14,10 @@ public record RpcFrame(String name, byte[] json, ByteBuffer data) {
     private static final int HEADER_BYTES = 3 * Integer.BYTES;
     private static final int NAME_BYTES_MAX = 256;
     private static final int FIRST_PIECE_BYTES = 16 << 10;
-    /** The JDK stages a heap buffer in a direct one of the same size, and keeps that; so give it small pieces. */
+    /**
+     * The most that is written or read at once. The JDK stages a heap buffer in a direct one of the same size, and
+     * keeps that, so the pieces are small.
+     */
     private static final int PIECE_BYTES = 256 << 10;
 
     public RpcFrame {

@@ -14,7 +14,7 @@ import java.util.HexFormat;
 
 /** What the nodes of one cluster share, and prove to each other. It never crosses the network. */
 public final class Secret {
-    /** For a cluster that listens on loopback only. Everyone knows it. */
+    /** The secret of a cluster that listens on loopback only. Everyone knows it. */
     public static final Secret NONE = new Secret("a cluster on loopback needs no secret");
 
     private static final int CHARACTERS_MIN = 32;

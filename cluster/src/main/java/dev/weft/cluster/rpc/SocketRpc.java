@@ -43,13 +43,16 @@ public final class SocketRpc implements Rpc, AutoCloseable {
         acceptor = new Acceptor(address, handshake, threads, dispatcher::answer, disconnects::tell);
     }
 
-    /** Tells the id of a caller whose last connection has closed, as happens at once when its process dies. */
+    /**
+     * Calls the listener with the id of a caller whose last connection has closed, as happens at once when its process
+     * dies.
+     */
     public Registration onDisconnect(Consumer<String> listener) {
         return disconnects.add(listener);
     }
 
     @Override
-    public <Q, R> void handleParcels(Endpoint<Q, R> endpoint, Handler<RpcMessage<Q>, RpcMessage<R>> handler) {
+    public <Q, R> void handleWithBytes(Endpoint<Q, R> endpoint, Handler<RpcMessage<Q>, RpcMessage<R>> handler) {
         dispatcher.register(endpoint, handler);
     }
 

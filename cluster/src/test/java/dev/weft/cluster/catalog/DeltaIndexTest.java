@@ -9,7 +9,7 @@ final class DeltaIndexTest {
     private static final List<String> PREFIXES = List.of("k/");
 
     private final CatalogState catalog = new CatalogState();
-    private DeltaIndex digest = DeltaIndex.NONE;
+    private DeltaIndex index = DeltaIndex.NONE;
 
     @Test
     void aDeletionDoesNotCostAFollowerTheWholeList() {
@@ -18,7 +18,7 @@ final class DeltaIndexTest {
         change(next().delete("k/a").delete("k/b"));
         change(next().put("k/b", 2));
 
-        assertThat(digest.since(held.revision()).written())
+        assertThat(index.since(held.revision()).written())
                 .extracting(Entry::key)
                 .containsExactly("k/b");
         assertThat(follow(held).scan("k/")).isEqualTo(catalog.snapshot().scan("k/"));
@@ -28,10 +28,10 @@ final class DeltaIndexTest {
     void aDeletionThatTheGatewayNeverSawIsNoticed() {
         change(next().put("k/a", 1).put("k/b", 1));
         Snapshot held = follow(Snapshot.empty(PREFIXES));
-        digest = DeltaIndex.NONE;
+        index = DeltaIndex.NONE;
         change(next().delete("k/a").put("k/c", 1));
 
-        assertThat(digest.since(held.revision()).applyTo(held)).isEmpty();
+        assertThat(index.since(held.revision()).applyTo(held)).isEmpty();
     }
 
     private Transaction.Builder next() {
@@ -40,10 +40,10 @@ final class DeltaIndexTest {
 
     private void change(Transaction.Builder change) {
         catalog.apply(change.build());
-        digest = digest.advance(catalog.snapshot(), PREFIXES);
+        index = index.advance(catalog.snapshot(), PREFIXES);
     }
 
     private Snapshot follow(Snapshot held) {
-        return digest.since(held.revision()).applyTo(held).orElseThrow();
+        return index.since(held.revision()).applyTo(held).orElseThrow();
     }
 }

@@ -20,14 +20,14 @@ final class FailureDetectorTest {
     @BeforeEach
     void admit() {
         assertThat(detector.track(Set.of("a"))).containsExactly(UP);
-        assertThat(detector.heard(pulse("first boot"))).isEmpty();
+        assertThat(detector.heard(report("first boot"))).isEmpty();
     }
 
     @Test
     void silenceIsToldOnceAndAHeartbeatEndsIt() {
         assertThat(passSeconds(4)).isEmpty();
         assertThat(passSeconds(10)).containsExactly(DOWN);
-        assertThat(detector.heard(pulse("first boot"))).containsExactly(UP);
+        assertThat(detector.heard(report("first boot"))).containsExactly(UP);
     }
 
     @Test
@@ -37,7 +37,7 @@ final class FailureDetectorTest {
 
     @Test
     void aQuickRestartIsADeathAndABirth() {
-        assertThat(detector.heard(pulse("second boot"))).containsExactly(DOWN, UP);
+        assertThat(detector.heard(report("second boot"))).containsExactly(DOWN, UP);
     }
 
     @Test
@@ -50,8 +50,8 @@ final class FailureDetectorTest {
     @Test
     void aRemovedNodeCannotTalkItsWayBack() {
         assertThat(detector.track(Set.of())).containsExactly(DOWN);
-        assertThat(detector.heard(pulse("first boot"))).isEmpty();
-        assertThat(detector.pulse("a")).isEmpty();
+        assertThat(detector.heard(report("first boot"))).isEmpty();
+        assertThat(detector.lastReport("a")).isEmpty();
     }
 
     private List<Change> passSeconds(int seconds) {
@@ -61,7 +61,7 @@ final class FailureDetectorTest {
                 .toList();
     }
 
-    private static NodeReport pulse(String bootId) {
+    private static NodeReport report(String bootId) {
         return new NodeReport("a", bootId, Map.of());
     }
 }

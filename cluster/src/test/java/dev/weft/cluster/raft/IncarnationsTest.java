@@ -2,7 +2,7 @@ package dev.weft.cluster.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weft.cluster.raft.Incarnations.Life;
+import dev.weft.cluster.raft.Incarnations.Incarnation;
 import dev.weft.cluster.rpc.Address;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,8 +19,8 @@ final class IncarnationsTest {
 
     @Test
     void aSupersededLifeStaysSoThroughARestartAndTheNextOutranksAClockThatWasAhead() {
-        Life original = open().begin(GATEWAY);
-        Life clone = new Life(GATEWAY, original.number() * 2, 0);
+        Incarnation original = open().begin(GATEWAY);
+        Incarnation clone = new Incarnation(GATEWAY, original.number() * 2, 0);
         open().hear(List.of(clone));
 
         Incarnations restarted = open();

@@ -32,7 +32,7 @@ final class SocketRpcTest {
 
     private SocketRpc serve(String id) {
         SocketRpc rpc = new SocketRpc(new Handshake(SECRET, id), Address::rpcPort);
-        rpc.handleParcels(ECHO, request -> {
+        rpc.handleWithBytes(ECHO, request -> {
             echoes.incrementAndGet();
             return request;
         });

@@ -17,7 +17,10 @@ final class CopyFormat {
     static final int CHUNK_BYTES = Store.READ_UNIT_BYTES;
     static final int VERSION = 0x57_46_54_01;
 
-    /** Bounds the native buffer through which the JDK passes heap memory, and keeps it in the processor's cache. */
+    /**
+     * The most that is read or written at once. This bounds the native buffer through which the JDK passes heap memory,
+     * and keeps it in the processor's cache.
+     */
     static final int TRANSFER_BYTES = 4 * CHUNK_BYTES;
 
     private CopyFormat() {}

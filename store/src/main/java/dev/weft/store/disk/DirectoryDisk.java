@@ -14,7 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
-/** A real directory. */
+/** A {@link Disk} that is a real directory. */
 public final class DirectoryDisk implements Disk {
     private final Path directory;
     private final FileStore volume;

@@ -16,7 +16,7 @@ public interface Disk {
     /** Atomically replaces any file that has the new name. */
     void rename(String from, String to) throws IOException;
 
-    /** Does nothing if there is no such file. */
+    /** Deletes a file, or does nothing if there is no such file. */
     void delete(String name) throws IOException;
 
     List<String> list() throws IOException;

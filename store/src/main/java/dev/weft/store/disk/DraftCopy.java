@@ -92,14 +92,17 @@ public final class DraftCopy implements AutoCloseable {
         return (int) checksum.getValue();
     }
 
-    /** Reads back verified bytes. Safe from any thread. */
+    /** Reads back verified bytes. Any thread may call this. */
     public void read(FileRef file, long position, ByteBuffer into) throws IOException {
         try (Disk.Input input = copies.disk().open(name)) {
             CopyFormat.read(file, input, position, into);
         }
     }
 
-    /** A failure closes the draft: the system may have dropped the dirty pages, and a second try would report success. */
+    /**
+     * Syncs the draft to the disk. A failure closes the draft: the system may have dropped the dirty pages, and a
+     * second try would report success.
+     */
     public void sync() {
         requireOpen();
         try {

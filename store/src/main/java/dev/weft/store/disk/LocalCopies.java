@@ -18,7 +18,9 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** The copies on this node's disk. A copy is listed only once it is synced, and only until a read finds it bad. */
 public final class LocalCopies {
-    /** Left free for the catalog's log, so that a table can still be dropped when the disk is full. */
+    /**
+     * The space that is left free for the catalog's log, so that a table can still be dropped when the disk is full.
+     */
     public static final long RESERVE_BYTES = 256 << 20;
 
     private static final Logger log = Logger.get(LocalCopies.class);
@@ -28,7 +30,10 @@ public final class LocalCopies {
     private final String machine;
     private final Set<FileRef> present = ConcurrentHashMap.newKeySet();
 
-    /** Kept on the disk until replaced or collected: its other chunks may be all that is left of the file. */
+    /**
+     * Copies in which a read has failed. Each stays on the disk until it is replaced or collected, since its other
+     * chunks may be all that is left of the file.
+     */
     private final Set<FileRef> damaged = ConcurrentHashMap.newKeySet();
 
     private final AtomicLong drafts = new AtomicLong();
@@ -112,7 +117,7 @@ public final class LocalCopies {
         return false;
     }
 
-    /** Not synced: a copy that comes back after a power loss is simply collected again. */
+    /** Deletes a copy without syncing. A copy that comes back after a power loss is simply collected again. */
     public void delete(FileRef file) {
         present.remove(file);
         damaged.remove(file);

@@ -47,8 +47,8 @@ public record CopyGroup(int id, int copies, List<Holder> holders) {
     }
 
     /**
-     * Whether the node may leave. It stays so while its entry does, since no group takes in a node that is draining,
-     * except to fetch copies that its holders lack.
+     * Whether the node is draining and holds no group, so that it may leave. That stays true while its entry is
+     * unchanged, since no group takes in a node that is draining, except to fetch copies that its holders lack.
      */
     public static boolean hasDrained(Snapshot snapshot, String node) {
         return Member.in(snapshot, node)
@@ -58,7 +58,7 @@ public record CopyGroup(int id, int copies, List<Holder> holders) {
                         .noneMatch(group -> group.nodes().contains(node));
     }
 
-    /** When the group last changed. */
+    /** The revision at which the group last changed. */
     public long revisionIn(Snapshot snapshot) {
         return snapshot.get(key(id)).orElseThrow().revision();
     }

@@ -21,7 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class GroupChooser {
     private static final int ATTEMPTS_MAX = 10;
 
-    /** Keeps ids, which are part of every file reference, short. */
+    /** Keeps group ids short, since one is part of every file reference. */
     private static final int ID_MASK = (1 << 24) - 1;
 
     /** @param revision of the group's entry; its members refuse the file if they know of a later one */
@@ -46,7 +46,7 @@ public final class GroupChooser {
     public Optional<Choice> choose(CopyPlacement placement, long salt, Set<String> avoided) {
         Snapshot snapshot = view.atLeast(0);
         if (machines(storing(snapshot)) < placement.copies()) {
-            // Settle for fewer copies only on the word of a majority.
+            // Settle for fewer copies only after a fresh, linearizable read of the members.
             snapshot = view.refresh();
         }
         for (int attempt = 0; attempt < ATTEMPTS_MAX; attempt++) {
@@ -107,7 +107,10 @@ public final class GroupChooser {
         return Optional.empty();
     }
 
-    /** Partners that found the same group at the same time derive the same id, so only one of them succeeds. */
+    /**
+     * Records a new group in the catalog. Nodes that create the same group at the same time derive the same id, so only
+     * one of them succeeds.
+     */
     private long register(Snapshot snapshot, List<Member> members, int copies) {
         int id = (int) HomeGroups.hash(copies, members) & ID_MASK;
         while (CopyGroup.in(snapshot, id).isPresent()) {

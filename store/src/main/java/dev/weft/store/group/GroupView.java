@@ -26,7 +26,7 @@ public final class GroupView {
         return followed.covers(CopyGroup.PREFIX) ? newer(fetched.get(), followed) : fetched.get();
     }
 
-    /** Linearizable. */
+    /** Fetches the groups and members with a linearizable read. */
     public Snapshot refresh() {
         catalog.follow(CopyGroup.PREFIX);
         Snapshot fresh = fetched.accumulateAndGet(catalog.snapshot(CopyGroup.PREFIX, Member.PREFIX), GroupView::newer);

@@ -17,8 +17,8 @@ import java.util.Optional;
 import java.util.function.Function;
 
 /**
- * Where each node's new files go: a pure function of the usable nodes and the groups that exist, so that writers agree
- * without talking.
+ * Decides each node's home group, to which its new files go. This is a pure function of the usable nodes and the groups
+ * that exist, so that writers agree without talking.
  *
  * <p>Nodes are split into disjoint groups, since the fewer distinct groups there are, the less likely it is that
  * several failed disks make up one. Existing groups are kept, oldest first. Nodes left over join the last group in a
@@ -59,7 +59,10 @@ public final class HomeGroups {
         }
     }
 
-    /** The group, which includes the node, unless the node is not usable. Members are in the order of their ids. */
+    /**
+     * The node's home group, which includes it, or nothing if the node is not usable. Members are in the order of their
+     * ids.
+     */
     public Optional<List<Member>> of(String node) {
         return Optional.ofNullable(homes.get(node));
     }
@@ -85,7 +88,10 @@ public final class HomeGroups {
         }
     }
 
-    /** Using up the fullest racks and machines first leaves partners elsewhere for the last nodes. */
+    /**
+     * Orders the free nodes by how many others share their rack and machine. Using up the fullest ones first leaves
+     * partners elsewhere for the last nodes.
+     */
     private static List<Member> crowdedFirst(Map<String, Member> free) {
         Map<String, Long> racks = free.values().stream().collect(groupingBy(Member::rack, counting()));
         Map<String, Long> machines = free.values().stream().collect(groupingBy(Member::machine, counting()));
@@ -95,7 +101,9 @@ public final class HomeGroups {
                 .toList();
     }
 
-    /** The first candidate, then the first ones on other racks, then the first ones on other machines. */
+    /**
+     * Picks a group: the first candidate, then the first ones on other racks, then the first ones on other machines.
+     */
     private static List<Member> pick(List<Member> candidates, int size) {
         List<Member> picked = new ArrayList<>();
         for (boolean newRack : new boolean[] {true, false}) {

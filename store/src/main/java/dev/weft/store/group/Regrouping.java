@@ -14,8 +14,8 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * Decides who should join and who should leave each group. Pure. It only marks holders: none is dropped here, so no
- * decision of this class can cost a copy.
+ * Decides which nodes should join and leave each copy group, as a pure function. It only marks holders and never drops
+ * one, so no decision of this class can cost a copy.
  */
 public final class Regrouping {
     private final Map<String, Member> members = new LinkedHashMap<>();
@@ -31,7 +31,7 @@ public final class Regrouping {
         groups.forEach(group -> groupsHeld.addAll(group.nodes()));
     }
 
-    /** The group as it should be, which is equal to it if all is well. */
+    /** The group as it should be. If all is well, that is equal to the given one. */
     public CopyGroup plan(CopyGroup group) {
         List<Holder> holders =
                 new ArrayList<>(group.holders().stream().map(this::whereItIsNow).toList());
@@ -66,7 +66,7 @@ public final class Regrouping {
                 .toList());
     }
 
-    /** A disk may be moved to another machine, even to that of its partner. */
+    /** Updates a holder's machine, since a disk may be moved to another machine, even to that of its partner. */
     private Holder whereItIsNow(Holder holder) {
         Member member = members.get(holder.node());
         return member == null
@@ -79,7 +79,10 @@ public final class Regrouping {
         return member != null && member.takesWork() && !givenUp.contains(member.id());
     }
 
-    /** Prefers another rack, then a new disk in a machine that the group already used, then the least busy. */
+    /**
+     * Chooses a new holder. It prefers another rack, then a new disk in a machine that the group already used, then the
+     * node with the fewest groups.
+     */
     private Optional<Holder> recruit(List<Holder> holders, List<Holder> staying) {
         List<String> racks = staying.stream()
                 .map(holder -> members.get(holder.node()).rack())

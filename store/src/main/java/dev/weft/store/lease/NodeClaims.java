@@ -4,10 +4,10 @@ import dev.weft.cluster.rpc.Endpoint;
 import java.util.List;
 
 /**
- * What one node still needs.
+ * The leases and files that one node still needs, as it tells the leader's maintenance round.
  *
  * @param leases the keys of the leases that it has open
- * @param roots of its pinned snapshots, less some that the asker's snapshot has too
+ * @param roots the roots of its pinned snapshots, less some that the asker's snapshot has too
  */
 public record NodeClaims(List<String> leases, List<String> roots) {
     public static final Endpoint<Request, NodeClaims> ASK =

@@ -9,7 +9,10 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** The leases that this process has open. Closing one only forgets it: the steward notices, and ends it. */
+/**
+ * The leases that this process has open. Closing one only forgets it: the leader's next maintenance round notices, and
+ * ends it in the catalog.
+ */
 public final class OpenLeases {
     private final ClusterNode cluster;
     private final Set<String> open = ConcurrentHashMap.newKeySet();
@@ -26,7 +29,7 @@ public final class OpenLeases {
     OpenLease open(String purpose, boolean pins) {
         String owner = cluster.self().id();
         String key = "%s%s/%s/%d".formatted(LeaseRecord.PREFIX, owner, cluster.bootId(), opened.incrementAndGet());
-        // Listed before it is committed, so that the steward never finds it unclaimed.
+        // The lease is listed before it is committed, so that maintenance never finds it unclaimed.
         open.add(key);
         try {
             Transaction transaction = Transaction.on(cluster.catalog().snapshot(key))

@@ -19,12 +19,13 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 
 /**
- * This process's pinned snapshots. They live in memory; one lease in the catalog tells the steward to ask for them.
+ * This process's pinned snapshots. They live in memory, and one lease in the catalog tells the leader's maintenance
+ * round to ask for them.
  *
- * <p>The steward takes a snapshot at some revision R and then asks. A pin that it misses must be at R or later, where
- * every file is either known to the steward or under a lease that it respects. That holds because a pin is granted only
- * if its snapshot contains our lease, which covers a steward that did not know to ask, and only if it is no older than
- * the last R we answered, which covers one that asked too early.
+ * <p>A round takes a snapshot at some revision R and then asks. A pin that it misses must be at R or later, where every
+ * file is either known to the round or under a lease that it respects. That holds because a pin is granted only if its
+ * snapshot contains our lease, which covers a round that did not know to ask, and only if it is no older than the last
+ * R we answered, which covers a round that asked too early.
  */
 public final class SnapshotPins {
     private final ClusterNode cluster;
@@ -74,7 +75,7 @@ public final class SnapshotPins {
         List<Entry> kept = new ArrayList<>();
         synchronized (this) {
             if (request.revision() < answeredRevision) {
-                throw new ClusterException("A steward with a later snapshot has asked already");
+                throw new ClusterException("A maintenance round with a later snapshot has asked already");
             }
             answeredRevision = request.revision();
             pins.removeIf(pin -> pin.isSpentAt(request));
@@ -102,10 +103,13 @@ public final class SnapshotPins {
         private final Snapshot snapshot;
         private final Lease announced;
 
-        /** Fences the transactions that bring this snapshot's files back into the catalog, if there are any. */
+        /**
+         * A lease that guards the transactions which bring this snapshot's files back into the catalog, or null if
+         * there are none.
+         */
         private volatile OpenLease fence;
 
-        /** Absent while it keeps everything. */
+        /** The entries whose files the pin still keeps. It is empty while the pin keeps everything. */
         private Optional<List<Entry>> kept = Optional.empty();
 
         private boolean closed;
@@ -157,7 +161,10 @@ public final class SnapshotPins {
             }
         }
 
-        /** Once the fence is gone from the steward's snapshot, that snapshot has every commit this pin will make. */
+        /**
+         * Whether a closed pin can be forgotten. Once its fence is gone from the maintenance round's snapshot, that
+         * snapshot has every commit that this pin will make.
+         */
         boolean isSpentAt(NodeClaims.Request request) {
             return closed
                     && fence.lease().number() <= request.revision()

@@ -5,15 +5,15 @@ import dev.weft.store.FileRef;
 import java.util.Set;
 
 /**
- * Which files the steward knows all about. Such a file is garbage unless the steward lists it, and stays garbage: its
- * lease is over, so no commit can bring it in, and no entry or pin has it to pass on.
+ * Describes the files about which a maintenance round knows everything. Such a file is garbage unless the round lists
+ * it, and stays garbage: its lease is over, so no commit can bring it in, and no entry or pin has it to pass on.
  *
- * @param revision of the steward's snapshot
+ * @param revision the revision of the round's snapshot
  * @param openLeases the numbers of the writers' leases in that snapshot
  * @param uncertainUpTo files of leases up to this number may be alive though unlisted
  */
 record CollectionHorizon(long revision, Set<Long> openLeases, long uncertainUpTo) {
-    /** Whether it covers the files of all leases that had begun by an earlier revision. */
+    /** Whether this horizon covers the files of all leases that had begun by an earlier revision. */
     boolean coversAllUpTo(long earlier) {
         return uncertainUpTo == 0 && openLeases.stream().allMatch(lease -> lease > earlier);
     }

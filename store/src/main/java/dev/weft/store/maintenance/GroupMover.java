@@ -51,12 +51,15 @@ final class GroupMover {
             }
         }
         members.stream()
-                // A gateway stays: it still has a vote.
+                // A drained gateway stays a member, since it still has a vote.
                 .filter(member -> !member.gateway() && CopyGroup.hasDrained(snapshot, member.id()))
                 .forEach(this::remove);
     }
 
-    /** They come in as holders who are leaving, so they are read from until those who stay have every file. */
+    /**
+     * Adds to a group the outside nodes that turned out to have some of its files. They come in as holders who are
+     * leaving, so they are read from until those who stay have every file.
+     */
     private static CopyGroup withFinders(CopyGroup group, MaintenanceFindings findings) {
         if (findings.isWhole(group)) {
             return group;
@@ -91,7 +94,7 @@ final class GroupMover {
         }
     }
 
-    /** The drain may have been cancelled since the round began. */
+    /** Removes a drained member, after checking again: the drain may have been cancelled since the round began. */
     private void remove(Member member) {
         try {
             cluster.membership().removeIf(member.id(), fresh -> CopyGroup.hasDrained(fresh, member.id()));

@@ -24,7 +24,7 @@ final class LeaseCensus {
     private static final int LEASES_PER_TRANSACTION = 1_000;
 
     /**
-     * @param roots of the snapshot and of the pins that were reported
+     * @param roots the roots of the snapshot and of the pins that were reported
      * @param openLeases the numbers of all writers' leases in the snapshot, also of those that have just been ended
      * @param complete whether everyone who may have pins has reported them
      */
@@ -40,7 +40,7 @@ final class LeaseCensus {
         this.silence = new StateTimers<>(cluster.clock(), grace);
     }
 
-    /** The snapshot must have been taken before this call. */
+    /** Asks every owner about its leases in the snapshot, which must have been taken before this call. */
     Result take(Snapshot snapshot) {
         List<Entry> leases = snapshot.scan(LeaseRecord.PREFIX);
         Map<String, List<String>> keysByOwner = new TreeMap<>();
@@ -77,7 +77,7 @@ final class LeaseCensus {
             }
             if (!claimed.contains(lease.key())) {
                 String owner = record.owner();
-                // Even pins that died with their process may have let it commit something since our snapshot.
+                // Even pins that died with their process may have let the owner commit something since our snapshot.
                 complete &= !record.pins();
                 if (claims.containsKey(owner)
                         || givenUp.contains(owner)

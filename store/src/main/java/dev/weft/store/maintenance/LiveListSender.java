@@ -15,7 +15,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
 
-/** Keeps each node's list of live files up to date: by what has changed if the node is in step, or else afresh. */
+/**
+ * Keeps each node's list of live files up to date. A node that has the previous round's list is sent the changes, and
+ * any other the whole list.
+ */
 final class LiveListSender {
     private static final int FILES_PER_CALL = 100_000;
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
@@ -34,7 +37,7 @@ final class LiveListSender {
         this.random = random;
     }
 
-    /** Call once for each update of the live files. */
+    /** Begins a round. It must be called once for each update of the live files. */
     void nextRound() {
         lastRound = thisRound;
         thisRound = new ConcurrentHashMap<>();
@@ -63,7 +66,7 @@ final class LiveListSender {
     }
 
     private long edit(Member node, long fromStamp, List<FileRef> added, List<FileRef> removed) {
-        // Random, so that the lists of two stewards cannot be mistaken for each other.
+        // The stamp is random, so that the lists of two leaders cannot be mistaken for each other.
         long toStamp = random.nextLong() | 1;
         var files = ByteBuffer.allocate(FileRefs.sizeOf(added) + FileRefs.sizeOf(removed));
         FileRefs.write(added, files);

@@ -15,10 +15,10 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * What follows from one round's reports. Pure.
+ * The conclusions that can be drawn from the nodes' reports in one maintenance round. All methods are pure.
  *
- * @param members by id
- * @param reports by node id, from those that answered
+ * @param members the members by id
+ * @param reports the reports by node id, from the nodes that answered
  */
 record MaintenanceFindings(Map<String, Member> members, Reachability live, Map<String, Report> reports) {
     /**
@@ -45,7 +45,10 @@ record MaintenanceFindings(Map<String, Member> members, Reachability live, Map<S
         });
     }
 
-    /** Whether some node would give up its copies, which may be the only ones that have not rotted unnoticed. */
+    /**
+     * Whether the holders must read their copies again, because some other node is about to give up its own, which may
+     * be the only ones that have not rotted unnoticed.
+     */
     boolean needsAudit(CopyGroup group) {
         return group.holders().stream().anyMatch(Holder::leaving)
                 || !finders(group).isEmpty();
@@ -59,8 +62,9 @@ record MaintenanceFindings(Map<String, Member> members, Reachability live, Map<S
     }
 
     /**
-     * A silent member may have the only copy of a file, since the others may have lost theirs without knowing. Former
-     * members are not waited for, unless only they ever had the files: their disks may yet come back.
+     * Whether the reports are sure to name every file of the group. A silent member may have the only copy of a file,
+     * since the others may have lost theirs without knowing. Former members are not waited for, unless only they ever
+     * had the files: their disks may yet come back.
      */
     private boolean reportsShowEveryFile(CopyGroup group) {
         return group.nodes().stream().filter(members::containsKey).allMatch(reports::containsKey)

@@ -12,7 +12,10 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Supplier;
 
-/** Has a steward on this node while it leads the gateways, and finds the steward's last word from any node. */
+/**
+ * Runs {@link StoreMaintenance} on this node while it leads the gateways, and lets any node fetch the status from the
+ * latest round.
+ */
 public final class MaintenanceLeadership {
     private static final Endpoint<Void, StoreStatus> STATUS =
             new Endpoint<>("store.status", Void.class, StoreStatus.class);
@@ -20,24 +23,25 @@ public final class MaintenanceLeadership {
     private static final Duration PAUSE = Duration.ofMillis(200);
 
     private final ClusterNode cluster;
-    private final Supplier<StoreMaintenance> newSteward;
+    private final Supplier<StoreMaintenance> newMaintenance;
     private StoreMaintenance storeMaintenance;
     private volatile StoreStatus status;
 
-    public MaintenanceLeadership(ClusterNode cluster, Supplier<StoreMaintenance> newSteward) {
+    public MaintenanceLeadership(ClusterNode cluster, Supplier<StoreMaintenance> newMaintenance) {
         this.cluster = cluster;
-        this.newSteward = newSteward;
+        this.newMaintenance = newMaintenance;
         cluster.rpc()
                 .handle(
                         STATUS,
                         _ -> Optional.ofNullable(status)
-                                .orElseThrow(() -> new ClusterException("No round of upkeep has finished here")));
+                                .orElseThrow(() -> new ClusterException("No round of maintenance has finished here")));
     }
 
     public void step() {
         StoreMaintenance acting =
-                !cluster.catalog().isLeader() ? null : storeMaintenance == null ? newSteward.get() : storeMaintenance;
-        // A failure that we did not foresee may leave its counts half updated, so it would not get another round.
+                !cluster.catalog().isLeader() ? null : storeMaintenance == null ? newMaintenance.get() : storeMaintenance;
+        // An unforeseen failure may leave the counts half updated, so the instance is kept only if its round ends
+        // normally.
         storeMaintenance = null;
         try {
             status = acting == null ? null : acting.round();

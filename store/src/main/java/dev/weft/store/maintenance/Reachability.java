@@ -24,12 +24,12 @@ final class Reachability {
     /** What the last update did to one group's files. */
     record Change(Set<FileRef> added, Set<FileRef> removed) {}
 
-    private static final class Shelf {
+    private static final class GroupFiles {
         final Map<FileRef, Integer> references = new HashMap<>();
         long bytes;
     }
 
-    private final Map<Integer, Shelf> shelves = new HashMap<>();
+    private final Map<Integer, GroupFiles> filesByGroup = new HashMap<>();
     private final Map<FileRef, List<FileRef>> children = new HashMap<>();
 
     /** Live manifests that could not be read yet, each with a bound on the leases of what it lists. */
@@ -63,19 +63,19 @@ final class Reachability {
         return unread.values().stream().mapToLong(Long::longValue).max().orElse(0);
     }
 
-    /** Those that have live files. */
+    /** The groups that have live files. */
     Set<Integer> groups() {
-        return Collections.unmodifiableSet(shelves.keySet());
+        return Collections.unmodifiableSet(filesByGroup.keySet());
     }
 
     Set<FileRef> files(int group) {
-        Shelf shelf = shelves.get(group);
-        return shelf == null ? Set.of() : Collections.unmodifiableSet(shelf.references.keySet());
+        GroupFiles groupFiles = filesByGroup.get(group);
+        return groupFiles == null ? Set.of() : Collections.unmodifiableSet(groupFiles.references.keySet());
     }
 
     long bytes(int group) {
-        Shelf shelf = shelves.get(group);
-        return shelf == null ? 0 : shelf.bytes;
+        GroupFiles groupFiles = filesByGroup.get(group);
+        return groupFiles == null ? 0 : groupFiles.bytes;
     }
 
     Change lastChange(int group) {
@@ -92,7 +92,7 @@ final class Reachability {
                 children.put(manifest, listed.get());
                 listed.get().forEach(child -> retain(child, toRead));
             } else {
-                // To the back of the queue, so that lost manifests cannot starve the others.
+                // The manifest goes to the back of the queue, so that lost manifests cannot starve the others.
                 unread.put(manifest, bound);
                 failures++;
             }
@@ -100,9 +100,9 @@ final class Reachability {
     }
 
     private void retain(FileRef file, Deque<FileRef> toRead) {
-        Shelf shelf = shelves.computeIfAbsent(file.group(), _ -> new Shelf());
-        if (shelf.references.merge(file, 1, Integer::sum) == 1) {
-            shelf.bytes += file.size();
+        GroupFiles groupFiles = filesByGroup.computeIfAbsent(file.group(), _ -> new GroupFiles());
+        if (groupFiles.references.merge(file, 1, Integer::sum) == 1) {
+            groupFiles.bytes += file.size();
             changeOf(file).added().add(file);
             if (file.manifest()) {
                 unread.put(file, NOT_YET_KNOWN);
@@ -115,13 +115,13 @@ final class Reachability {
         Deque<FileRef> released = new ArrayDeque<>(List.of(root));
         while (!released.isEmpty()) {
             FileRef file = released.pop();
-            Shelf shelf = shelves.get(file.group());
-            if (shelf.references.compute(file, (_, count) -> count == 1 ? null : count - 1) != null) {
+            GroupFiles groupFiles = filesByGroup.get(file.group());
+            if (groupFiles.references.compute(file, (_, count) -> count == 1 ? null : count - 1) != null) {
                 continue;
             }
-            shelf.bytes -= file.size();
-            if (shelf.references.isEmpty()) {
-                shelves.remove(file.group());
+            groupFiles.bytes -= file.size();
+            if (groupFiles.references.isEmpty()) {
+                filesByGroup.remove(file.group());
             }
             if (!changeOf(file).added().remove(file)) {
                 changeOf(file).removed().add(file);

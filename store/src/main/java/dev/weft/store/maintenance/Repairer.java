@@ -30,13 +30,13 @@ public final class Repairer {
         this.random = random;
     }
 
-    /** Works through the last assignment, until it is done or another takes its place. */
+    /** Fetches the files that were last assigned, until that is done or a newer list takes its place. */
     public void work() {
         List<FileRef> assigned = assignment.getAndSet(null);
         if (assigned == null) {
             return;
         }
-        // In a fresh order each time, so that lost files cannot starve the others.
+        // The order is fresh each time, so that lost files cannot starve the others.
         List<FileRef> files = new ArrayList<>(assigned);
         Collections.shuffle(files, random);
         int restored = 0;

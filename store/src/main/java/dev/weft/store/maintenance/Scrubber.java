@@ -17,17 +17,17 @@ import java.util.stream.Collectors;
 
 /**
  * Reads copies to find rot while another copy is still good: all of them slowly, and quickly those of a group in which
- * another node is about to give up its own. A failed read does the rest.
+ * another node is about to give up its own. A copy whose read fails is marked as damaged, and so gets repaired.
  */
 public final class Scrubber {
-    /** Between steps. */
+    /** The pause between two steps. */
     public static final Duration PAUSE = Duration.ofSeconds(1);
 
     private static final long PATROL_BYTES_PER_STEP_MIN = 2 << 20;
     private static final long AUDIT_BYTES_PER_STEP = 256 << 20;
     private static final int BYTES_PER_READ = 256 << 10;
 
-    /** What opening a file is charged as, however small it is. */
+    /** Each read counts as at least this many bytes, since opening even a small file has a cost. */
     private static final int BYTES_PER_READ_MIN = 32 << 10;
 
     private static final Duration PATROL_INTERVAL_MIN = Duration.ofSeconds(30);
@@ -44,7 +44,10 @@ public final class Scrubber {
     private Pass patrol = new Pass(List.of());
     private Deadline nextPatrol;
 
-    /** A disk that has spoiled one copy has probably spoiled others, so the patrol after a loss is as quick as an audit. */
+    /**
+     * Whether the patrol runs as fast as an audit. It does so after a loss, since a disk that has spoiled one copy has
+     * probably spoiled others.
+     */
     private boolean hurried;
 
     private long lossesSeen;
@@ -78,7 +81,7 @@ public final class Scrubber {
     private void beginPatrol() {
         nextPatrol = Deadline.after(PATROL_INTERVAL_MIN, clock);
         List<FileRef> files = new ArrayList<>(copies.good());
-        // Otherwise a node that restarts often would never reach its last files.
+        // Without the shuffle, a node that restarts often would never reach its last files.
         Collections.shuffle(files, random);
         patrol = new Pass(files);
     }
@@ -114,7 +117,7 @@ public final class Scrubber {
             done = files.isEmpty();
         }
 
-        /** Returns what is left of the budget. */
+        /** Reads on for up to a budget of bytes, and returns what is left of the budget. */
         long advance(long budget) {
             while (budget > 0 && !left.isEmpty()) {
                 FileRef file = left.getLast();

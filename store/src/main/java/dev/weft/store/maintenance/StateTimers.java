@@ -10,7 +10,10 @@ import java.util.Set;
 
 /** Tells which things have been in some state, such as silence, for long enough. */
 final class StateTimers<T> {
-    /** Time in which the observer itself was paused says nothing about the others. */
+    /**
+     * The most that the gap between two looks counts for. Time in which the observer itself was paused says nothing
+     * about the others.
+     */
     private static final Duration GAP_MAX = Duration.ofSeconds(10);
 
     private final Clock clock;
@@ -23,7 +26,10 @@ final class StateTimers<T> {
         this.limit = limit;
     }
 
-    /** Takes all that are in the state now, and returns those that have been at every look for the whole limit. */
+    /**
+     * Takes everything that is in the state now, and returns what has been in it at every look for the whole time
+     * limit.
+     */
     Set<T> overdue(Collection<T> inState) {
         long now = clock.nanos();
         long gap = Math.min(now - lastNanos, GAP_MAX.toNanos());

@@ -30,8 +30,9 @@ import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /**
- * Runs rounds of upkeep for the whole cluster. It keeps nothing that it could not work out again, and two stewards at
- * once are safe: what is garbage at one revision stays garbage, and every change to a group is conditional.
+ * Runs rounds of collection and repair for the whole cluster, on the leading gateway. It keeps nothing that it could
+ * not work out again, and two instances at once are safe: what is garbage at one revision stays garbage, and every
+ * change to a group is conditional.
  */
 public final class StoreMaintenance {
     private static final Logger log = Logger.get(StoreMaintenance.class);
@@ -121,8 +122,9 @@ public final class StoreMaintenance {
     }
 
     /**
-     * A node may have the only sound copies of a group that it is not in: it was away for long, or a recovery has lost a
-     * move. It may let them go on the last round's word, if it took part in that round and so had the holders audited.
+     * The groups of which a node must keep its copies although it is not in them. It may have the only sound ones,
+     * because it was away for long, or a recovery has lost a move. It may let them go if the last round found the group
+     * whole, provided that it took part in that round and so had the holders audited.
      */
     private Set<Integer> doubtedGroups(CollectionHorizon horizon, Member node) {
         boolean judged = horizon.upholds(lastHorizon) && lastFindings.reports().containsKey(node.id());

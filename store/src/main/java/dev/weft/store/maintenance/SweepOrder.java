@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * The steward's order to one node.
+ * What a maintenance round tells one node, so that it can delete garbage and fetch the copies that it lacks.
  *
  * @param listStamp names the list of live files, sent beforehand, that the order goes with
  * @param groupsRevision when a group last changed

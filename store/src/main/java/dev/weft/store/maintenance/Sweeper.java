@@ -25,11 +25,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 
-/** Compares this node's disk with the steward's list of the live files in the node's groups. */
+/**
+ * Compares this node's disk with the leader's list of the live files in the node's groups. It deletes garbage, and has
+ * missing copies fetched.
+ */
 public final class Sweeper {
     private static final int DELETIONS_PER_SWEEP_MAX = 10_000;
 
-    /** The stamps of real lists are odd. */
+    /** The stamp of a list whose editing failed. It matches no order, since the stamps of real lists are odd. */
     private static final long BROKEN_LIST = 2;
 
     private final LocalCopies copies;
@@ -52,7 +55,7 @@ public final class Sweeper {
     }
 
     public void serve(Rpc rpc) {
-        rpc.handleParcels(SweepOrder.EDIT, edit -> {
+        rpc.handleWithBytes(SweepOrder.EDIT, edit -> {
             edit(edit.value(), edit.data());
             return RpcMessage.of(null);
         });
@@ -83,7 +86,7 @@ public final class Sweeper {
             }
             sweptRevision = sweepOrder.horizon().revision();
             deleteGarbage(sweepOrder);
-            // First, so that whatever a finished audit has found is missing below.
+            // Audits come first, so that any damage which a finished audit has found shows as missing below.
             Set<Integer> audited = scrubber.audit(sweepOrder.audits());
             List<FileRef> missing =
                     listed.stream().filter(file -> !copies.has(file)).toList();

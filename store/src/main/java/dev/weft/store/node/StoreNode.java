@@ -59,10 +59,10 @@ public final class StoreNode implements Store {
     private final CopyLocator locator;
     private final ManifestCache manifestCache;
     private final MaintenanceLeadership maintenanceLeadership;
-    private final List<PeriodicTask> chores;
+    private final List<PeriodicTask> periodicTasks;
     private final List<Thread> threads = new ArrayList<>();
 
-    /** Starts no thread of its own, so that a simulation can run the {@link #chores}. */
+    /** Starts no thread of its own, so that a simulation can run the {@link #periodicTasks}. */
     public StoreNode(ClusterNode cluster, Disk disk, Executor executor, RandomGenerator random) {
         this.random = random;
         var view = new GroupView(cluster.catalog());
@@ -80,8 +80,8 @@ public final class StoreNode implements Store {
         var repairer = new Repairer(copies, reader, random);
         var scrubber = new Scrubber(copies, cluster.clock(), random);
         new Sweeper(copies, view, copyReceiver, repairer, scrubber).serve(cluster.rpc());
-        chores = List.of(
-                new PeriodicTask("steward", ROUND_PAUSE, maintenanceLeadership::step),
+        periodicTasks = List.of(
+                new PeriodicTask("maintenance", ROUND_PAUSE, maintenanceLeadership::step),
                 new PeriodicTask("repairer", Duration.ofMillis(250), repairer::work),
                 new PeriodicTask("scrubber", Scrubber.PAUSE, () -> {
                     copyReceiver.dropAbandoned();
@@ -95,7 +95,7 @@ public final class StoreNode implements Store {
         try {
             var node = new StoreNode(
                     cluster, new DirectoryDisk(directory), Thread::startVirtualThread, new SecureRandom());
-            node.chores.forEach(chore -> node.threads.add(chore.start(cluster.clock())));
+            node.periodicTasks.forEach(task -> node.threads.add(task.start(cluster.clock())));
             return node;
         } catch (IOException e) {
             throw new ClusterException("Cannot keep files in " + directory + ": " + e.getMessage(), e);
@@ -167,8 +167,8 @@ public final class StoreNode implements Store {
         copyReceiver.close();
     }
 
-    public List<PeriodicTask> chores() {
-        return chores;
+    public List<PeriodicTask> periodicTasks() {
+        return periodicTasks;
     }
 
     private FileWriter create(Lease lease, CopyPlacement placement, boolean manifest) {

@@ -33,14 +33,14 @@ public final class CopyReceiver implements AutoCloseable {
     private final GroupView view;
     private final ReadWriteLock admissions = new ReentrantReadWriteLock();
 
-    /** Whoever removes an arrival owns its draft. */
+    /** Copies that wait for their next piece. Whoever removes one from the map owns its draft. */
     private final Map<ArrivalId, Arrival> waiting = new ConcurrentHashMap<>();
 
     public CopyReceiver(ClusterNode cluster, LocalCopies copies, GroupView view) {
         this.cluster = cluster;
         this.copies = copies;
         this.view = view;
-        cluster.rpc().handleParcels(FileCalls.APPEND, piece -> RpcMessage.of(receive(piece.value(), piece.data())));
+        cluster.rpc().handleWithBytes(FileCalls.APPEND, piece -> RpcMessage.of(receive(piece.value(), piece.data())));
     }
 
     /**

@@ -24,14 +24,17 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeoutException;
 
-/** A sealed draft on its way to one other node. */
+/** Sends a sealed draft to one other node, piece by piece. */
 final class CopyUpload {
     private static final Duration PIECE_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration SYNC_TIMEOUT = Duration.ofSeconds(10);
     private static final long SLOWEST_DISK_BYTES_PER_SECOND = 10 << 20;
     private static final long LIVENESS_CHECK_MILLIS = 250;
 
-    /** Native buffers save two copies of every byte, but are too costly to allocate for each file. */
+    /**
+     * A few buffers for reuse. Native buffers save two copies of every byte, but are too costly to allocate for each
+     * file.
+     */
     private static final Queue<ByteBuffer> SPARE_BUFFERS = new ArrayBlockingQueue<>(8);
 
     private final ClusterNode cluster;
@@ -94,7 +97,7 @@ final class CopyUpload {
                     .exchange(peer, FileCalls.APPEND, new RpcMessage<>(piece, buffer.flip()), timeout)
                     .value();
         } while (receipt.verdict() == Verdict.TAKEN && position < file.size());
-        // Not after an exception, when a call that timed out may still be reading it.
+        // The buffer is not reused after an exception, when a call that timed out may still be reading it.
         if (buffer.isDirect()) {
             SPARE_BUFFERS.offer(buffer);
         }

@@ -16,10 +16,17 @@ final class FileCalls {
     static final Endpoint<Files, Files> HAS = new Endpoint<>("store.has", Files.class, Files.class);
     static final Endpoint<FileRef, Void> DISCARD = new Endpoint<>("store.discard", FileRef.class, Void.class);
 
-    /** Travels with its bytes. The piece that reaches the file's end is answered only when the copy is synced. */
+    /**
+     * A piece of a new file, whose bytes travel beside this record. The piece that reaches the file's end is answered
+     * only when the copy is synced.
+     */
     record Piece(FileRef file, int attempt, long groupRevision, long position) {}
 
-    /** @param problem one line, unless the piece was taken */
+    /**
+     * The answer to a piece.
+     *
+     * @param problem one line on why the piece was refused, or empty if it was taken
+     */
     record Receipt(Verdict verdict, String problem) {
         static final Receipt TAKEN = new Receipt(Verdict.TAKEN, "");
         static final Receipt GROUP_CHANGED = new Receipt(Verdict.GROUP_CHANGED, "its copy group keeps changing");
@@ -34,7 +41,11 @@ final class FileCalls {
 
     record Range(FileRef file, long position, int length) {}
 
-    /** @param checksum of the bytes that travel with it, since TCP's own is too weak */
+    /**
+     * The answer to a read.
+     *
+     * @param checksum covers the bytes that travel with the answer, since TCP's own checksum is too weak
+     */
     record Bytes(boolean found, int checksum) {}
 
     record Files(List<FileRef> files) {}

@@ -33,7 +33,10 @@ import java.util.Set;
 
 /** Reads from this node's copy if it is good, and otherwise from whichever holder answers. */
 public final class FileReader {
-    /** Every holder gets a short chance before any gets a long one, so a paused holder costs little. */
+    /**
+     * The time limit of the first try. Every holder gets a short chance before any gets a long one, so a paused holder
+     * costs little.
+     */
     private static final Duration HASTY_TIMEOUT = Duration.ofSeconds(1);
 
     private static final Duration PATIENT_TIMEOUT = Duration.ofSeconds(8);
@@ -61,7 +64,7 @@ public final class FileReader {
         this.copies = copies;
         this.view = view;
         this.suspectHolders = new SuspectHolders(cluster.clock());
-        cluster.rpc().handleParcels(FileCalls.READ, request -> serve(request.value()));
+        cluster.rpc().handleWithBytes(FileCalls.READ, request -> serve(request.value()));
     }
 
     public void read(FileRef file, long position, ByteBuffer into) {

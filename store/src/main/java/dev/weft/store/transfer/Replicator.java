@@ -126,7 +126,7 @@ public final class Replicator {
                     || learnFrom(Receipt.GROUP_CHANGED, cluster.self());
         }
 
-        /** Always false: the attempt has failed. */
+        /** Records why a node refused the file. It always returns false, which stands for the failed attempt. */
         private boolean learnFrom(Receipt receipt, Member node) {
             setback = receipt;
             if (receipt.verdict() == Verdict.GROUP_CHANGED) {

@@ -23,7 +23,7 @@ final class SuspectHolders {
         until.put(node, Deadline.after(MEMORY, clock));
     }
 
-    /** A copy, which the caller may change. */
+    /** The nodes that are suspected now, as a set that the caller may change. */
     Set<String> current() {
         until.values().removeIf(Deadline::passed);
         return new HashSet<>(until.keySet());

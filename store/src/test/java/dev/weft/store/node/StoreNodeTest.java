@@ -86,7 +86,7 @@ final class StoreNodeTest {
         assertThatThrownBy(() -> commit("m", CopyPlacement.modelVersion()))
                 .hasMessage("This needs 2 copies on as many machines, but the cluster has only 1 that can store files");
         start(3);
-        upkeep();
+        runMaintenance();
         assertThat(copiesOf(file)).hasSize(3);
     }
 
@@ -111,7 +111,7 @@ final class StoreNodeTest {
             if (messages.incrementAndGet() == 1) {
                 nodes.getFirst().cluster().membership().setState(id(2), Member.State.DRAINING);
                 nodes.getFirst().cluster().membership().setState(id(3), Member.State.DRAINING);
-                upkeep();
+                runMaintenance();
             }
             return true;
         });
@@ -128,7 +128,7 @@ final class StoreNodeTest {
         flipBit(1, file, 3_000_000);
 
         assertThat(store(0).readAll(file)).isEqualTo(bytes);
-        upkeep();
+        runMaintenance();
         assertThat(copy(0, file)).hasBinaryContent(sound);
         assertThat(copy(1, file)).hasBinaryContent(sound);
     }
@@ -158,10 +158,10 @@ final class StoreNodeTest {
         FileRef file = commit("t", CopyPlacement.table());
         try (PinnedSnapshot _ = store(2).pin()) {
             drop("t");
-            upkeep();
+            runMaintenance();
             assertThat(copiesOf(file)).hasSize(3);
         }
-        upkeep();
+        runMaintenance();
         assertThat(copiesOf(file)).isEmpty();
     }
 
@@ -174,11 +174,11 @@ final class StoreNodeTest {
         Transaction late = lease.guard(Transaction.on(cluster.catalog().snapshot()))
                 .put("t", "", List.of(file.toString()))
                 .build();
-        upkeep();
+        runMaintenance();
         assertThat(copiesOf(file)).hasSize(3);
 
         nodes.set(1, open(cluster.start(nodes.get(1).cluster().self())));
-        upkeep();
+        runMaintenance();
         assertThat(copiesOf(file)).isEmpty();
         assertThat(cluster.catalog().commit(late).committed()).isFalse();
         assertThatThrownBy(() -> lease.guard(Transaction.on(cluster.catalog().snapshot())))
@@ -195,7 +195,7 @@ final class StoreNodeTest {
         assertThat(copiesOf(scratch)).containsExactly(2);
 
         nodes.getFirst().cluster().membership().setState(id(2), Member.State.DRAINING);
-        upkeep();
+        runMaintenance();
         assertThat(Member.in(cluster.catalog().snapshot(), id(2))).isEmpty();
         nodes.remove(2).cluster().close();
         assertThat(store(2).readAll(scratch)).isEqualTo(bytes);
@@ -211,24 +211,24 @@ final class StoreNodeTest {
         Files.delete(copy(1, file));
 
         nodes.getFirst().cluster().membership().setState(id(1), Member.State.DRAINING);
-        upkeep();
+        runMaintenance();
         assertThat(Member.in(cluster.catalog().snapshot(), id(1))).isPresent();
         drop("t");
-        upkeep();
+        runMaintenance();
         assertThat(Member.in(cluster.catalog().snapshot(), id(1))).isEmpty();
     }
 
     @Test
     void oneBadCopyHasTheWholeDiskReadAtOnce() throws IOException {
         start(2);
-        upkeep(); // The scrubbers' first pass finds nothing, and the next is far off.
+        runMaintenance(); // The scrubbers' first pass finds nothing, and the next is far off.
         FileRef read = commit("read", CopyPlacement.modelVersion());
         FileRef unread = commit("unread", CopyPlacement.modelVersion());
         flipBit(0, read, 10);
         flipBit(0, unread, 3_000_000);
 
         assertThat(store(0).readAll(read)).isEqualTo(bytes);
-        upkeep();
+        runMaintenance();
 
         assertThat(copy(0, unread)).hasSameBinaryContentAs(copy(1, unread));
     }
@@ -237,14 +237,14 @@ final class StoreNodeTest {
     @Test
     void aDrainKeepsTheOnlyCopyThatHasNotRottedUnnoticed() throws IOException {
         start(3);
-        upkeep(); // The scrubbers' first pass finds nothing, and the next is far off.
+        runMaintenance(); // The scrubbers' first pass finds nothing, and the next is far off.
         FileRef file = commit("t", CopyPlacement.table());
         byte[] sound = Files.readAllBytes(copy(0, file));
         flipBit(0, file, 3_000_000);
         flipBit(1, file, 3_000_000);
 
         setState(Member.State.DRAINING, id(2));
-        upkeep();
+        runMaintenance();
 
         assertThat(Member.in(cluster.catalog().snapshot(), id(2))).isEmpty();
         assertThat(copy(0, file)).hasBinaryContent(sound);
@@ -254,7 +254,7 @@ final class StoreNodeTest {
     @Test
     void aCopyThatARecoveryHasLostTrackOfMendsThoseThatHaveRottedUnnoticed() throws IOException {
         start(3);
-        upkeep();
+        runMaintenance();
         FileRef file = commit("t", CopyPlacement.modelVersion());
         int outsider = 3 - copiesOf(file).getFirst() - copiesOf(file).getLast();
         for (int holder : copiesOf(file)) {
@@ -266,8 +266,8 @@ final class StoreNodeTest {
         cluster.catalog().beginLineage();
         nodes.set(outsider, open(cluster.start(nodes.get(outsider).cluster().self())));
 
-        upkeep();
-        upkeep();
+        runMaintenance();
+        runMaintenance();
 
         assertThat(store(0).readAll(file)).isEqualTo(bytes);
         assertThat(copiesOf(file)).hasSize(2).doesNotContain(outsider);
@@ -285,16 +285,16 @@ final class StoreNodeTest {
             Files.delete(copy(0, root));
             Files.delete(copy(1, root));
         }
-        upkeep();
+        runMaintenance();
         FileRef later = commit("u", CopyPlacement.table());
         drop("u");
-        upkeep();
+        runMaintenance();
         assertThat(copiesOf(child)).hasSize(2);
         assertThat(copiesOf(later)).isEmpty();
         assertThat(store(1).status().missingCopies()).isEqualTo(2);
     }
 
-    /** With the manifest away too, nothing shows the steward that the group of its children has any files. */
+    /** With the manifest away too, nothing shows maintenance that the group of its children has any files. */
     @Test
     void workersThatRebootWithoutTheirDisksLoseNothingOnceTheDisksAreBack() throws IOException {
         start(6);
@@ -315,11 +315,11 @@ final class StoreNodeTest {
         for (int index = 2; index < 6; index++) {
             nodes.set(index, open(cluster.start(withEmptyDisk(withDisks.get(index)))));
         }
-        upkeep();
+        runMaintenance();
         for (int index = 2; index < 6; index++) {
             nodes.set(index, open(cluster.start(withDisks.get(index))));
         }
-        upkeep();
+        runMaintenance();
 
         assertThat(copiesOf(child)).containsExactly(2, 3);
         assertThat(store(0).readAll(child)).isEqualTo(bytes);
@@ -332,14 +332,14 @@ final class StoreNodeTest {
         int away = copiesOf(file).getLast();
         Member withDisk = nodes.get(away).cluster().self();
         nodes.set(away, open(cluster.start(withEmptyDisk(withDisk))));
-        upkeep();
+        runMaintenance();
         assertThat(groupOf(file).nodes()).doesNotContain(withDisk.id());
         for (int holder : copiesOf(file)) {
             flipBit(holder, file, 3_000_000);
         }
 
         nodes.set(away, open(cluster.start(withDisk)));
-        upkeep();
+        runMaintenance();
 
         assertThat(store(0).readAll(file)).isEqualTo(bytes);
         assertThat(copiesOf(file)).hasSize(2);
@@ -374,12 +374,12 @@ final class StoreNodeTest {
             }
             publish(open.lease(), "t", manifest(open.lease(), leaves));
         }
-        upkeep();
+        runMaintenance();
         assertThat(store(0).status().files()).isEqualTo(1_000_102);
         assertThat(copiesOf(real)).hasSize(1);
 
         drop("t");
-        upkeep();
+        runMaintenance();
         assertThat(nodes.getFirst().directory()).isEmptyDirectory();
     }
 
@@ -389,7 +389,7 @@ final class StoreNodeTest {
         FileRef file = commit("t", CopyPlacement.modelVersion());
         loseAMoveOf(file);
 
-        upkeep();
+        runMaintenance();
         assertThat(store(0).readAll(file)).isEqualTo(bytes);
         assertThat(copiesOf(file)).containsExactly(0, 1);
         assertThat(groupOf(file).nodes()).containsExactlyInAnyOrder(id(0), id(1));
@@ -403,12 +403,12 @@ final class StoreNodeTest {
         nodes.get(1).cluster().close();
         nodes.remove(1);
 
-        upkeep();
+        runMaintenance();
         assertThat(store(0).readAll(file)).isEqualTo(bytes);
         assertThat(copiesOf(file)).hasSize(3);
 
         drop("t");
-        upkeep();
+        runMaintenance();
         assertThat(copiesOf(file)).isEmpty();
     }
 
@@ -431,7 +431,7 @@ final class StoreNodeTest {
         nodes.set(0, open(cluster.start(nodes.getFirst().cluster().self())));
         setState(Member.State.DRAINING, id(2), id(3));
 
-        upkeep();
+        runMaintenance();
         assertThat(store(0).readAll(file)).isEqualTo(bytes);
         assertThat(copiesOf(file)).contains(0, 1);
         assertThat(nodes.getFirst().cluster().membership().members()).hasSize(2);
@@ -443,7 +443,7 @@ final class StoreNodeTest {
         assertThat(copiesOf(file)).containsExactly(0, 1);
         Member second = nodes.get(1).cluster().self();
         setState(Member.State.DRAINING, id(0), id(1));
-        upkeep();
+        runMaintenance();
         // A node that has left is swept no more, but its disk need not come back as it was.
         try (Stream<Path> left = Files.list(nodes.get(1).directory())) {
             for (Path copy : left.toList()) {
@@ -487,10 +487,10 @@ final class StoreNodeTest {
     }
 
     /** As many rounds as the longest chain of consequences takes. */
-    private void upkeep() {
+    private void runMaintenance() {
         for (int round = 0; round < 6; round++) {
             nodes.forEach(
-                    node -> node.store().chores().forEach(chore -> chore.step().run()));
+                    node -> node.store().periodicTasks().forEach(task -> task.step().run()));
         }
     }
 

@@ -60,7 +60,7 @@ final class Boot implements ClusterNode {
     StoreNode startStore() {
         var store =
                 new StoreNode(this, node.disk.mount(scheduler::checkAlive, world::travel), Runnable::run, world.random);
-        for (PeriodicTask periodicTask : store.chores()) {
+        for (PeriodicTask periodicTask : store.periodicTasks()) {
             repeat(() -> {
                 scheduler.sleep(periodicTask.pause());
                 periodicTask.step().run();
@@ -181,7 +181,7 @@ final class Boot implements ClusterNode {
 
     private final class FakeRpc implements Rpc {
         @Override
-        public <Q, R> void handleParcels(Endpoint<Q, R> endpoint, Handler<RpcMessage<Q>, RpcMessage<R>> handler) {
+        public <Q, R> void handleWithBytes(Endpoint<Q, R> endpoint, Handler<RpcMessage<Q>, RpcMessage<R>> handler) {
             handlers.put(endpoint.name(), request -> encode(handler.handle(decode(request, endpoint.requestType()))));
         }
 
@@ -216,14 +216,14 @@ final class Boot implements ClusterNode {
             }
         }
 
-        private static RpcMessage<String> encode(RpcMessage<?> parcel) {
-            ByteBuffer copy = ByteBuffer.allocate(parcel.data().remaining())
-                    .put(parcel.data().slice());
-            return new RpcMessage<>(Json.write(parcel.value()), copy.flip());
+        private static RpcMessage<String> encode(RpcMessage<?> message) {
+            ByteBuffer copy = ByteBuffer.allocate(message.data().remaining())
+                    .put(message.data().slice());
+            return new RpcMessage<>(Json.write(message.value()), copy.flip());
         }
 
-        private static <T> RpcMessage<T> decode(RpcMessage<String> parcel, Class<T> type) {
-            return new RpcMessage<>(Json.read(parcel.value(), type), parcel.data());
+        private static <T> RpcMessage<T> decode(RpcMessage<String> message, Class<T> type) {
+            return new RpcMessage<>(Json.read(message.value(), type), message.data());
         }
     }
 
@@ -294,7 +294,7 @@ final class Boot implements ClusterNode {
         }
 
         @Override
-        public Optional<NodeReport> pulse(String id) {
+        public Optional<NodeReport> lastReport(String id) {
             throw new UnsupportedOperationException();
         }
 

@@ -130,8 +130,8 @@ public final class MemoryCluster {
         }
 
         @Override
-        public Optional<NodeReport> pulse(String id) {
-            return Optional.ofNullable(running.get(id)).map(node -> node.reports.pulse());
+        public Optional<NodeReport> lastReport(String id) {
+            return Optional.ofNullable(running.get(id)).map(node -> node.reports.report());
         }
 
         @Override

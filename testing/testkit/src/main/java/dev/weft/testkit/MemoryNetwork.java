@@ -47,7 +47,7 @@ public final class MemoryNetwork {
         }
 
         @Override
-        public <Q, R> void handleParcels(Endpoint<Q, R> endpoint, Handler<RpcMessage<Q>, RpcMessage<R>> handler) {
+        public <Q, R> void handleWithBytes(Endpoint<Q, R> endpoint, Handler<RpcMessage<Q>, RpcMessage<R>> handler) {
             dispatcher.register(endpoint, handler);
         }
 

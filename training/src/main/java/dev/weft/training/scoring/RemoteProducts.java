@@ -78,7 +78,7 @@ final class RemoteProducts {
         this.store = store;
         this.panelCache = panelCache;
         this.scoringThreads = scoringThreads;
-        node.rpc().handleParcels(MULTIPLY, this::receive);
+        node.rpc().handleWithBytes(MULTIPLY, this::receive);
     }
 
     /** @param factors in ascending order of the inner index */

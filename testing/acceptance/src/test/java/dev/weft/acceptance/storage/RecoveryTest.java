@@ -115,7 +115,7 @@ final class RecoveryTest {
         await("a collection", () -> {
             IntStream.range(0, 3)
                     .forEach(gateway ->
-                            node(gateway).store.chores().getFirst().step().run());
+                            node(gateway).store.periodicTasks().getFirst().step().run());
             return store().locate(List.of(garbage))
                     .getOrDefault(garbage, List.of())
                     .isEmpty();

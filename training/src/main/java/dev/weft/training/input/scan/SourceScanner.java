@@ -59,7 +59,7 @@ public final class SourceScanner {
         this.scorers = scorers;
         this.store = store;
         this.scratch = scratch;
-        rpc.handleParcels(REPORT, request -> new RpcMessage<>(null, ByteBuffer.wrap(report(request.value()))));
+        rpc.handleWithBytes(REPORT, request -> new RpcMessage<>(null, ByteBuffer.wrap(report(request.value()))));
         rpc.handle(SEAL, this::seal);
         rpc.handle(DROP, scan -> {
             shares.invalidate(scan);

@@ -228,11 +228,11 @@ public final class ClusterPlanner {
     private List<Candidate> candidates() {
         return computingMembers()
                 .flatMap(member -> membership
-                        .pulse(member.id())
-                        .flatMap(pulse -> pulse.report(Capacity.NAME, Capacity.class)
+                        .lastReport(member.id())
+                        .flatMap(last -> last.report(Capacity.NAME, Capacity.class)
                                 .map(capacity -> new Candidate(
                                         new NodeProcessId(
-                                                member.id(), pulse.bootId(), "the node at " + member.address()),
+                                                member.id(), last.bootId(), "the node at " + member.address()),
                                         member,
                                         capacity)))
                         .stream())

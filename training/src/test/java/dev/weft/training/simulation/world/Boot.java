@@ -69,7 +69,7 @@ public final class Boot implements ClusterNode {
     void start() {
         joinCluster();
         store = new StoreNode(this, server.disk, threads, world.random);
-        store.chores().forEach(chore -> repeat(chore.pause(), chore.step()));
+        store.periodicTasks().forEach(task -> repeat(task.pause(), task.step()));
         training = new TrainingService(
                 this,
                 store,
@@ -82,7 +82,7 @@ public final class Boot implements ClusterNode {
 
     private void joinCluster() {
         Liveness liveness;
-        Optional<WorkerLiveness> hearsay = Optional.empty();
+        Optional<WorkerLiveness> workerLiveness = Optional.empty();
         if (server.gateway) {
             Consensus.Replica replica = world.consensus.newReplica(this, threads);
             catalog = replica;
@@ -95,19 +95,19 @@ public final class Boot implements ClusterNode {
             var remote = new RemoteCatalog(rpc, () -> gateways, bootId.hashCode(), threads);
             catalog = remote;
             join();
-            hearsay = Optional.of(new WorkerLiveness(remote, clock(), threads));
-            liveness = hearsay.get();
+            workerLiveness = Optional.of(new WorkerLiveness(remote, clock(), threads));
+            liveness = workerLiveness.get();
         }
         LocalReports reports = new LocalReports(self.id(), bootId);
         membership = new CatalogMembership(self, catalog, rpc, liveness, reports, threads);
-        new HeartbeatSender(clusterId(), reports, catalog, rpc, hearsay);
+        new HeartbeatSender(clusterId(), reports, catalog, rpc, workerLiveness);
     }
 
     private void join() {
         while (true) {
             try {
                 Transaction joining = MembershipRules.join(
-                        catalog.snapshot(Member.key(self.id()), MembershipRules.seatKey(self.address())), self);
+                        catalog.snapshot(Member.key(self.id()), MembershipRules.addressKey(self.address())), self);
                 if (joining.writesNothing() || catalog.commit(joining).committed()) {
                     catalog.follow(Member.PREFIX);
                     return;

@@ -18,10 +18,10 @@ import java.util.Map;
 /** One process's calls. They are encoded as on a wire, and a handler may run long after its caller has given up. */
 final class SimulatedRpc implements Rpc {
     private record Message(byte[] json, ByteBuffer data, RpcException failure) {
-        static Message of(RpcMessage<?> parcel) {
-            ByteBuffer copy = ByteBuffer.allocate(parcel.data().remaining())
-                    .put(parcel.data().slice());
-            return new Message(Json.toBytes(parcel.value()), copy.flip(), null);
+        static Message of(RpcMessage<?> message) {
+            ByteBuffer copy = ByteBuffer.allocate(message.data().remaining())
+                    .put(message.data().slice());
+            return new Message(Json.toBytes(message.value()), copy.flip(), null);
         }
 
         static Message failed(RpcException failure) {
@@ -46,7 +46,7 @@ final class SimulatedRpc implements Rpc {
     }
 
     @Override
-    public <Q, R> void handleParcels(Endpoint<Q, R> endpoint, Handler<RpcMessage<Q>, RpcMessage<R>> handler) {
+    public <Q, R> void handleWithBytes(Endpoint<Q, R> endpoint, Handler<RpcMessage<Q>, RpcMessage<R>> handler) {
         handlers.put(endpoint.name(), request -> Message.of(handler.handle(request.as(endpoint.requestType()))));
     }
 

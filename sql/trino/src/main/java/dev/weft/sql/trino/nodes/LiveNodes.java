@@ -56,8 +56,8 @@ public final class LiveNodes implements InternalNodeManager {
 
     public static boolean isServing(Membership membership, String nodeId) {
         return membership
-                .pulse(nodeId)
-                .filter(pulse -> pulse.reports().containsKey(REPORT))
+                .lastReport(nodeId)
+                .filter(last -> last.reports().containsKey(REPORT))
                 .isPresent();
     }
 
@@ -94,11 +94,11 @@ public final class LiveNodes implements InternalNodeManager {
             if (member.id().equals(self.id()) || (self.computes() && !member.computes())) {
                 continue;
             }
-            Optional<NodeReport> pulse = node.membership()
-                    .pulse(member.id())
+            Optional<NodeReport> lastReport = node.membership()
+                    .lastReport(member.id())
                     .filter(last -> last.reports().containsKey(REPORT));
-            pulse.ifPresent(last -> boots.put(member.id(), last.bootId()));
-            (pulse.isEmpty() ? down : member.state() == Member.State.DRAINING ? draining : active).add(toTrino(member));
+            lastReport.ifPresent(last -> boots.put(member.id(), last.bootId()));
+            (lastReport.isEmpty() ? down : member.state() == Member.State.DRAINING ? draining : active).add(toTrino(member));
         }
         Consumer<InternalNode> setAside = each -> {
             active.remove(each);

@@ -91,18 +91,18 @@ final class TaskCalls {
     }
 
     /** Each page gets an array of its own, because a reader counts, and frees, its memory page by page. */
-    static Output unpack(RpcMessage<Pages> parcel) {
-        if (checksum(parcel.data()) != parcel.value().checksum()) {
+    static Output unpack(RpcMessage<Pages> message) {
+        if (checksum(message.data()) != message.value().checksum()) {
             throw WeftError.NODE_FAILED.because(
                     "Rows were damaged on their way between two nodes; the statement can be retried", null);
         }
         List<Slice> pages = new ArrayList<>();
-        for (int length : parcel.value().lengths()) {
+        for (int length : message.value().lengths()) {
             byte[] page = new byte[length];
-            parcel.data().get(page);
+            message.data().get(page);
             pages.add(Slices.wrappedBuffer(page));
         }
-        return new Output(parcel.value().progress(), pages);
+        return new Output(message.value().progress(), pages);
     }
 
     private static long checksum(ByteBuffer bytes) {

@@ -27,21 +27,21 @@ public final class TaskService {
     public void serve(ClusterNode node) {
         Rpc rpc = node.rpc();
         TaskCalls.Boot self = TaskCalls.Boot.of(node);
-        rpc.handleParcels(TaskCalls.UPDATE, call -> {
+        rpc.handleWithBytes(TaskCalls.UPDATE, call -> {
             TaskId task = TaskId.valueOf(call.value().task());
             orphanedTaskReaper.note(task, call.value().gateway());
             return reply(() -> host.update(task, taskCalls.decode(call.data(), TaskUpdateRequest.class)));
         });
-        rpc.handleParcels(TaskCalls.WATCH, call -> {
+        rpc.handleWithBytes(TaskCalls.WATCH, call -> {
             TaskId task = TaskId.valueOf(call.value().task());
             host.awaitChange(task, call.value().seen());
             return reply(() -> host.report(task, call.value().seen()));
         });
-        rpc.handleParcels(TaskCalls.END, call -> {
+        rpc.handleWithBytes(TaskCalls.END, call -> {
             host.end(TaskId.valueOf(call.value()), taskCalls.decode(call.data(), Ending.class));
             return RpcMessage.of(null);
         });
-        rpc.handleParcels(
+        rpc.handleWithBytes(
                 TaskCalls.READ,
                 call -> TaskCalls.pack(host.read(
                         TaskId.valueOf(call.value().task()), call.value().cursor())));

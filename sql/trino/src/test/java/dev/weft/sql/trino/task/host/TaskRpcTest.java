@@ -79,7 +79,7 @@ final class TaskRpcTest {
         }
 
         @Override
-        public <Q, R> void handleParcels(Endpoint<Q, R> endpoint, Handler<RpcMessage<Q>, RpcMessage<R>> handler) {
+        public <Q, R> void handleWithBytes(Endpoint<Q, R> endpoint, Handler<RpcMessage<Q>, RpcMessage<R>> handler) {
             throw new UnsupportedOperationException();
         }
     }
