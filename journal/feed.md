@@ -92,13 +92,12 @@ disk's reads, CRCs, Snappy, two copies, the hash, and 4 s of garbage collection.
 worker would still have waited minutes. We had suspected remote reads; the profile showed none.
 
 A row's hash is made of its columns' hashes. So a table now stores the hash of each `ARRAY(REAL)` in a hidden column, and
-the draw is the same as before: no model needed a new version of it. Three things make use of that:
+the draw is the same as before: no model needed a new version of it. Two things make use of that:
 
 - **Small pages with an index.** Vectors are written by our own code, in pages of 16 kB with Parquet's offset index.
   Trino's writer has no seam for a column, so it writes each row group's other columns as a small file within ours.
 - **Stubs.** Where a vector goes from a scan to the feed unchanged, the planner passes a stub: the hash, and the page's
   place. Stubs survive filters, joins and unions, and make a join's shuffle small too. The feed fetches the rows it draws.
-- **Old files** give stubs that carry their vectors, so a table may mix both kinds.
 
 Sampling the same rows then took 7 to 12 s, with the same fingerprints ([every run](../docs/real-machines.md#a-source-larger-than-memory)).
 About 3 s of that grow with the source. The rest is the run's own: version 0 or loading the weights, and the fetches.

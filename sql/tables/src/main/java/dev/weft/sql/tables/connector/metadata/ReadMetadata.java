@@ -254,7 +254,7 @@ abstract class ReadMetadata implements ConnectorMetadata {
         definitions.handles(version.definition()).forEach(column -> {
             ColumnStatistics figures = known.column(column.field(), column.type());
             statistics.setColumnStatistics(column, figures);
-            // The stubs of old files are as large as their vectors.
+            // Stubs take their vectors' statistics, so that reading them instead does not change the plan.
             column.stubs().ifPresent(stubs -> statistics.setColumnStatistics(stubs, figures));
         });
         return statistics.build();

@@ -154,8 +154,8 @@ public final class DataFileReader implements ConnectorPageSource {
                 // The column was added after the file was written.
                 outputs.add(page -> RunLengthEncodedBlock.create(column.type(), null, page.getPositionCount()));
             } else if (origin.isVector()) {
-                var vector = new VectorColumn(
-                        source, file, new PageWindow(bytes), elementsOf(origin, available), groups, memory);
+                var vector =
+                        new VectorColumn(source, file, new PageWindow(bytes), elementsOf(origin, available), groups);
                 vectors.add(vector);
                 outputs.add(column.isVector() ? values(vector) : stubs(vector, origin, available, stored));
             } else {
@@ -172,11 +172,7 @@ public final class DataFileReader implements ConnectorPageSource {
 
     private Function<SourcePage, Block> stubs(
             VectorColumn vector, FileColumn origin, MessageColumnIO available, List<Column> stored) {
-        FileColumn hashColumn = origin.hashes();
-        if (available.getChild(hashColumn.field()) == null) {
-            return values(vector).andThen(VectorStubs::holding);
-        }
-        Function<SourcePage, Block> hashes = readByTrino(hashColumn, available, stored);
+        Function<SourcePage, Block> hashes = readByTrino(origin.hashes(), available, stored);
         return page -> vector.stubs(rowNumbers(page), hashes.apply(page));
     }
 
@@ -278,7 +274,6 @@ public final class DataFileReader implements ConnectorPageSource {
         if (!finished) {
             finished = true;
             accounting.setBytes(0);
-            vectors.forEach(VectorColumn::close);
             try {
                 reader.close();
             } catch (IOException e) {

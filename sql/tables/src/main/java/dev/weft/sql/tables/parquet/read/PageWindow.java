@@ -46,7 +46,7 @@ final class PageWindow {
                     page.compressed() ? CompressionCodec.ZSTD : CompressionCodec.UNCOMPRESSED,
                     input.readSlice(header.getCompressed_page_size()),
                     header.getUncompressed_page_size());
-            return VectorPages.decodePlain(content, header.getData_page_header().getNum_values());
+            return VectorPages.decode(content, header.getData_page_header().getNum_values());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -2,10 +2,8 @@ package dev.weft.sql.tables.parquet.read;
 
 import static io.trino.spi.type.BigintType.BIGINT;
 
-import com.google.common.primitives.Longs;
 import dev.weft.sql.tables.parquet.Vectors;
 import dev.weft.store.FileRef;
-import io.trino.memory.context.AggregatedMemoryContext;
 import io.trino.parquet.ParquetCorruptionException;
 import io.trino.parquet.ParquetDataSource;
 import io.trino.parquet.metadata.ColumnChunkMetadata;
@@ -20,13 +18,12 @@ import java.util.List;
 import org.apache.parquet.column.ColumnDescriptor;
 
 /** Reads an {@code ARRAY(REAL)} column by row number, beside Trino's reader of the other columns. */
-final class VectorColumn implements AutoCloseable {
+final class VectorColumn {
     private final ParquetDataSource source;
     private final FileRef file;
     private final PageWindow window;
     private final ColumnDescriptor column;
     private final Iterator<RowGroupInfo> groups;
-    private final AggregatedMemoryContext memory;
     private final long rowBytesMax;
     private VectorChunk chunk;
     private long groupEndRow;
@@ -36,14 +33,12 @@ final class VectorColumn implements AutoCloseable {
             FileRef file,
             PageWindow window,
             ColumnDescriptor column,
-            List<RowGroupInfo> groups,
-            AggregatedMemoryContext memory) {
+            List<RowGroupInfo> groups) {
         this.source = source;
         this.file = file;
         this.window = window;
         this.column = column;
         this.groups = groups.iterator();
-        this.memory = memory;
         rowBytesMax = groups.stream()
                 .mapToLong(group -> metadataOf(group, column).getValueCount()
                         * Float.BYTES
@@ -69,8 +64,7 @@ final class VectorColumn implements AutoCloseable {
         long[] rows = longsOf(rowNumbers);
         List<Block> runs = new ArrayList<>();
         if (rows.length > 0) {
-            long lowest = Longs.min(rows);
-            chunkOf(lowest).skipTo(lowest);
+            chunkOf(rows[0]);
         }
         for (int index = 0, run; index < rows.length; index += run) {
             VectorChunk.Decoded page = chunk.pageOf(rows[index]);
@@ -85,12 +79,12 @@ final class VectorColumn implements AutoCloseable {
         return runs.size() == 1 ? runs.getFirst() : joined(runs, rows.length);
     }
 
-    /** The rows' {@link VectorStubs}, in a file that stores their hashes. */
+    /** The rows' {@link VectorStubs}. */
     Block stubs(Block rowNumbers, Block hashes) {
         long[] rows = longsOf(rowNumbers);
         return rows.length == 0
-                ? VectorStubs.holding(read(rowNumbers))
-                : VectorStubs.pointingInto((IndexedChunk) chunkOf(rows[0]), rows, hashes);
+                ? VectorStubs.TYPE.createBlockBuilder(null, 0).build()
+                : VectorStubs.pointingInto(chunkOf(rows[0]), rows, hashes);
     }
 
     private static long[] longsOf(Block block) {
@@ -110,11 +104,7 @@ final class VectorColumn implements AutoCloseable {
             RowGroupInfo group = groups.next();
             groupEndRow = group.fileRowOffset() + group.prunedBlockMetadata().getRowCount();
             if (row < groupEndRow) {
-                close();
-                ColumnChunkMetadata metadata = metadataOf(group, column);
-                chunk = metadata.getOffsetIndexReference() == null
-                        ? new SequentialChunk(source, column, metadata, group.fileRowOffset(), memory)
-                        : new IndexedChunk(source, file, metadata, group.fileRowOffset(), window);
+                chunk = new VectorChunk(source, file, metadataOf(group, column), group.fileRowOffset(), window);
             }
         }
         return chunk;
@@ -125,13 +115,6 @@ final class VectorColumn implements AutoCloseable {
             return group.prunedBlockMetadata().getColumnChunkMetaData(column);
         } catch (ParquetCorruptionException e) {
             throw new UncheckedIOException(e);
-        }
-    }
-
-    @Override
-    public void close() {
-        if (chunk != null) {
-            chunk.close();
         }
     }
 }

@@ -8,13 +8,7 @@ import static io.trino.spi.type.RealType.REAL;
 
 import dev.weft.sql.tables.parquet.Vectors;
 import io.airlift.slice.Slice;
-import io.trino.parquet.DataPage;
-import io.trino.parquet.DataPageV1;
-import io.trino.parquet.DictionaryPage;
-import io.trino.parquet.ParquetEncoding;
-import io.trino.parquet.reader.PageReader;
 import io.trino.parquet.reader.SimpleSliceInputStream;
-import io.trino.parquet.reader.decoders.RleBitPackingHybridDecoder;
 import io.trino.spi.block.ArrayBlock;
 import io.trino.spi.block.ArrayBlockBuilder;
 import io.trino.spi.block.Block;
@@ -38,39 +32,20 @@ final class VectorPages {
         void accept(int level, int from, int to);
     }
 
-    private final PageReader pages;
-    private final int[] dictionary;
-
-    VectorPages(PageReader pages) {
-        this.pages = pages;
-        DictionaryPage page = pages.readDictionaryPage();
-        dictionary = page == null ? new int[0] : page.getSlice().getInts(0, page.getDictionarySize());
-    }
-
-    Block next() {
-        DataPage next = pages.readPage();
-        if (!(next instanceof DataPageV1 page)) {
-            throw malformed();
-        }
-        return decode(page.getSlice(), page.getValueCount(), page.getValueEncoding(), dictionary);
-    }
+    private VectorPages() {}
 
     /** @param count the page's number of levels */
-    static Block decodePlain(Slice content, int count) {
-        return decode(content, count, ParquetEncoding.PLAIN, new int[0]);
-    }
-
-    private static Block decode(Slice content, int count, ParquetEncoding encoding, int[] dictionary) {
+    static Block decode(Slice content, int count) {
         var input = new SimpleSliceInputStream(content);
         int[] starts = rowStarts(levels(input), count);
         int[] definitions = definitionsUnlessAllPresent(levels(input), count);
         if (definitions == null) {
-            Block elements = new IntArrayBlock(count, Optional.empty(), values(encoding, dictionary, input, count));
+            Block elements = new IntArrayBlock(count, Optional.empty(), values(input, count));
             return ArrayBlock.fromElementBlock(starts.length - 1, Optional.empty(), starts, elements);
         }
         int present = (int)
                 Arrays.stream(definitions).filter(level -> level == PRESENT).count();
-        return withGaps(starts, definitions, values(encoding, dictionary, input, present));
+        return withGaps(starts, definitions, values(input, present));
     }
 
     /** Where each row's levels begin, and then where the last row's end. */
@@ -102,23 +77,9 @@ final class VectorPages {
         return definitions[0];
     }
 
-    private static int[] values(ParquetEncoding encoding, int[] dictionary, SimpleSliceInputStream input, int count) {
+    private static int[] values(SimpleSliceInputStream input, int count) {
         int[] values = new int[count];
-        if (count == 0) {
-            return values;
-        }
-        switch (encoding) {
-            case PLAIN -> input.readInts(values, 0, count);
-            case PLAIN_DICTIONARY, RLE_DICTIONARY -> {
-                var ids = new RleBitPackingHybridDecoder(input.readByte(), false);
-                ids.init(input);
-                ids.read(values, 0, count);
-                for (int index = 0; index < count; index++) {
-                    values[index] = dictionary[values[index]];
-                }
-            }
-            default -> throw malformed();
-        }
+        input.readInts(values, 0, count);
         return values;
     }
 

@@ -22,15 +22,13 @@ import java.util.Optional;
 
 /**
  * A column that stands in for an {@code ARRAY(REAL)}: each row's {@link VectorHash}, and where its floats lie. Stubs pass
- * through filters and joins like any value, and whoever takes few of them {@linkplain Fetcher fetches} only those. A file
- * that stores no hashes has to be read anyway, so its stubs carry their vectors along.
+ * through filters and joins like any value, and whoever takes few of them {@linkplain Fetcher fetches} only those.
  *
  * <p>A stub opens any file to its holder. No statement can name one: only the planner brings them in.
  */
 public final class VectorStubs {
     public static final RowType TYPE = RowType.from(List.of(
             RowType.field("hash", BIGINT),
-            RowType.field("vector", Vectors.TYPE),
             RowType.field("file", VARCHAR),
             RowType.field("compressed", BOOLEAN),
             RowType.field("page_position", BIGINT),
@@ -38,15 +36,17 @@ public final class VectorStubs {
             RowType.field("row_in_page", INTEGER)));
 
     private static final int HASH = 0;
-    private static final int VECTOR = 1;
-    private static final int FILE = 2;
-    private static final int COMPRESSED = 3;
-    private static final int PAGE_POSITION = 4;
-    private static final int PAGE_LENGTH = 5;
-    private static final int ROW_IN_PAGE = 6;
+    private static final int FILE = 1;
+    private static final int COMPRESSED = 2;
+    private static final int PAGE_POSITION = 3;
+    private static final int PAGE_LENGTH = 4;
+    private static final int ROW_IN_PAGE = 5;
 
     /** No stored field has such a sign in its name. */
     private static final String SUFFIX = "$stub";
+
+    private static final Block NULL_VECTOR =
+            Vectors.TYPE.createBlockBuilder(null, 1).appendNull().build();
 
     private final List<Block> fields;
 
@@ -80,15 +80,7 @@ public final class VectorStubs {
                 .map(_ -> field.substring(0, field.length() - SUFFIX.length()));
     }
 
-    static Block holding(Block vectors) {
-        int count = vectors.getPositionCount();
-        Block[] fields = nulls(count);
-        fields[HASH] = VectorHash.ofEach(vectors);
-        fields[VECTOR] = vectors;
-        return RowBlock.fromFieldBlocks(count, fields);
-    }
-
-    static Block pointingInto(IndexedChunk chunk, long[] rows, Block hashes) {
+    static Block pointingInto(VectorChunk chunk, long[] rows, Block hashes) {
         int count = rows.length;
         long[] positions = new long[count];
         int[] lengths = new int[count];
@@ -103,7 +95,7 @@ public final class VectorStubs {
             lengths[index] = place.length();
             rowsInPage[index] = (int) (rows[index] - chunk.firstRowOf(page));
         }
-        Block[] fields = nulls(count);
+        Block[] fields = new Block[TYPE.getFields().size()];
         fields[HASH] = hashes;
         fields[FILE] = RunLengthEncodedBlock.create(
                 VARCHAR, Slices.utf8Slice(place.file().toString()), count);
@@ -112,12 +104,6 @@ public final class VectorStubs {
         fields[PAGE_LENGTH] = new IntArrayBlock(count, Optional.empty(), lengths);
         fields[ROW_IN_PAGE] = new IntArrayBlock(count, Optional.empty(), rowsInPage);
         return RowBlock.fromFieldBlocks(count, fields);
-    }
-
-    private static Block[] nulls(int count) {
-        return TYPE.getFields().stream()
-                .map(field -> RunLengthEncodedBlock.create(field.getType(), null, count))
-                .toArray(Block[]::new);
     }
 
     /** Finds the vectors behind stubs. For one thread. */
@@ -135,7 +121,7 @@ public final class VectorStubs {
         public Vector fetch(VectorStubs stubs, int row) {
             List<Block> fields = stubs.fields;
             if (fields.get(FILE).isNull(row)) {
-                return new Vector(fields.get(VECTOR), row);
+                return new Vector(NULL_VECTOR, 0);
             }
             Slice name = VARCHAR.getSlice(fields.get(FILE), row);
             if (!name.equals(fileName)) {

@@ -40,8 +40,6 @@ import java.util.stream.Stream;
 import org.apache.parquet.schema.MessageType;
 import org.joda.time.DateTimeZone;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 final class VectorFilesTest {
     /** Two row groups. */
@@ -52,13 +50,11 @@ final class VectorFilesTest {
     private static final FileColumn RAGGED = new FileColumn("ragged", Vectors.TYPE);
     private static final List<FileColumn> COLUMNS = List.of(DENSE, ID, RAGGED);
 
-    private static final StoredBytes INDEXED = written(true);
-    private static final StoredBytes EARLIER = written(false);
+    private static final StoredBytes INDEXED = written();
 
-    @ParameterizedTest(name = "indexed: {0}")
-    @ValueSource(booleans = {true, false})
-    void everySplitReturnsItsRowsAsTheyWereWritten(boolean indexed) {
-        StoredBytes file = indexed ? INDEXED : EARLIER;
+    @Test
+    void everySplitReturnsItsRowsAsTheyWereWritten() {
+        StoredBytes file = INDEXED;
         int[] next = {0};
         Consumer<Page> check = page -> {
             for (int row = 0; row < page.getPositionCount(); row++, next[0]++) {
@@ -73,10 +69,9 @@ final class VectorFilesTest {
         assertThat(next[0]).isEqualTo(ROWS);
     }
 
-    @ParameterizedTest(name = "indexed: {0}")
-    @ValueSource(booleans = {true, false})
-    void aStubHasItsVectorsHashAndLeadsToIt(boolean indexed) {
-        StoredBytes file = indexed ? INDEXED : EARLIER;
+    @Test
+    void aStubHasItsVectorsHashAndLeadsToIt() {
+        StoredBytes file = INDEXED;
         var fetcher = new VectorStubs.Fetcher(file);
         List<Long> hashes = new ArrayList<>();
         file.scan(0, file.content.length, List.of(ID, VectorStubs.standingFor(RAGGED)), page -> {
@@ -108,7 +103,7 @@ final class VectorFilesTest {
     }
 
     @Test
-    void theHashIsThatOfEarlierReleases() {
+    void theHashNeverChanges() {
         assertThat(hashOf(Arrays.asList(1.5f, null, -0f, Float.NaN, 7f))).isEqualTo(0x13FCB8EAAB8E3AB4L);
     }
 
@@ -195,11 +190,10 @@ final class VectorFilesTest {
         assertThat(Vectors.TYPE.getObjectValue(vectors, row)).isEqualTo(expected);
     }
 
-    private static StoredBytes written(boolean indexed) {
+    private static StoredBytes written() {
         try {
             var out = new ByteArrayOutputStream();
-            Encoder encoder =
-                    indexed ? new VectorEncoder(COLUMNS, out) : new GeneralEncoder(COLUMNS, Encoder.GROUP_BYTES, out);
+            Encoder encoder = new VectorEncoder(COLUMNS, out);
             var page = new PageBuilder(COLUMNS.stream().map(FileColumn::type).toList());
             for (int id = 0; id < ROWS; id++) {
                 page.declarePosition();
