@@ -1,7 +1,7 @@
 package dev.weft.cluster;
 
 import dev.weft.cluster.base.ClusterException;
-import dev.weft.cluster.base.ReplyPoll;
+import dev.weft.cluster.base.FanOut;
 import dev.weft.cluster.base.WaitLogger;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.CatalogUnavailable;
@@ -115,7 +115,7 @@ final class ClusterJoiner {
      */
     private void checkWelcome() {
         int majority = gateways.size() / 2 + 1;
-        List<String> objections = ReplyPoll.gather(
+        List<String> objections = FanOut.gather(
                         gateways,
                         this::objection,
                         sofar -> sofar.stream().filter(String::isEmpty).count() >= majority,

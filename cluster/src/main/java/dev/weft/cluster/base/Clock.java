@@ -19,5 +19,9 @@ public interface Clock {
     /** Nanoseconds since an arbitrary origin; only differences on one node mean anything. */
     long nanos();
 
+    default long millis() {
+        return Math.floorDiv(nanos(), 1_000_000);
+    }
+
     void sleep(Duration duration) throws InterruptedException;
 }

@@ -1,8 +1,8 @@
 package dev.weft.cluster.membership;
 
 import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.base.FanOut;
 import dev.weft.cluster.base.Registration;
-import dev.weft.cluster.base.ReplyPoll;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
@@ -88,7 +88,7 @@ public final class CatalogMembership implements Membership {
         List<Member> members = Member.allIn(snapshot);
         int majority = members.size() / 2 + 1;
         List<Member> answered =
-                ReplyPoll.gather(members, this::probe, sofar -> sofar.size() >= majority, PROBE_TIMEOUT, probeThreads);
+                FanOut.gather(members, this::probe, sofar -> sofar.size() >= majority, PROBE_TIMEOUT, probeThreads);
         if (answered.size() < majority) {
             throw new NoMajority(answered.size(), members.size());
         }

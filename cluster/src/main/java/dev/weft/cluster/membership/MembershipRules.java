@@ -35,7 +35,9 @@ public final class MembershipRules {
             return change.build();
         }
         before.ifPresent(known -> change.delete(addressKey(known.address())));
-        snapshot.get(addressKey, AddressHolder.class).flatMap(AddressHolder::holder).ifPresent(holder -> change.delete(Member.key(holder)));
+        snapshot.get(addressKey, AddressHolder.class)
+                .flatMap(AddressHolder::holder)
+                .ifPresent(holder -> change.delete(Member.key(holder)));
         return change.put(Member.key(after.id()), after)
                 .put(addressKey, new AddressHolder(Optional.of(after.id())))
                 .build();
@@ -64,7 +66,10 @@ public final class MembershipRules {
         Transaction.Builder change =
                 Transaction.on(snapshot).requireUnchangedUnder(Member.PREFIX).delete(Member.key(id));
         String addressKey = addressKey(member.address());
-        return (member.gateway() ? change.put(addressKey, new AddressHolder(Optional.empty())) : change.delete(addressKey)).build();
+        return (member.gateway()
+                        ? change.put(addressKey, new AddressHolder(Optional.empty()))
+                        : change.delete(addressKey))
+                .build();
     }
 
     private static Member require(Snapshot snapshot, String id) {

@@ -3,10 +3,10 @@ package dev.weft.cluster.raft;
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.weft.cluster.base.DurableFiles;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.rpc.Address;
-import com.fasterxml.jackson.annotation.JsonProperty;
 import io.airlift.log.Logger;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -26,7 +26,8 @@ import java.util.concurrent.ThreadLocalRandom;
 final class Incarnations {
     private static final Logger log = Logger.get(Incarnations.class);
     private static final int FORMAT = 1;
-    private static final Comparator<Incarnation> ORDER = comparingLong(Incarnation::number).thenComparingLong(Incarnation::lot);
+    private static final Comparator<Incarnation> ORDER =
+            comparingLong(Incarnation::number).thenComparingLong(Incarnation::lot);
 
     /**
      * One start of a replica.
@@ -79,7 +80,8 @@ final class Incarnations {
     synchronized void hear(Collection<Incarnation> lives) {
         long before = changes;
         for (Incarnation incarnation : lives) {
-            if (!latest.containsKey(incarnation.address()) || ORDER.compare(incarnation, latest.get(incarnation.address())) > 0) {
+            if (!latest.containsKey(incarnation.address())
+                    || ORDER.compare(incarnation, latest.get(incarnation.address())) > 0) {
                 latest.put(incarnation.address(), incarnation);
                 changes++;
             }

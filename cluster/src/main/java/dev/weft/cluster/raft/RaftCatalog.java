@@ -2,9 +2,9 @@ package dev.weft.cluster.raft;
 
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Deadline;
+import dev.weft.cluster.base.FanOut;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.base.Registration;
-import dev.weft.cluster.base.ReplyPoll;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.CatalogRetries;
 import dev.weft.cluster.catalog.CatalogState;
@@ -163,7 +163,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
                 voters.all().stream().filter(voter -> !voter.equals(self)).toList();
         BooleanSupplier answersCount = replica.quorumCaller().watchAnswers();
         List<ReplicaStatus> answers =
-                ReplyPoll.gather(others, other -> askStatus(replica, other), confirmed, LEADER_TIMEOUT, threads);
+                FanOut.gather(others, other -> askStatus(replica, other), confirmed, LEADER_TIMEOUT, threads);
         if (!confirmed.test(answers) || !answersCount.getAsBoolean()) {
             throw new ClusterException("No majority confirms that this gateway leads");
         }
@@ -225,7 +225,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
 
     /** If the leader does not count this gateway as a voter, asks for the vote of a gateway that has been removed. */
     public void claimVote(List<Address> gateways) {
-        for (ReplicaStatus other : ReplyPoll.gather(
+        for (ReplicaStatus other : FanOut.gather(
                 gateways, gateway -> askStatus(replica(), gateway), _ -> false, LEADER_TIMEOUT, threads)) {
             if (other.leader() && !other.voters().contains(self)) {
                 rpc.call(Peer.at(other.address()), ADMIT, self, ADMIT_TIMEOUT);

@@ -1,7 +1,7 @@
 package dev.weft.cluster.raft;
 
 import dev.weft.cluster.base.Deadline;
-import dev.weft.cluster.base.ReplyPoll;
+import dev.weft.cluster.base.FanOut;
 import dev.weft.cluster.base.WaitLogger;
 import dev.weft.cluster.raft.RejoinRule.Bound;
 import dev.weft.cluster.raft.RejoinRule.Verdict;
@@ -58,7 +58,7 @@ final class Rejoiner {
         known.remove(self.address());
         boolean patient = !earlierElectionsOver.passed();
         BooleanSupplier answersCount = replica.quorumCaller().watchAnswers();
-        List<ReplicaStatus> answers = ReplyPoll.gather(
+        List<ReplicaStatus> answers = FanOut.gather(
                 List.copyOf(known),
                 other -> ReplicaStatus.ask(other, replica.quorumCaller(), TIMEOUT),
                 sofar -> !patient && RejoinRule.decide(self, sofar, false) instanceof Bound,

@@ -2,6 +2,7 @@ package dev.weft.store.maintenance;
 
 import com.google.common.collect.Iterables;
 import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.FanOut;
 import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
@@ -9,7 +10,6 @@ import dev.weft.cluster.membership.Member;
 import dev.weft.store.FileRef;
 import dev.weft.store.lease.LeaseRecord;
 import dev.weft.store.lease.NodeClaims;
-import dev.weft.store.transfer.ParallelCalls;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
 
 /** Asks the owners of leases what they still need, and ends the leases that nobody claims. */
 final class LeaseCensus {
@@ -31,12 +32,12 @@ final class LeaseCensus {
     record Result(Set<FileRef> roots, Set<Long> openLeases, boolean complete) {}
 
     private final ClusterNode cluster;
-    private final ParallelCalls parallelCalls;
+    private final Executor executor;
     private final StateTimers<String> silence;
 
-    LeaseCensus(ClusterNode cluster, ParallelCalls parallelCalls, Duration grace) {
+    LeaseCensus(ClusterNode cluster, Executor executor, Duration grace) {
         this.cluster = cluster;
-        this.parallelCalls = parallelCalls;
+        this.executor = executor;
         this.silence = new StateTimers<>(cluster.clock(), grace);
     }
 
@@ -53,14 +54,16 @@ final class LeaseCensus {
                 .filter(cluster.membership()::isAlive)
                 .flatMap(owner -> Member.in(snapshot, owner).stream())
                 .toList();
-        Map<String, NodeClaims> claims = parallelCalls.ask(
+        Map<String, NodeClaims> claims = FanOut.ask(
                 owners,
+                Member::id,
                 owner -> cluster.rpc()
                         .call(
                                 owner,
                                 NodeClaims.ASK,
                                 new NodeClaims.Request(snapshot.revision(), keysByOwner.get(owner.id())),
-                                TIMEOUT));
+                                TIMEOUT),
+                executor);
         Set<String> givenUp = silence.overdue(keysByOwner.keySet().stream()
                 .filter(owner -> !claims.containsKey(owner))
                 .toList());

@@ -38,8 +38,9 @@ public final class MaintenanceLeadership {
     }
 
     public void step() {
-        StoreMaintenance acting =
-                !cluster.catalog().isLeader() ? null : storeMaintenance == null ? newMaintenance.get() : storeMaintenance;
+        StoreMaintenance acting = !cluster.catalog().isLeader()
+                ? null
+                : storeMaintenance == null ? newMaintenance.get() : storeMaintenance;
         // An unforeseen failure may leave the counts half updated, so the instance is kept only if its round ends
         // normally.
         storeMaintenance = null;

@@ -10,6 +10,7 @@ import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.base.FanOut;
 import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.membership.Member;
@@ -19,13 +20,13 @@ import dev.weft.store.StoreStatus;
 import dev.weft.store.group.CopyGroup;
 import dev.weft.store.maintenance.Scrubber.Audit;
 import dev.weft.store.maintenance.SweepOrder.Report;
-import dev.weft.store.transfer.ParallelCalls;
 import io.airlift.log.Logger;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
@@ -39,7 +40,7 @@ public final class StoreMaintenance {
     private static final Duration SWEEP_TIMEOUT = Duration.ofSeconds(10);
 
     private final ClusterNode cluster;
-    private final ParallelCalls parallelCalls;
+    private final Executor executor;
     private final Function<FileRef, Manifest> manifests;
     private final Reachability live = new Reachability();
     private final LeaseCensus census;
@@ -54,14 +55,14 @@ public final class StoreMaintenance {
     /** @param grace how long a node may be silent before its leases are ended and its copies made elsewhere */
     public StoreMaintenance(
             ClusterNode cluster,
-            ParallelCalls parallelCalls,
+            Executor executor,
             Function<FileRef, Manifest> manifests,
             Duration grace,
             RandomGenerator random) {
         this.cluster = cluster;
-        this.parallelCalls = parallelCalls;
+        this.executor = executor;
         this.manifests = manifests;
-        this.census = new LeaseCensus(cluster, parallelCalls, grace);
+        this.census = new LeaseCensus(cluster, executor, grace);
         this.lists = new LiveListSender(cluster.rpc(), live, random);
         this.mover = new GroupMover(cluster, grace);
     }
@@ -99,15 +100,17 @@ public final class StoreMaintenance {
                 .filter(member -> cluster.membership().isAlive(member.id()))
                 .toList();
         SetMultimap<String, Audit> audits = auditsByNode(snapshot, groups);
-        return parallelCalls.ask(
+        return FanOut.ask(
                 nodes,
+                Member::id,
                 node -> sweep(
                         node,
                         groupsByNode.get(node.id()),
                         groupsRevision,
                         horizon,
                         doubtedGroups(horizon, node),
-                        audits.get(node.id())));
+                        audits.get(node.id())),
+                executor);
     }
 
     private SetMultimap<String, Audit> auditsByNode(Snapshot snapshot, List<CopyGroup> groups) {

@@ -29,7 +29,6 @@ import dev.weft.store.maintenance.Sweeper;
 import dev.weft.store.transfer.CopyLocator;
 import dev.weft.store.transfer.CopyReceiver;
 import dev.weft.store.transfer.FileReader;
-import dev.weft.store.transfer.ParallelCalls;
 import dev.weft.store.transfer.ReplicatingWriter;
 import dev.weft.store.transfer.Replicator;
 import java.io.IOException;
@@ -66,17 +65,16 @@ public final class StoreNode implements Store {
     public StoreNode(ClusterNode cluster, Disk disk, Executor executor, RandomGenerator random) {
         this.random = random;
         var view = new GroupView(cluster.catalog());
-        var parallelCalls = new ParallelCalls(executor);
         copies = new LocalCopies(disk, cluster.self().machine());
         leases = new OpenLeases(cluster);
         pins = new SnapshotPins(cluster, leases);
         copyReceiver = new CopyReceiver(cluster, copies, view);
         replicator = new Replicator(cluster, executor, view, copyReceiver);
         reader = new FileReader(cluster, copies, view);
-        locator = new CopyLocator(cluster, parallelCalls, copies, view);
+        locator = new CopyLocator(cluster, executor, copies, view);
         manifestCache = new ManifestCache(this::readAll);
         maintenanceLeadership = new MaintenanceLeadership(
-                cluster, () -> new StoreMaintenance(cluster, parallelCalls, manifestCache::read, GRACE, random));
+                cluster, () -> new StoreMaintenance(cluster, executor, manifestCache::read, GRACE, random));
         var repairer = new Repairer(copies, reader, random);
         var scrubber = new Scrubber(copies, cluster.clock(), random);
         new Sweeper(copies, view, copyReceiver, repairer, scrubber).serve(cluster.rpc());

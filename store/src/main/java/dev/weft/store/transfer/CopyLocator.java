@@ -2,6 +2,7 @@ package dev.weft.store.transfer;
 
 import com.google.common.collect.Lists;
 import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.FanOut;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.membership.Member;
 import dev.weft.store.FileRef;
@@ -16,6 +17,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 
 /** Finds a file's copies. */
@@ -24,12 +26,12 @@ public final class CopyLocator {
     private static final int FILES_PER_CALL = 10_000;
 
     private final ClusterNode cluster;
-    private final ParallelCalls parallelCalls;
+    private final Executor executor;
     private final GroupView view;
 
-    public CopyLocator(ClusterNode cluster, ParallelCalls parallelCalls, LocalCopies copies, GroupView view) {
+    public CopyLocator(ClusterNode cluster, Executor executor, LocalCopies copies, GroupView view) {
         this.cluster = cluster;
-        this.parallelCalls = parallelCalls;
+        this.executor = executor;
         this.view = view;
         cluster.rpc()
                 .handle(
@@ -57,7 +59,7 @@ public final class CopyLocator {
             }
         }
         Map<String, List<FileRef>> answers =
-                parallelCalls.ask(questions.keySet(), node -> heldBy(node, questions.get(node)));
+                FanOut.ask(questions.keySet(), Member::id, node -> heldBy(node, questions.get(node)), executor);
         for (Member node : questions.keySet()) {
             answers.getOrDefault(node.id(), List.of())
                     .forEach(file -> located.get(file).add(node));
@@ -66,8 +68,11 @@ public final class CopyLocator {
     }
 
     public void discard(FileRef file) {
-        parallelCalls.ask(
-                liveHolders(file, _ -> true), node -> cluster.rpc().call(node, FileCalls.DISCARD, file, TIMEOUT));
+        FanOut.ask(
+                liveHolders(file, _ -> true),
+                Member::id,
+                node -> cluster.rpc().call(node, FileCalls.DISCARD, file, TIMEOUT),
+                executor);
     }
 
     private List<FileRef> heldBy(Member node, List<FileRef> files) {

@@ -5,6 +5,7 @@ import static java.util.Comparator.comparing;
 import static java.util.stream.Collectors.joining;
 
 import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.BanList;
 import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.membership.Member;
@@ -57,13 +58,12 @@ public final class FileReader {
     private final ClusterNode cluster;
     private final LocalCopies copies;
     private final GroupView view;
-    private final SuspectHolders suspectHolders;
+    private final BanList<String> suspects = new BanList<>(Duration.ofSeconds(10));
 
     public FileReader(ClusterNode cluster, LocalCopies copies, GroupView view) {
         this.cluster = cluster;
         this.copies = copies;
         this.view = view;
-        this.suspectHolders = new SuspectHolders(cluster.clock());
         cluster.rpc().handleWithBytes(FileCalls.READ, request -> serve(request.value()));
     }
 
@@ -140,7 +140,7 @@ public final class FileReader {
     private List<Holder> likeliestFirst(Snapshot snapshot, FileRef file) {
         List<Holder> holders = new ArrayList<>(
                 CopyGroup.in(snapshot, file.group()).map(CopyGroup::holders).orElse(List.of()));
-        Set<String> suspected = suspectHolders.current();
+        Set<String> suspected = suspects.banned(cluster.clock().millis());
         // Readers of one popular file spread over its holders.
         Collections.rotate(
                 holders, Objects.hash(file.id().serial(), cluster.self().id()));
@@ -169,7 +169,7 @@ public final class FileReader {
                 throw new StoreException(StoreException.Reason.UNREACHABLE, "Interrupted while reading a file", e);
             }
         }
-        suspectHolders.add(holder.id());
+        suspects.ban(holder.id(), cluster.clock().millis());
         return Optional.of(Miss.SILENT);
     }
 

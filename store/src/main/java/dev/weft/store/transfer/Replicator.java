@@ -1,6 +1,7 @@
 package dev.weft.store.transfer;
 
 import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.BanList;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.membership.Member;
 import dev.weft.store.CopyPlacement;
@@ -38,7 +39,7 @@ public final class Replicator {
     private final GroupView view;
     private final GroupChooser chooser;
     private final CopyReceiver copyReceiver;
-    private final SuspectHolders suspectHolders;
+    private final BanList<String> suspects = new BanList<>(Duration.ofSeconds(10));
 
     public Replicator(ClusterNode cluster, Executor executor, GroupView view, CopyReceiver copyReceiver) {
         this.cluster = cluster;
@@ -46,7 +47,6 @@ public final class Replicator {
         this.view = view;
         this.chooser = new GroupChooser(cluster, view);
         this.copyReceiver = copyReceiver;
-        this.suspectHolders = new SuspectHolders(cluster.clock());
     }
 
     /** @param file describes the sealed draft, in any group */
@@ -63,7 +63,7 @@ public final class Replicator {
         private final DraftCopy draftCopy;
         private final FileRef sealed;
         private final CopyPlacement placement;
-        private final Set<String> avoided = suspectHolders.current();
+        private final Set<String> avoided = suspects.banned(cluster.clock().millis());
         private final Set<String> full = new HashSet<>();
         private Receipt setback = new Receipt(Verdict.FAILED, "the others are down");
         private boolean synced;
@@ -134,7 +134,7 @@ public final class Replicator {
                 return false;
             }
             avoided.add(node.id());
-            suspectHolders.add(node.id());
+            suspects.ban(node.id(), cluster.clock().millis());
             if (receipt.verdict() == Verdict.DISK_FULL) {
                 full.add(node.id());
             }

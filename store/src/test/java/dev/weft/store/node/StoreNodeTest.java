@@ -489,8 +489,8 @@ final class StoreNodeTest {
     /** As many rounds as the longest chain of consequences takes. */
     private void runMaintenance() {
         for (int round = 0; round < 6; round++) {
-            nodes.forEach(
-                    node -> node.store().periodicTasks().forEach(task -> task.step().run()));
+            nodes.forEach(node ->
+                    node.store().periodicTasks().forEach(task -> task.step().run()));
         }
     }
 

@@ -114,8 +114,12 @@ final class RecoveryTest {
 
         await("a collection", () -> {
             IntStream.range(0, 3)
-                    .forEach(gateway ->
-                            node(gateway).store.periodicTasks().getFirst().step().run());
+                    .forEach(gateway -> node(gateway)
+                            .store
+                            .periodicTasks()
+                            .getFirst()
+                            .step()
+                            .run());
             return store().locate(List.of(garbage))
                     .getOrDefault(garbage, List.of())
                     .isEmpty();

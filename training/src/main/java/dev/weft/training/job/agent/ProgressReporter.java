@@ -24,7 +24,6 @@ final class ProgressReporter {
     private static final Duration HEARTBEAT = Duration.ofSeconds(2);
     private static final Duration PROFILE_GAP = Duration.ofSeconds(1);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
-    private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
     /** By then the driver has given up on this node, or another driver has taken over. */
     private static final Duration ORPHANED_AFTER = Duration.ofSeconds(15);
@@ -89,7 +88,7 @@ final class ProgressReporter {
                 acknowledge(report);
                 orphaned = after(ORPHANED_AFTER);
             } catch (RpcException _) {
-                cluster.clock().sleep(RETRY_DELAY);
+                cluster.clock().sleep(JobCalls.RETRY_DELAY);
                 hasten(after(Duration.ZERO));
             }
         }

@@ -1,5 +1,7 @@
 package dev.weft.training.job.control;
 
+import dev.weft.cluster.base.BanList;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -8,35 +10,26 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeSet;
 
-/**
- * The nodes that a job does without for a while. Heartbeats do not find them all: two workers that cannot reach each
- * other both look well from a gateway.
- */
+/** The nodes that a job does without for a while, because an attempt failed through their fault. */
 final class BannedNodes {
-    private static final long FIRST_BAN_MILLIS = 20_000;
-    private static final int DOUBLINGS_MAX = 6;
+    /** Without forgiveness, a switch that fails now and then would, by the end of a night, bar all its nodes for twenty minutes. */
+    private final BanList<String> bans = new BanList<>(Duration.ofSeconds(20), 6, Duration.ofMinutes(30));
 
-    /** Otherwise a switch that fails now and then would, by the end of a night, bar all its nodes for twenty minutes. */
-    private static final long FORGIVEN_AFTER_MILLIS = 1_800_000;
+    /** For each node that has only one strike against it, the process that earned it. */
+    private final Map<String, String> firstOffenders = new HashMap<>();
 
-    private record Ban(String boot, int strikes, long until) {}
-
-    private final Map<String, Ban> bans = new HashMap<>();
-
-    /** Each ban of a node is twice as long as its last, so that a lasting fault costs a shrinking share of the time. */
     void ban(NodeProcessId worker, long now) {
-        Ban last = bans.get(worker.id());
-        int strikes = last == null || now - last.until() > FORGIVEN_AFTER_MILLIS ? 0 : last.strikes();
-        long length = FIRST_BAN_MILLIS << Math.min(strikes, DOUBLINGS_MAX);
-        bans.put(worker.id(), new Ban(worker.boot(), strikes + 1, now + length));
+        if (bans.ban(worker.id(), now) == 1) {
+            firstOffenders.put(worker.id(), worker.boot());
+        } else {
+            firstOffenders.remove(worker.id());
+        }
     }
 
-    /** A new process is not held to account for the first death on its node. */
+    /** Whether the job must do without this process. A new process is not held to account for the first death on its node. */
     boolean isBanned(NodeProcessId worker, long now) {
-        Ban ban = bans.get(worker.id());
-        return ban != null
-                && now < ban.until()
-                && (ban.strikes() > 1 || ban.boot().equals(worker.boot()));
+        return bans.isBanned(worker.id(), now)
+                && firstOffenders.getOrDefault(worker.id(), worker.boot()).equals(worker.boot());
     }
 
     /**

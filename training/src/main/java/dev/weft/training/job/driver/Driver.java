@@ -22,6 +22,7 @@ import dev.weft.training.job.layout.LayoutController;
 import dev.weft.training.job.layout.NodeAssignment;
 import dev.weft.training.job.layout.NodeProfile;
 import dev.weft.training.job.protocol.AttemptAssignment;
+import dev.weft.training.job.protocol.JobCalls;
 import dev.weft.training.job.protocol.ProgressReport;
 import dev.weft.training.job.protocol.RunId;
 import dev.weft.training.job.records.FencedException;
@@ -50,7 +51,6 @@ import java.util.function.Supplier;
  */
 final class Driver implements AutoCloseable {
     private static final Logger LOG = Logger.get(Driver.class);
-    private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
     /** An attempt's means of acting. */
     private record RunningAttempt(
@@ -299,7 +299,7 @@ final class Driver implements AutoCloseable {
         latest.ifPresent(layoutController::calibrate);
         try {
             while (!closed && !recordEnd(error)) {
-                cluster.clock().sleep(RETRY_DELAY);
+                cluster.clock().sleep(JobCalls.RETRY_DELAY);
             }
         } catch (FencedException | InterruptedException _) {
             // The job has ended or moved on. If it is still to be driven from here, a new driver will do it.

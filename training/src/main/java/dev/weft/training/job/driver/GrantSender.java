@@ -30,7 +30,6 @@ import java.util.stream.Stream;
 /** Brings an attempt's assignment and grants to its nodes. Each has its own courier, so that none holds up another. */
 final class GrantSender implements AutoCloseable {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
-    private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
     private interface Errand {
         void run() throws InterruptedException;
@@ -137,7 +136,7 @@ final class GrantSender implements AutoCloseable {
             try {
                 return cluster.rpc().call(node, endpoint, request, CALL_TIMEOUT);
             } catch (Unreachable _) {
-                cluster.clock().sleep(RETRY_DELAY);
+                cluster.clock().sleep(JobCalls.RETRY_DELAY);
             }
         }
     }

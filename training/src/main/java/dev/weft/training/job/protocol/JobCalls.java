@@ -1,6 +1,7 @@
 package dev.weft.training.job.protocol;
 
 import dev.weft.cluster.rpc.Endpoint;
+import java.time.Duration;
 
 public final class JobCalls {
     /** Driver to agent. Answers false if the agent has seen a later attempt, or the end of this one. */
@@ -24,6 +25,9 @@ public final class JobCalls {
     /** Agent to driver. Answers false if the run is over. */
     public static final Endpoint<ProgressReport, Boolean> REPORT =
             new Endpoint<>("job.report", ProgressReport.class, Boolean.class);
+
+    /** The pause before a driver or an agent repeats a call that got no answer. */
+    public static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
     private JobCalls() {}
 }

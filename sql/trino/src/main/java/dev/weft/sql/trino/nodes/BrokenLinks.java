@@ -2,29 +2,27 @@ package dev.weft.sql.trino.nodes;
 
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
+import dev.weft.cluster.base.BanList;
 import dev.weft.cluster.base.Clock;
-import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.rpc.Address;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 
 /**
  * Pairs of nodes that have lately failed to reach each other, though both send heartbeats. A statement that is restarted
- * must do without one of each pair, or it would fail in the same way. Not thread-safe.
+ * must do without one of each pair, or it would fail in the same way.
  */
 final class BrokenLinks {
     static final Duration MEMORY = Duration.ofSeconds(20);
 
     private final Address self;
     private final Clock clock;
-    private final Map<Link, Deadline> links = new LinkedHashMap<>();
+    private final BanList<Link> links = new BanList<>(MEMORY);
 
     private record Link(Address caller, Address silent) {
         List<Address> ends() {
@@ -38,7 +36,7 @@ final class BrokenLinks {
     }
 
     void add(Address caller, Address silent) {
-        links.put(new Link(caller, silent), Deadline.after(MEMORY, clock));
+        links.ban(new Link(caller, silent), clock.millis());
     }
 
     /**
@@ -46,10 +44,8 @@ final class BrokenLinks {
      * to a node that is down needs no other explanation, and is forgotten.
      */
     Set<Address> toAvoid(Set<Address> alive, int computing) {
-        links.entrySet()
-                .removeIf(link -> link.getValue().passed()
-                        || !alive.containsAll(link.getKey().ends()));
-        List<Link> left = new ArrayList<>(links.keySet());
+        links.forgiveIf(link -> !alive.containsAll(link.ends()));
+        List<Link> left = new ArrayList<>(links.banned(clock.millis()));
         Set<Address> avoided = new HashSet<>();
         while (!left.isEmpty() && avoided.size() < computing - 1) {
             Multiset<Address> ends = LinkedHashMultiset.create();

@@ -98,7 +98,8 @@ public final class LiveNodes implements InternalNodeManager {
                     .lastReport(member.id())
                     .filter(last -> last.reports().containsKey(REPORT));
             lastReport.ifPresent(last -> boots.put(member.id(), last.bootId()));
-            (lastReport.isEmpty() ? down : member.state() == Member.State.DRAINING ? draining : active).add(toTrino(member));
+            (lastReport.isEmpty() ? down : member.state() == Member.State.DRAINING ? draining : active)
+                    .add(toTrino(member));
         }
         Consumer<InternalNode> setAside = each -> {
             active.remove(each);
