@@ -38,8 +38,8 @@ public record Span(int from, int to) {
         return new Span(from + by, to + by);
     }
 
-    // Written out, as in Rect: a record's own go through method handles, which are slow until compiled, and planning
-    // is over by then. Borders are multiples of a power of two, so the hash must also mix them.
+    // These methods are written out, as in Rect, because a record's own go through method handles, which are slow until
+    // compiled, and planning is over by then. Borders are multiples of a power of two, so the hash must also mix them.
     @Override
     public boolean equals(Object other) {
         return other instanceof Span span && from == span.from && to == span.to;

@@ -5,7 +5,7 @@ package dev.weft.tensor;
  * tables all depend on it, so it must never change.
  */
 public final class SplitMix {
-    /** From one state of a sequence to the next. */
+    /** What is added to get from one state of a sequence to the next. */
     public static final long STEP = 0x9e3779b97f4a7c15L;
 
     public static final long FIRST = 0xbf58476d1ce4e5b9L;

@@ -33,7 +33,10 @@ public final class DrainCommand implements Callable<Integer> {
     @Option(names = "--cancel", description = "Keep the node after all.")
     private boolean cancel;
 
-    /** The node's, once a gateway has taken the order. Another then only has to wait. */
+    /**
+     * The id of the node that is draining, once a gateway has taken the order. If that gateway is lost, the next only
+     * has to wait.
+     */
     private String id;
 
     @Override

@@ -67,7 +67,10 @@ public final class BackupCommand implements Callable<Integer> {
         }
     }
 
-    /** After a disaster, the nightly backup may meet the new, empty cluster before anyone has restored. */
+    /**
+     * Refuses to overwrite another cluster's backup. After a disaster, the nightly backup may meet the new, empty
+     * cluster before anyone has restored.
+     */
     private void checkMayReplace(BackupListing earlier, BackupListing next) {
         if (!replace && !earlier.cluster().equals(next.cluster())) {
             throw new CommandException(
@@ -88,7 +91,10 @@ public final class BackupCommand implements Callable<Integer> {
                 .toList();
     }
 
-    /** Files never change, so one that the earlier backup has intact is kept. Returns its checksum. */
+    /**
+     * Fetches a file and returns its checksum. Files never change, so one that the earlier backup has intact is not
+     * fetched again.
+     */
     private int obtain(FileRef file, BackupTransfer transfer, BackupFolder folder, Optional<Index> earlier)
             throws IOException {
         if (earlier.isPresent() && folder.isIntact(file, earlier.get())) {

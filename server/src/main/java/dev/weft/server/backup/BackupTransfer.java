@@ -64,7 +64,7 @@ final class BackupTransfer implements AutoCloseable {
         }
     }
 
-    /** Waits for the movers, so that none still writes when another attempt begins. */
+    /** Waits for the threads that move files, so that none still writes when another attempt begins. */
     @Override
     public void close() {
         movers.shutdownNow();

@@ -50,7 +50,9 @@ public final class RestoreCommand implements Callable<Integer> {
         }
     }
 
-    /** A manifest is sent after its children, whose new references it must hold. */
+    /**
+     * Sends a backup's files to the cluster. A manifest is sent after its children, whose new references it must hold.
+     */
     private record Restoration(BackupFolder folder, Index index, BackupTransfer transfer, FileRefRewriter renaming) {
         void run() throws IOException, InterruptedException {
             transfer.forEach(

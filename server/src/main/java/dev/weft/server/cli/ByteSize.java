@@ -18,7 +18,7 @@ public record ByteSize(long bytes) {
         return new ByteSize((long) (Double.parseDouble(matcher.group(1)) * (1L << shift)));
     }
 
-    /** For people: rounded, in the unit that suits it. */
+    /** Formats a size for people to read: rounded, in the unit that suits it. */
     public static String readable(double bytes) {
         String[] units = {"B", "kB", "MB", "GB", "TB", "PB"};
         int unit = 0;

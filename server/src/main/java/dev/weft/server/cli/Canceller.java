@@ -7,7 +7,10 @@ import java.time.Duration;
 
 /** Cancels the running statement on request, and when the program ends, as it does at Ctrl-C. */
 public final class Canceller {
-    /** The driver would wait minutes for a silent gateway. One that does not hear us drops the statement by itself. */
+    /**
+     * How long to wait for a cancellation. The driver would wait minutes for a silent gateway, but one that does not
+     * hear us drops the statement by itself.
+     */
     private static final Duration WAIT_MAX = Duration.ofSeconds(5);
 
     private volatile Statement running;
@@ -23,7 +26,7 @@ public final class Canceller {
         return statement;
     }
 
-    /** May be called from any thread. */
+    /** Cancels the running statement, if there is one. Any thread may call this. */
     public void cancel() {
         Statement statement = running;
         if (statement != null) {
@@ -40,7 +43,7 @@ public final class Canceller {
         try {
             statement.cancel();
         } catch (SQLException _) {
-            // It has ended by itself.
+            // The statement has ended by itself.
         }
     }
 }

@@ -17,7 +17,7 @@ public sealed class CommandException extends RuntimeException permits GatewayLos
         super(message, cause);
     }
 
-    /** One line about any failure. */
+    /** Describes any failure in one line. */
     public static String describe(Throwable failure) {
         String text = switch (failure) {
             case CommandException e -> e.getMessage();

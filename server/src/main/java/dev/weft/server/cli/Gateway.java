@@ -26,10 +26,10 @@ import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManagerFactory;
 
 /**
- * A gateway, and who talks to it.
+ * A gateway's address, and the user who talks to it.
  *
  * @param certificate the one to trust, in place of this machine's usual authorities
- * @param patienceSeconds for how long it may give no sign of life: see {@link GatewayWatchdog}
+ * @param patienceSeconds for how long the gateway may give no sign of life: see {@link GatewayWatchdog}
  */
 public record Gateway(
         URI uri,
@@ -69,7 +69,7 @@ public record Gateway(
         }
     }
 
-    /** Closes the socket. */
+    /** Closes the socket, and returns the error that says that the gateway cannot be reached. */
     GatewayLost unreachable(Socket socket, IOException failure) {
         try {
             socket.close();
@@ -79,7 +79,7 @@ public record Gateway(
         return new GatewayLost("cannot reach a gateway at " + uri + " (" + failure.getMessage() + ")", failure);
     }
 
-    /** For what is not SQL. It trusts the same certificate. */
+    /** A client for the requests that are not SQL. It trusts the same certificate as the JDBC connection. */
     public HttpClient httpClient() {
         HttpClient.Builder client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
         certificate.map(Gateway::trusting).ifPresent(client::sslContext);
@@ -129,7 +129,8 @@ public record Gateway(
     }
 
     public Connection connect() throws SQLException {
-        // The driver would retry a closed port or a failed handshake for minutes, so knock first.
+        // The driver would retry a closed port or a failed handshake for minutes, so first check that the gateway
+        // answers.
         new GatewayWatchdog(this).close();
         var properties = new Properties();
         properties.setProperty("user", user);
@@ -140,7 +141,7 @@ public record Gateway(
         return DriverManager.getConnection("jdbc:trino://" + uri.getAuthority() + "/weft/" + schema, properties);
     }
 
-    /** If so, the statement may or may not have taken effect. */
+    /** Whether the failure is a lost connection, in which case the statement may or may not have taken effect. */
     public static boolean isLostConnection(SQLException failure) {
         return !String.valueOf(failure.getMessage()).startsWith("Query failed")
                 && Throwables.getRootCause(failure) instanceof IOException;

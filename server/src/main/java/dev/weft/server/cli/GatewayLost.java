@@ -1,6 +1,6 @@
 package dev.weft.server.cli;
 
-/** The gateway cannot be reached, or went away in the middle. Another may do better. */
+/** The gateway cannot be reached, or went away in the middle of the work. Another gateway may do better. */
 public final class GatewayLost extends CommandException {
     public GatewayLost(String message, Throwable cause) {
         super(message, cause);
@@ -10,7 +10,7 @@ public final class GatewayLost extends CommandException {
         return new GatewayLost("lost the connection to the gateway (" + how + ")", cause);
     }
 
-    /** For work that must not simply be repeated. */
+    /** Turns this into a final error with advice, for work that must not simply be repeated. */
     public CommandException advising(String advice) {
         return new CommandException(getMessage() + ". " + advice, this);
     }

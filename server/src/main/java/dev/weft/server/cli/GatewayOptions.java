@@ -43,12 +43,12 @@ public final class GatewayOptions {
 
     private Optional<String> password;
 
-    /** The first that answers. */
+    /** The first of the named gateways that answers. */
     public Gateway gateway() throws IOException, SQLException {
         return inTurn(gateway -> gateway);
     }
 
-    /** For work that is safe to repeat: if a gateway is lost, it starts again with the next. */
+    /** Does work that is safe to repeat. If a gateway is lost, the work starts again with the next. */
     public <T> T inTurn(GatewayWatchdog.Work<T> work) throws IOException, SQLException {
         if (patienceSeconds < 1) {
             throw new CommandException("--patience must be at least 1");
@@ -69,7 +69,7 @@ public final class GatewayOptions {
         }
     }
 
-    /** For work that is not. If the gateway is lost, the user gets the advice. */
+    /** Does work that is not safe to repeat. If the gateway is lost, the user gets the advice. */
     public <T> T once(GatewayWatchdog.Work<T> work, Supplier<String> advice) throws IOException, SQLException {
         var gatewayWatchdog = new GatewayWatchdog(gateway());
         try (gatewayWatchdog) {
@@ -96,7 +96,10 @@ public final class GatewayOptions {
         }
     }
 
-    /** Never an option, which other users of the machine could read. */
+    /**
+     * The password, from the environment or the terminal. It is never an option, which other users of the machine could
+     * read.
+     */
     private Optional<String> password() {
         if (password == null) {
             password = Optional.ofNullable(System.getenv("WEFT_PASSWORD"))

@@ -35,12 +35,13 @@ public final class GatewayWatchdog implements AutoCloseable {
     public GatewayWatchdog(Gateway gateway) {
         this.gateway = gateway;
         Socket socket = greet();
-        watcher = Thread.ofPlatform().daemon().name("lookout").start(() -> watch(socket));
+        watcher = Thread.ofPlatform().daemon().name("gateway-watchdog").start(() -> watch(socket));
     }
 
     /**
-     * Does the work, unless the gateway is lost first. That is a {@link GatewayLost} if the work has come to an end, and
-     * so may be started again. It runs on a virtual thread, which an interrupt frees even from a socket.
+     * Does the work, unless the gateway is lost first. The loss is reported as a {@link GatewayLost} only if the work
+     * has come to an end, so that it may be started again. The work runs on a virtual thread, which an interrupt frees
+     * even from a socket.
      */
     public <T> T guard(Work<T> work) throws IOException, SQLException {
         var outcome = new CompletableFuture<T>();
@@ -55,7 +56,8 @@ public final class GatewayWatchdog implements AutoCloseable {
         if (outcome.isDone()) {
             return result(outcome);
         }
-        // Again and again, because whatever the work closes on its way out may try to say goodbye to the gateway.
+        // Interrupt again and again, because whatever the work closes on its way out may try to say goodbye to the
+        // gateway.
         for (int nudge = 0; nudge < NUDGES_MAX && worker.isAlive(); nudge++) {
             worker.interrupt();
             Uninterruptibles.joinUninterruptibly(worker, NUDGE_INTERVAL);
@@ -91,7 +93,7 @@ public final class GatewayWatchdog implements AutoCloseable {
         } catch (IOException | CommandException e) {
             loss.complete(GatewayLost.midway(CommandException.describe(Throwables.getRootCause(e)), e));
         } catch (InterruptedException _) {
-            // Closed.
+            // The watchdog has been closed.
         }
     }
 
@@ -108,7 +110,10 @@ public final class GatewayWatchdog implements AutoCloseable {
         }
     }
 
-    /** Any answer will do. Silence is counted in ticks, so that a pause of this process is not held against the gateway. */
+    /**
+     * Asks for {@code /health}, and waits for any answer at all. Silence is counted in ticks, so that a pause of this
+     * process is not held against the gateway.
+     */
     private boolean answers(Socket socket) throws IOException {
         String request = "GET /health HTTP/1.1\r\nHost: " + gateway.uri().getAuthority() + "\r\n\r\n";
         socket.getOutputStream().write(request.getBytes(US_ASCII));
@@ -116,7 +121,7 @@ public final class GatewayWatchdog implements AutoCloseable {
             try {
                 return socket.getInputStream().read() >= 0;
             } catch (SocketTimeoutException _) {
-                // Not yet.
+                // No answer has come in this tick.
             }
         }
         throw new SocketTimeoutException("no sign of life for " + gateway.patienceSeconds() + " s");

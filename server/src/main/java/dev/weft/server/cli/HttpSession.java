@@ -28,7 +28,7 @@ public final class HttpSession implements AutoCloseable {
     private final BackgroundLoop keepAlive;
 
     /**
-     * @param query of the first request, with its question mark, or empty
+     * @param query the query string of the first request, with its question mark, or empty
      * @param idIn finds the id in the first answer
      * @param idleMax how long the gateway waits to hear from us
      */

@@ -1,6 +1,6 @@
 package dev.weft.server.cli;
 
-/** Puts a user's words into SQL. */
+/** Quotes names and values for use in SQL. */
 public final class Quoting {
     private Quoting() {}
 

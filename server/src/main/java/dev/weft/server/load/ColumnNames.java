@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 
-/** A file's column names, as a table can have them. */
+/** Turns a file's column names into names that a table can have. */
 final class ColumnNames {
     private ColumnNames() {}
 

@@ -102,7 +102,10 @@ final class CsvFiles implements InputFiles {
         return rowsFor(types, uploadClient);
     }
 
-    /** For a type that the reader does not know. A cast would quote JSON, and cut short the text that INSERT refuses. */
+    /**
+     * The SQL that converts text to a type that the CSV reader does not know. A plain cast would quote JSON, and would
+     * cut short the text that INSERT refuses.
+     */
     private static String fromText(String column, String type) {
         if (type.equals("json")) {
             return "json_parse(" + column + ")";
@@ -155,7 +158,10 @@ final class CsvFiles implements InputFiles {
         return start;
     }
 
-    /** Not the JDK's reader, which takes damage between the parts of a file for its end. */
+    /**
+     * Decompresses gzip. The JDK's own reader is not used, since it takes damage between the parts of a file for the
+     * file's end.
+     */
     private static InputStream unzipped(InputStream input) throws IOException {
         return GzipCompressorInputStream.builder()
                 .setInputStream(new BufferedInputStream(input, GZIP_BUFFER_BYTES))

@@ -7,10 +7,10 @@ import java.util.function.LongConsumer;
 
 /** Files of one format and one set of columns. */
 sealed interface InputFiles permits CsvFiles, ParquetFiles {
-    /** Lower-case and distinct, in the files' order. */
+    /** The columns' names in the files' order. They are distinct and in lower case. */
     List<String> columns();
 
-    /** Tells {@code progress} how many more bytes of the files have been read. */
+    /** Uploads the files, and tells {@code progress} each time how many more of their bytes have been read. */
     void send(UploadClient uploadClient, LongConsumer progress) throws IOException;
 
     /** A query for the uploaded rows, to insert into columns of these types. */

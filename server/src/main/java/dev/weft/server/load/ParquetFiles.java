@@ -68,7 +68,7 @@ final class ParquetFiles implements InputFiles {
         }
     }
 
-    /** INSERT converts the values, or refuses to. */
+    /** Selects the values as they are, with checks, and leaves it to INSERT to convert them or refuse. */
     @Override
     public String rowsFor(List<String> types, UploadClient uploadClient) {
         String values = IntStream.range(0, columns.size())

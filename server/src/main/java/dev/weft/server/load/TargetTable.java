@@ -15,7 +15,7 @@ import java.util.Map;
 /**
  * The table to load into.
  *
- * @param types of its columns by name; empty if it is new
+ * @param types the types of its columns by name; empty if it is new
  */
 record TargetTable(String schema, String table, Map<String, String> types) {
     static TargetTable find(String name, String usualSchema, StatementRunner statements) throws SQLException {
@@ -39,7 +39,7 @@ record TargetTable(String schema, String table, Map<String, String> types) {
         return types.isEmpty();
     }
 
-    /** Columns match by name. Those that the files lack become NULL. */
+    /** Refuses columns that the table lacks. Columns match by name, and those that the files lack become NULL. */
     void checkHas(List<String> columns) {
         for (String column : columns) {
             if (!isNew() && !types.containsKey(column)) {

@@ -45,18 +45,18 @@ final class HostResources {
         }
     }
 
-    /** The words before a command that confine node {@code index} to its own cores. */
+    /** The words to put before a command to confine node {@code index} to its own cores. */
     static List<String> pin(int index, int coresPerNode) throws IOException {
         List<Integer> own = allowedCores().subList(index * coresPerNode, (index + 1) * coresPerNode);
         return List.of("taskset", "-c", own.stream().map(String::valueOf).collect(joining(",")));
     }
 
-    /** The words before a command that keep the terminal's signals from it. */
+    /** The words to put before a command to keep the terminal's signals from it. */
     static List<String> detach() {
         return List.of(has("setsid") ? "setsid" : "nohup");
     }
 
-    /** One of the ports of a node at {@code port} that something else has. */
+    /** A port that a node at {@code port} would need and that something else has taken, if there is one. */
     static OptionalInt takenPort(int port) {
         var node = new Address("127.0.0.1", port);
         return IntStream.of(port, node.rpcPort(), node.raftPort(), node.blockPort(), node.sparePort())

@@ -98,7 +98,7 @@ public final class LocalNodes {
                         .formatted(START_LIMIT.toMinutes(), dir));
             }
             Thread.sleep(POLL_INTERVAL);
-            // In parallel, because each gateway's first query takes seconds.
+            // The gateways are asked in parallel, because each one's first query takes seconds.
             gateways.parallelStream()
                     .filter(index -> serves(index, awaited))
                     .toList()
@@ -145,7 +145,7 @@ public final class LocalNodes {
                 .toList();
     }
 
-    /** A node that has just been killed keeps its ports for a moment. */
+    /** Waits until the nodes' ports are free. A node that has just been killed keeps them for a moment. */
     private void awaitFreePorts(List<Integer> nodes) throws InterruptedException {
         Instant deadline = Instant.now().plus(PORT_LIMIT);
         for (int index : nodes) {
@@ -176,7 +176,7 @@ public final class LocalNodes {
                 && ask(gateway, "SHOW SCHEMAS").isPresent();
     }
 
-    /** Those that have served and are no members. They go on running, but will never be given work. */
+    /** The nodes that have served but are no longer members. They go on running, but will never be given work. */
     private List<Integer> drained(List<Integer> served, int gateway) {
         return nodesAt(gateway, "SELECT split_part(address, ':', 2) FROM weft.system.nodes")
                 .map(members -> served.stream().filter(not(members::contains)).toList())
@@ -190,7 +190,7 @@ public final class LocalNodes {
                         .toList());
     }
 
-    /** The first column. Empty if the gateway cannot answer yet. */
+    /** Runs a query and returns its first column, or nothing if the gateway cannot answer yet. */
     private Optional<List<String>> ask(int gateway, String query) {
         try (Connection connection = gateway(gateway).connect();
                 Statement statement = connection.createStatement()) {

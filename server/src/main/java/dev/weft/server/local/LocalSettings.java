@@ -28,7 +28,7 @@ public record LocalSettings(
         boolean encrypt) {
     static final int FORMAT = 1;
 
-    /** A node's further ports lie this far apart. */
+    /** A node's further ports lie this far apart, so more nodes would collide. */
     static final int NODES_MAX = 200;
 
     public LocalSettings {
@@ -57,7 +57,10 @@ public record LocalSettings(
                 file(dir), Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(this));
     }
 
-    /** Nodes know each other by address and role, so those are fixed for life. */
+    /**
+     * Refuses settings that would change a node's address or role. Nodes know each other by those, so they are fixed
+     * for life.
+     */
     void checkMayReplace(LocalSettings old) {
         require(port == old.port, "this cluster was made with --port " + old.port + ", which cannot change");
         require(

@@ -34,7 +34,10 @@ record NodeProcess(Path clusterDir, int index) {
         Files.move(draft, pidFile(), ATOMIC_MOVE);
     }
 
-    /** A pid alone proves nothing, since another program may have it by now: the command must name our folder. */
+    /**
+     * The node's process, if it runs. A pid alone proves nothing, since another program may have it by now, so the
+     * command must name our folder.
+     */
     Optional<ProcessHandle> running() {
         return lastStarted().filter(process -> isOurChild(process) || namesOurFolder(process));
     }
@@ -48,7 +51,7 @@ record NodeProcess(Path clusterDir, int index) {
                 .orElse("see " + dir().resolve("logs"));
     }
 
-    /** Since it was last started. */
+    /** Whether the node has begun to serve since it was last started. */
     boolean hasServed() {
         return printed().stream().anyMatch(line -> line.startsWith(NodeCommand.SERVING));
     }
@@ -57,7 +60,7 @@ record NodeProcess(Path clusterDir, int index) {
         try {
             return Files.readAllLines(output());
         } catch (IOException _) {
-            // Such as on a disk that has been taken away.
+            // The output cannot be read, as on a disk that has been taken away.
             return List.of();
         }
     }
@@ -66,7 +69,10 @@ record NodeProcess(Path clusterDir, int index) {
         Files.deleteIfExists(pidFile());
     }
 
-    /** A process has no command line while the launcher hands over to the JVM. */
+    /**
+     * Whether we started the process. That is the only sign while the launcher hands over to the JVM, when the process
+     * has no command line.
+     */
     private static boolean isOurChild(ProcessHandle process) {
         return process.parent().equals(Optional.of(ProcessHandle.current()));
     }

@@ -40,7 +40,7 @@ public final class ExportCommand implements Callable<Integer> {
     @Parameters(index = "1", paramLabel = "FILE", description = "Ends in .safetensors or .onnx.")
     private Path file;
 
-    /** The file appears whole or not at all. */
+    /** Exports the model. The file appears whole or not at all. */
     @Override
     public Integer call() throws IOException, SQLException {
         String format = getFileExtension(file).toLowerCase(Locale.ROOT);

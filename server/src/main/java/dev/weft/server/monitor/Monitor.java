@@ -18,9 +18,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
-/** {@code /health}, {@code /ready} and {@code /metrics}. */
+/** Answers {@code /health}, {@code /ready} and {@code /metrics}. */
 public final class Monitor implements Extension {
-    /** Strangers can ask, so each answer serves all who ask within this time. */
+    /** How long an answer is reused. Anyone can ask without signing in, so asking must stay cheap. */
     private static final Duration FRESH_FOR = Duration.ofMillis(250);
 
     private final ClusterNode cluster;
@@ -49,7 +49,10 @@ public final class Monitor implements Extension {
                 new Probe("metrics", Suppliers.memoizeWithExpiration(this::metrics, FRESH_FOR)));
     }
 
-    /** A gateway that has restarted reads the catalog only once it votes again, so the next may then be restarted. */
+    /**
+     * Whether the node is ready. A gateway that has restarted can read the catalog only once it votes again, so the
+     * next gateway may then be restarted.
+     */
     private Probe.Answer readiness() {
         Optional<String> obstacle = notServing;
         if (obstacle.isPresent()) {

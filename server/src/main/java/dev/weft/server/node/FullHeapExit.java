@@ -24,7 +24,10 @@ import java.util.concurrent.locks.LockSupport;
 final class FullHeapExit {
     private static final Logger LOG = Logger.get(FullHeapExit.class);
 
-    /** The serial collector leaves a survivor space empty even then, which is over 3% of the heap. */
+    /**
+     * The heap counts as full beyond this. The serial collector leaves a survivor space empty even then, which is over
+     * 3% of the heap.
+     */
     private static final long FULL_BYTES = Runtime.getRuntime().maxMemory() * 96 / 100;
 
     private static final long THRASHING_BYTES = Runtime.getRuntime().maxMemory() * 90 / 100;
@@ -34,13 +37,13 @@ final class FullHeapExit {
     private static final FileOutputStream STANDARD_ERROR = new FileOutputStream(FileDescriptor.err);
     private static final byte[] LAST_WORDS = "weft: the node's heap is full, so it ends\n".getBytes(US_ASCII);
 
-    /** As with the JVM's flag. */
+    /** The same exit status as with the JVM's flag. */
     private static final int EXIT_STATUS = 3;
 
     private static final List<String> FULL_COLLECTORS =
             List.of("MarkSweepCompact", "PS MarkSweep", "G1 Old Generation");
 
-    /** These plan one statement each, and have failed it before they pass an error on. */
+    /** These threads plan one statement each, and have already failed that statement when they pass an error on. */
     private static final List<String> STATEMENT_THREADS = List.of("query-execution", "dispatcher-query");
 
     private FullHeapExit() {}
@@ -71,7 +74,10 @@ final class FullHeapExit {
         }
     }
 
-    /** It allocates nothing. Among hundreds of threads that wait for memory, the other watcher can wait for minutes. */
+    /**
+     * Watches for endless collections that free nothing. It allocates nothing, because among hundreds of threads that
+     * wait for memory, the other watcher can wait for minutes.
+     */
     private static void watchForThrashing(GarbageCollectorMXBean collector) {
         Runtime runtime = Runtime.getRuntime();
         for (long whenThereWasRoom = 0; ; LockSupport.parkNanos(PERIOD_NANOS)) {
@@ -92,12 +98,12 @@ final class FullHeapExit {
                 .sum();
     }
 
-    /** Logging would need memory. */
+    /** Ends the process with a prepared message, since logging would need memory. */
     private static void exit() {
         try {
             STANDARD_ERROR.write(LAST_WORDS);
         } catch (IOException _) {
-            // The status says the same.
+            // The exit status says the same.
         } finally {
             Runtime.getRuntime().halt(EXIT_STATUS);
         }

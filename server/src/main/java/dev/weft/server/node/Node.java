@@ -89,7 +89,7 @@ final class Node implements AutoCloseable {
         services.push(monitor::stopping);
     }
 
-    /** Returns when the node serves. If it cannot, the process is expected to end. */
+    /** Starts a node, and returns when it serves. If it cannot start, the process is expected to end. */
     static Node start(NodeSettings settings, NodeResources resources, SecurityOptions securityOptions) {
         LOG.info(
                 "Starting with %d threads, %s of heap and %s for training",

@@ -30,7 +30,7 @@ public final class NodeCommand implements Callable<Integer> {
 
     private static final int PATIENCE_SECONDS = 30;
 
-    /** The launcher has already turned it into options. */
+    /** The launcher has already turned this file into options. */
     @Option(names = "--config", paramLabel = "FILE", description = "Any of these options, as in etc/node.conf.")
     private Path config;
 

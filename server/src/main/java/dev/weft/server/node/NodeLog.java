@@ -14,7 +14,7 @@ import java.util.Map;
 
 /** Sends every library's logging, and the standard streams, to one bounded file. */
 final class NodeLog {
-    /** At their usual level these would bury what the node has to say. */
+    /** The libraries whose logging, at its usual level, would bury what the node has to say. */
     private static final List<String> TALKATIVE =
             List.of("org.apache.ratis", "org.eclipse.jetty", "org.hibernate", "io.airlift", "io.trino", "Bootstrap");
 
@@ -27,7 +27,7 @@ final class NodeLog {
         System.setErr(new PrintStream(OutputStream.nullOutputStream()));
         Logging logging = Logging.initialize();
         TALKATIVE.forEach(name -> logging.setLevel(name, Level.WARN));
-        // It repeats, for every task, what membership says once: that a node is down.
+        // This logger repeats, for every task, what membership says once: that a node is down.
         logging.setLevel("io.trino.operator.HttpPageBufferClient", Level.OFF);
         levels.forEach(logging::setLevel);
         logging.configure(new LoggingConfiguration()

@@ -9,7 +9,7 @@ import dev.weft.server.cli.CommandException;
  * @param memoryBytes for the whole process
  */
 record NodeResources(int threads, long memoryBytes, long heapBytes) {
-    /** Classes, compiled code, thread stacks and socket buffers. */
+    /** The memory that is set aside for classes, compiled code, thread stacks and socket buffers. */
     private static final long JVM_BYTES = 400L << 20;
 
     private static final long MEMORY_BYTES_MIN = 1L << 30;
@@ -24,7 +24,7 @@ record NodeResources(int threads, long memoryBytes, long heapBytes) {
         }
     }
 
-    /** For the weights that {@code predict} keeps at hand. */
+    /** The memory for the weights that {@code predict} caches. */
     long scoringBytes() {
         return memoryBytes / 32;
     }

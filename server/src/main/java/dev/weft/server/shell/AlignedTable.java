@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.StringJoiner;
 import org.jline.utils.WCWidth;
 
-/** Rows under a header, numbers to the right. A value may span several lines. */
+/** Prints rows under a header, with numbers aligned to the right. A value may span several lines. */
 public final class AlignedTable {
     private final List<String> names;
     private final List<List<Object>> rows;

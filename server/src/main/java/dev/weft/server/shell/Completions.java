@@ -17,7 +17,7 @@ import org.jline.reader.Completer;
 import org.jline.reader.LineReader;
 import org.jline.reader.ParsedLine;
 
-/** Keywords, and the names in the database. Names are fetched at the first Tab after a statement. */
+/** Completes keywords, and the names in the database. Names are fetched at the first Tab after a statement. */
 final class Completions implements Completer {
     private static final List<String> KEYWORDS = List.of("""
             ALTER ANALYZE AND ARRAY AS BETWEEN BY CASE CAST CREATE DELETE DESC DESCRIBE DISTINCT DROP ELSE END EXISTS

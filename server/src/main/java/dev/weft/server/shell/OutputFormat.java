@@ -16,9 +16,11 @@ import java.util.List;
 /** How rows are printed. Every format streams, so a result may be of any size. */
 public enum OutputFormat {
     ALIGNED,
-    /** With a header. NULL is an empty field and the empty string is {@code ""}, as {@code weft load} reads them. */
+    /**
+     * CSV with a header. NULL is an empty field and the empty string is {@code ""}, as {@code weft load} reads them.
+     */
     CSV,
-    /** One object a line. */
+    /** One JSON object on each line. */
     JSON;
 
     private static final int ALIGNED_ROWS_MAX = 1000;
@@ -28,7 +30,9 @@ public enum OutputFormat {
             .disable(StreamWriteFeature.FLUSH_PASSED_TO_STREAM)
             .build());
 
-    /** Returns the number of rows. {@code beforeOutput} runs when the server has begun to answer. */
+    /**
+     * Prints the result, and returns the number of rows. {@code beforeOutput} runs when the server has begun to answer.
+     */
     long print(ResultSet results, PrintWriter out, Runnable beforeOutput) throws SQLException, IOException {
         List<String> names = new ArrayList<>();
         for (int column = 1; column <= results.getMetaData().getColumnCount(); column++) {

@@ -8,7 +8,10 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.PrintWriter;
 
-/** Standard output. A {@link PrintWriter} keeps quiet about failures, and a full disk must not pass for a short answer. */
+/**
+ * Standard output, watched for failures. A {@link PrintWriter} keeps quiet about them, and a full disk must not pass
+ * for a short answer.
+ */
 final class RowOutput {
     private final PrintWriter writer = new PrintWriter(new Watched(), false, UTF_8);
     private IOException failure;
@@ -17,7 +20,10 @@ final class RowOutput {
         return writer;
     }
 
-    /** A reader that has seen enough and left, as {@code head} does, is no failure. */
+    /**
+     * Flushes, and throws if writing has failed. A reader that has seen enough and left, as {@code head} does, is no
+     * failure.
+     */
     void flush() {
         writer.flush();
         if (failure != null && !"Broken pipe".equals(failure.getMessage())) {

@@ -33,10 +33,14 @@ public final class Shell {
               quit                                         leave (or Ctrl-D)
             """;
 
-    /** For a terminal that does not say, such as that of a container. */
+    /** The size that is assumed for a terminal that does not report one, such as that of a container. */
     private static final Size USUAL_SIZE = Size.of(80, 24);
 
-    /** @param usage a word, followed by {@code N} if it takes a number */
+    /**
+     * A command that the shell's caller adds to it.
+     *
+     * @param usage a word, followed by {@code N} if it takes a number
+     */
     public record Extra(String usage, String help, Action action) {
         public interface Action {
             void run(int number) throws IOException, InterruptedException, SQLException;
@@ -47,7 +51,7 @@ public final class Shell {
                     .matcher(input);
         }
 
-        /** Says whether the input was this command. */
+        /** Runs this command if the input is it, and tells whether it was. */
         private boolean act(String input) {
             Matcher command = matcher(input);
             if (!command.matches()) {
@@ -94,7 +98,7 @@ public final class Shell {
         }
     }
 
-    /** Says whether to go on. */
+    /** Runs what the user typed, and tells whether the shell should go on. */
     private static boolean act(String input, ShellSession session, List<Extra> extras) throws IOException {
         if (extras.stream().anyMatch(extra -> extra.act(input))) {
             return true;

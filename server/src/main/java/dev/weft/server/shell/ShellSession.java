@@ -27,7 +27,7 @@ public final class ShellSession implements AutoCloseable {
     }
 
     /**
-     * Stops at the first statement that fails, and says whether none did.
+     * Runs a script until a statement fails, and tells whether all succeeded.
      *
      * @param source the script's name for error messages, or empty
      */
@@ -45,7 +45,7 @@ public final class ShellSession implements AutoCloseable {
         }
     }
 
-    /** May be called from any thread. */
+    /** Cancels the running statement. Any thread may call this. */
     void cancel() {
         canceller.cancel();
     }

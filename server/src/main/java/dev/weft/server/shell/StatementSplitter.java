@@ -48,7 +48,7 @@ record StatementSplitter(List<Piece> finished, List<Piece> unfinished) {
         return all;
     }
 
-    /** Returns {@code at} itself unless a comment starts there and ends. */
+    /** Skips a comment. Returns {@code at} itself unless a comment starts there and is closed. */
     private static int endOfComment(String text, int at) {
         if (text.startsWith("--", at)) {
             return after(text, "\n", at);

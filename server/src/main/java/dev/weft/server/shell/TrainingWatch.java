@@ -33,7 +33,7 @@ public final class TrainingWatch implements AutoCloseable {
         this.gateway = gateway;
     }
 
-    /** Empty unless the statement is a TRAIN. */
+    /** Starts to watch, if the statement is a TRAIN. */
     static Optional<TrainingWatch> of(String sql, Gateway gateway) {
         Matcher train = TRAIN.matcher(sql);
         if (!train.lookingAt()) {
@@ -68,7 +68,7 @@ public final class TrainingWatch implements AutoCloseable {
                 draw(job.getDouble("progress"), describe(job));
             }
         } catch (SQLException _) {
-            // Such as during a failover, which the job survives. The bar stands still meanwhile.
+            // The query fails during a failover, which the job survives. The bar stands still meanwhile.
         }
     }
 

@@ -24,7 +24,7 @@ import java.util.Map;
 public final class Elementwise {
     private static final int STRIP = 512;
     private static final int STRIP_BYTES = STRIP * Float.BYTES;
-    /** Keeps the strips from falling on the same cache sets. */
+    /** The room for one strip. The padding keeps the strips from falling on the same cache sets. */
     private static final int SLOT_BYTES = STRIP_BYTES + Matrix.ALIGNMENT;
 
     private static final Scratch SLOTS = new Scratch();

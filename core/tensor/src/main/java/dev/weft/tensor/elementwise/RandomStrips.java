@@ -22,14 +22,14 @@ import jdk.incubator.vector.LongVector;
 /** Random numbers, each made from the 64-bit hash of its own counter. Normal ones use the Box-Muller transform. */
 final class RandomStrips {
     private static final long LOW = 0xffffffffL;
-    /** sin(pi * x) / x in x^2, for |x| up to 1/2, from the highest power. */
+    /** The coefficients of sin(pi * x) / x as a polynomial in x^2, for |x| up to 1/2, from the highest power. */
     private static final float[] SINE = {
         7.755863667e-02f, -5.982412100e-01f, 2.550069571e+00f, -5.167709827e+00f, 3.141592741e+00f
     };
 
     private RandomStrips() {}
 
-    /** Writes whole vectors, also to the spare strip. */
+    /** Fills a strip with random numbers. It writes whole vectors, also to the spare strip. */
     static void fill(Distribution distribution, long counter, long to, long spare, int bytes) {
         if (distribution == Distribution.UNIFORM) {
             hash(counter, 0, to, bytes);
@@ -44,7 +44,7 @@ final class RandomStrips {
         boxMuller(spare, to, bytes);
     }
 
-    /** The top 32 bits of each hash after it is shifted left. */
+    /** Writes the top 32 bits of each counter's hash, after the hash has been shifted left. */
     private static void hash(long counter, int shift, long to, int bytes) {
         for (long at = 0; at < bytes; at += VECTOR_BYTES, counter += Raw.LANES * SplitMix.STEP) {
             LongVector steps = LongVector.fromArray(LONGS, HashCounters.EVEN_LANE_STEPS, 0);

@@ -18,11 +18,11 @@ import jdk.incubator.vector.IntVector;
  * <p>Coefficients are listed from the highest power. They are least-squares fits of the relative error at Chebyshev nodes.
  */
 final class Transcendentals {
-    /** Adding this rounds a small number to an integer, and leaves that in the low bits. */
+    /** Adding this rounds a small number to an integer, and leaves that integer in the low bits. */
     private static final float ROUNDER = 0x1.8p23f;
 
     private static final float LOG2_E = 1.44269504f;
-    /** Short enough that its product with any exponent is exact. */
+    /** The leading bits of ln(2), few enough that its product with any exponent is exact. */
     private static final float LN2_HIGH = 0.693359375f;
 
     private static final float LN2_LOW = -2.12194440e-4f;
@@ -34,11 +34,11 @@ final class Transcendentals {
 
     private static final float TANH_SERIES_END = 0.625f;
 
-    /** (exp(r) - 1) / r, for |r| up to ln(2) / 2. */
+    /** The coefficients of (exp(r) - 1) / r, for |r| up to ln(2) / 2. */
     private static final float[] EXP = {
         1.989927550e-04f, 1.393364393e-03f, 8.333298378e-03f, 4.166646674e-02f, 1.666666716e-01f, 5.000000000e-01f, 1
     };
-    /** (ln(1 + f) - f + f^2 / 2) / f^3, for 1 + f from sqrt(1/2) to sqrt(2). */
+    /** The coefficients of (ln(1 + f) - f + f^2 / 2) / f^3, for 1 + f from sqrt(1/2) to sqrt(2). */
     private static final float[] LN = {
         6.862342358e-02f,
         -1.142149717e-01f,
@@ -50,11 +50,14 @@ final class Transcendentals {
         -2.500000298e-01f,
         3.333333135e-01f
     };
-    /** (tanh(x) - x) / x^3, in x^2. */
+    /** The coefficients of (tanh(x) - x) / x^3, as a polynomial in x^2. */
     private static final float[] TANH = {
         -6.088128779e-03f, 2.099035308e-02f, -5.384919420e-02f, 1.333275586e-01f, -3.333332837e-01f
     };
-    /** P(Z > a) * exp(a^2 / 2) / t for a standard normal Z, in t - 1/2, where t = 4 / (4 + a). */
+    /**
+     * The coefficients of P(Z > a) * exp(a^2 / 2) / t for a standard normal Z, as a polynomial in t - 1/2, where t = 4
+     * / (4 + a).
+     */
     private static final float[] NORMAL_TAIL = {
         1.686420850e-02f,
         1.155165303e-02f,
@@ -70,7 +73,7 @@ final class Transcendentals {
 
     private Transcendentals() {}
 
-    /** May work in place. */
+    /** Computes exp(x). The result may overwrite the operand. */
     static void exp(long from, long to, int bytes) {
         for (long at = 0; at < bytes; at += VECTOR_BYTES) {
             FloatVector raw = FloatVector.fromMemorySegment(FLOATS, ALL, from + at, ORDER);
@@ -126,20 +129,20 @@ final class Transcendentals {
         finishTanh(from, to, bytes);
     }
 
-    /** x * P(Z < x) for a standard normal Z. */
+    /** Computes GELU, which is x * P(Z < x) for a standard normal Z. */
     static void gelu(long from, long to, int bytes) {
         bell(from, to, bytes);
         normalCumulative(from, 0, to, bytes);
         finishGelu(from, to, bytes);
     }
 
-    /** P(Z < x) + x * density(x). */
+    /** Computes the derivative of GELU, which is P(Z < x) + x * density(x). */
     static void geluSlope(long from, long to, int bytes) {
         bell(from, to, bytes);
         normalCumulative(from, NORMAL_DENSITY_AT_0, to, bytes);
     }
 
-    /** exp(-x^2 / 2), where x^2 is rounded. */
+    /** Computes the bell curve exp(-x^2 / 2), where x^2 is rounded. */
     private static void bell(long from, long to, int bytes) {
         minusHalfSquare(from, to, bytes);
         exp(to, to, bytes);

@@ -18,13 +18,14 @@ import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.LongVector;
 
 /**
- * The sum, modulo 2^64, of a hash of each element's position and bits. However a matrix is cut into tiles, their
- * fingerprints add up to that of the whole. All NaNs count as one. It detects accidents, not forgery.
+ * A matrix's fingerprint is the sum, modulo 2^64, of a hash of each element's position and bits. However a matrix is
+ * cut into tiles, their fingerprints add up to that of the whole. All NaNs count as one. It detects accidents, not
+ * forgery.
  */
 public final class Fingerprint {
     private Fingerprint() {}
 
-    /** The origins are the position of the tile's first element in the whole matrix. */
+    /** The fingerprint of one tile. The origins are the position of its first element in the whole matrix. */
     public static long of(Matrix tile, long key, int rowOrigin, int colOrigin) {
         long from = Raw.address(tile);
         long sum = 0;

@@ -1,2 +1,2 @@
-/** Kernels that make a few numbers of many. */
+/** Kernels that reduce many elements to a few numbers: sums, maxima and fingerprints. */
 package dev.weft.tensor.fold;

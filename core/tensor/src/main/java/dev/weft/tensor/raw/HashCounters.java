@@ -17,7 +17,10 @@ public final class HashCounters {
 
     private HashCounters() {}
 
-    /** Every row is a stream of its own, and the next column's counter is one {@link SplitMix#STEP} further. */
+    /**
+     * The counter of one element. Every row is a stream of its own, and the next column's counter is one {@link
+     * SplitMix#STEP} further.
+     */
     public static long counter(long key, long row, long col) {
         return mix(mix(key + STEP) + row * STEP) + col * STEP;
     }

@@ -36,7 +36,7 @@ public final class Raw {
     public static final int LANES = FLOATS.length();
     public static final int VECTOR_BYTES = LANES * Float.BYTES;
 
-    /** Changes no real address, but shows the JIT that it is in bounds. */
+    /** Masking an address with this changes no real one, but shows the JIT that the address is in bounds. */
     public static final long ADDRESS_MASK = (1L << 60) - 1;
 
     static {
@@ -88,7 +88,7 @@ public final class Raw {
         MemorySegment.copy(ALL, from, ALL, to, bytes);
     }
 
-    /** Fills whole vectors, so up to a vector more than {@code bytes}. */
+    /** Fills memory with a value. It writes whole vectors, and so up to one vector more than {@code bytes}. */
     public static void fillVectors(long to, long bytes, float value) {
         for (long at = 0; at < bytes; at += VECTOR_BYTES) {
             FloatVector.broadcast(FLOATS, value).intoMemorySegment(ALL, to + at, ORDER);

@@ -8,7 +8,7 @@ import java.lang.foreign.MemorySegment;
 public final class Scratch {
     private final ThreadLocal<MemorySegment> memory = ThreadLocal.withInitial(() -> MemorySegment.NULL);
 
-    /** At least this many dirty, aligned bytes, valid until the thread's next call. */
+    /** Returns at least this many aligned bytes, which are not cleared. They are valid until the thread's next call. */
     public MemorySegment take(long bytes) {
         MemorySegment segment = memory.get();
         if (segment.byteSize() < bytes) {

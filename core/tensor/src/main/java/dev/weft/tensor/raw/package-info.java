@@ -1,2 +1,2 @@
-/** What all kernels share: unchecked access to memory, and orders to the JIT. No other module may use it. */
+/** What all kernels share: unchecked access to memory, and directives for the JIT. No other module may use it. */
 package dev.weft.tensor.raw;

@@ -14,9 +14,9 @@ import java.util.Optional;
 /** Adds to the SQL that the engine understands. Every node of a cluster must be given the same extensions. */
 public interface Extension {
     /**
-     * Recognises a statement that is run by our own code on the gateway, before Trino's grammar sees it. Called for every
-     * statement, perhaps more than once, so it must be quick and pure. Throw a {@link TrinoException} to report a syntax
-     * error.
+     * Recognises a statement that is run by our own code on the gateway, before Trino's grammar sees it. It is called
+     * for every statement, perhaps more than once, so it must be quick and pure. Throw a {@link TrinoException} to
+     * report a syntax error.
      */
     default Optional<Command> command(String sql) {
         return Optional.empty();
@@ -40,9 +40,10 @@ public interface Extension {
     }
 
     /**
-     * A static page that gateways serve to anyone, without a sign-in. Called for every GET, so it must be quick.
+     * Returns the static page at this path, if there is one. Gateways serve it to anyone, without a sign-in. This is
+     * called for every GET, so it must be quick.
      *
-     * @param path without its first slash
+     * @param path the path without its first slash
      */
     default Optional<WebService.Response> page(String path) {
         return Optional.empty();
@@ -52,6 +53,6 @@ public interface Extension {
         return List.of();
     }
 
-    /** Called once on each gateway, before it accepts clients. */
+    /** The engine calls this once on each gateway, before it accepts clients. */
     default void gatewayStarted(InternalQueries queries) {}
 }

@@ -11,13 +11,17 @@ import java.util.Map;
 import java.util.stream.Collectors;
 
 /**
- * What the catalog held at one moment, but for what describes the cluster itself. The records' roots lead to every file.
+ * What the catalog held at one moment, except for the records that describe the cluster itself. The records' roots lead
+ * to every file.
  *
  * @param copies how many copies the files of each copy group had
  */
 public record BackupListing(
         String cluster, long revision, Instant takenAt, List<Put> records, Map<Integer, Integer> copies) {
-    /** Anything else is backed up, so that a new kind of record is never forgotten. */
+    /**
+     * The prefixes of the records that describe the cluster. Anything else is backed up, so that a new kind of record
+     * is never forgotten.
+     */
     private static final List<String> OF_THE_CLUSTER =
             List.of("cluster/", "seat/", "member/", "store/", "job/", "hold/", "costs", "restore/");
 
@@ -35,7 +39,7 @@ public record BackupListing(
         return OF_THE_CLUSTER.stream().anyMatch(key::startsWith);
     }
 
-    /** Tells one backup from another. */
+    /** A name that tells this backup from any other. */
     public String origin() {
         return cluster + "@" + revision;
     }

@@ -31,7 +31,7 @@ public final class FileRefRewriter {
         return names.containsKey(old.toString());
     }
 
-    /** Its children must all have been renamed.  */
+    /** Rewrites a manifest, whose children must all have their new references already. */
     public Manifest of(Manifest manifest) {
         return new Manifest(
                 manifest.children().stream()
@@ -40,7 +40,10 @@ public final class FileRefRewriter {
                 within(manifest.payload()));
     }
 
-    /** Latin-1 leaves every other byte of a binary payload as it is. */
+    /**
+     * Rewrites the references in a manifest's payload. Reading it as Latin-1 leaves every other byte of a binary
+     * payload as it is.
+     */
     private byte[] within(byte[] payload) {
         return Json.isPacked(payload)
                 ? Json.pack(

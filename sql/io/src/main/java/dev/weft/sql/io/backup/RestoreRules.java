@@ -15,19 +15,20 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * How a listing enters a catalog. A large one takes several transactions. What a user can name comes last, so that no
- * table or model is seen without its versions and rights; and a mark lets the same backup finish a restore that broke off.
+ * The rules by which a backup's records enter a catalog. A large backup takes several transactions. What a user can
+ * name comes last, so that no table or model is seen without its versions and rights; and a mark lets the same backup
+ * finish a restore that broke off.
  */
 final class RestoreRules {
     private static final String UNDER_WAY = "restore/origin";
     private static final List<String> NAMED = List.of("schema/", "table/", Models.PREFIX);
     private static final List<String> LAST = List.of("schema/", "table/", Models.PREFIX, "schedule/");
-    /** A transaction may take 1 MB, and quoting can double a record. */
+    /** The size of one batch of records. A transaction may take 1 MB, and quoting can double a record. */
     private static final int BATCH_CHARACTERS = 256 << 10;
 
     private RestoreRules() {}
 
-    /** At least one, in the order in which to install them. */
+    /** Divides the records into at least one batch, in the order in which to install them. */
     static List<List<Put>> batches(BackupListing listing) {
         List<Put> ordered = listing.records().stream()
                 .filter(record -> !BackupListing.isOfTheCluster(record.key()))

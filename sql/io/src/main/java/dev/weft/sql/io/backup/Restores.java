@@ -64,7 +64,7 @@ final class Restores extends OpenTransfers<OpenLease> {
         }
     }
 
-    /** Without a key, every file would go to this gateway's own copy group. */
+    /** Places a restored file by a random key. Without one, every file would go to this gateway's own copy group. */
     private static CopyPlacement placementOf(Request request) {
         return CopyPlacement.upTo(Integer.parseInt(request.parameters().get("copies")))
                 .byKey(ThreadLocalRandom.current().nextLong());

@@ -8,7 +8,7 @@ import static io.trino.spi.type.VarcharType.VARCHAR;
 import io.trino.spi.function.table.Descriptor;
 import java.util.List;
 
-/** Who sends the shipments. Customer 1 sends the most. */
+/** The customers who send the shipments. Customer 1 sends the most. */
 public record Customers(Freight freight) implements Dataset {
     private static final List<String> SEGMENTS = List.of("retail", "industry", "food", "pharma", "automotive");
 

@@ -14,12 +14,12 @@ interface Dataset extends ConnectorTableFunctionHandle {
 
     long rowCount();
 
-    /** Roughly, to cut the table into parts of a useful size. */
+    /** The rough size of a row, by which the table is cut into parts of a useful size. */
     default int rowBytes() {
         return 64;
     }
 
-    /** @param row from 0 */
+    /** @param row the row's number, from 0 */
     void write(long row, RowWriter out);
 
     static Descriptor.Field column(String name, Type type) {

@@ -40,7 +40,7 @@ public record Freight(double scale, long seed) {
 
     record Lane(String origin, String destination, String mode, double distanceKm) {}
 
-    /** A weight of NaN and a service of null went unrecorded. */
+    /** One shipment. A weight of NaN and a service of null stand for values that were not recorded. */
     record Shipment(
             long micros,
             long customer,
@@ -80,7 +80,10 @@ public record Freight(double scale, long seed) {
         return new Lane(CITIES.get(origin), CITIES.get(destination), mode, 100 + 2900 * rowRandom.uniform());
     }
 
-    /** Lateness is chance, weighted by the carrier, service, distance and weight, and by heavy loads going far. */
+    /**
+     * Makes up a shipment. Whether it is late is chance, weighted by the carrier, service, distance and weight, and by
+     * heavy loads going far.
+     */
     Shipment shipment(long id) {
         var rowRandom = new RowRandom(seed, "shipments", id);
         long second = (long) ((id - 1 + rowRandom.uniform()) / shipmentCount() * DAYS.toSeconds(365));

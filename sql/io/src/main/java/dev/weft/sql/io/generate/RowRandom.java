@@ -3,7 +3,9 @@ package dev.weft.sql.io.generate;
 import static dev.weft.tensor.SplitMix.STEP;
 import static dev.weft.tensor.SplitMix.mix;
 
-/** The random numbers of one row: a SplitMix64 sequence. It uses StrictMath, so every processor rolls alike. */
+/**
+ * The random numbers of one row: a SplitMix64 sequence. It uses StrictMath, so every processor gives the same numbers.
+ */
 final class RowRandom {
     private long state;
 
@@ -16,7 +18,7 @@ final class RowRandom {
         return mix(state);
     }
 
-    /** From 0 up to, but not including, 1. */
+    /** A uniform number from 0 up to, but not including, 1. */
     double uniform() {
         return (bits() >>> 11) * 0x1p-53;
     }
@@ -29,12 +31,12 @@ final class RowRandom {
         return (int) (uniform() * bound);
     }
 
-    /** Mean 0 and variance 1: the sum of four uniform numbers is bell-shaped enough. */
+    /** A number with mean 0 and variance 1. It is the sum of four uniform numbers, which is bell-shaped enough. */
     double bell() {
         return (uniform() + uniform() + uniform() + uniform() - 2) * Math.sqrt(3);
     }
 
-    /** From 1 to {@code keys}, key k about 1/k as often as key 1. */
+    /** A key from 1 to {@code keys}, where key k comes about 1/k as often as key 1. */
     long zipf(long keys) {
         return Math.min(keys, (long) StrictMath.exp(uniform() * StrictMath.log(keys + 1.0)));
     }

@@ -23,13 +23,13 @@ final class RowWriter {
         this.page = new PageBuilder(types);
     }
 
-    /** Also for dates, in days, and timestamps, in microseconds. */
+    /** Writes a whole number, a date in days, or a timestamp in microseconds. */
     RowWriter integer(long value) {
         types.get(column).writeLong(next(), value);
         return this;
     }
 
-    /** Rounded to hundredths, as a measurement would be. NaN stands for NULL. */
+    /** Writes a number rounded to hundredths, as a measurement would be. NaN stands for NULL. */
     RowWriter measure(double value) {
         if (Double.isNaN(value)) {
             return missing();

@@ -12,7 +12,7 @@ import static io.trino.spi.type.VarcharType.VARCHAR;
 import io.trino.spi.function.table.Descriptor;
 import java.util.List;
 
-/** In time order, with a few customers and lanes far busier than the rest. */
+/** The shipments in time order, with a few customers and lanes far busier than the rest. */
 public record Shipments(Freight freight) implements Dataset {
     @Override
     public List<Descriptor.Field> columns() {

@@ -24,7 +24,10 @@ final class PartReader implements TableFunctionSplitProcessor {
     private static final Semaphore KILOBYTES = new Semaphore(KILOBYTES_MAX);
     private static final long RECHECK_MILLIS = 20;
 
-    /** Those who have the room may be waiting for this part, or for a client. */
+    /**
+     * How long a part waits for room. The wait is bounded because those who have the room may be waiting for this part,
+     * or for a client.
+     */
     private static final long PATIENCE_NANOS = MINUTES.toNanos(10);
 
     /**

@@ -94,7 +94,7 @@ final class ReadCsv extends UploadFunction {
     @Override
     PartReader.Reading read(ConnectorTableFunctionHandle handle, String payload) {
         StagedFile file = Json.read(payload, StagedFile.class);
-        // The piece, and a page made of it.
+        // Reading holds the piece, and a page made of it.
         return new PartReader.Reading(2 * file.pieces().getFirst().ref().size(), () -> open((Handle) handle, file));
     }
 

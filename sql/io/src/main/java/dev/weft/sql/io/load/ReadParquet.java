@@ -103,7 +103,10 @@ final class ReadParquet extends UploadFunction {
         return blaming(file, () -> file.openParquet(store).columns());
     }
 
-    /** A damaged file can make the reader throw anything. Only the store's failures are not the file's fault. */
+    /**
+     * Runs the reader, and reports what it throws as damage to the file. A damaged file can make it throw anything;
+     * only the store's failures are passed on as they are.
+     */
     private static <T> T blaming(StagedFile file, Callable<T> reading) {
         try {
             return reading.call();

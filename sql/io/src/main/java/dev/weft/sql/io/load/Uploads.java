@@ -41,7 +41,7 @@ public final class Uploads implements WebService {
 
     private static final int UPLOADS_MAX = 1000;
 
-    /** One worker's death should not cost the whole upload. */
+    /** Pieces get two copies, so that one worker's death does not cost the whole upload. */
     private static final CopyPlacement STAGING = CopyPlacement.upTo(2);
 
     private record Upload(

@@ -16,7 +16,10 @@ import java.util.function.Supplier;
 public final class Processors {
     private Processors() {}
 
-    /** For a function without table arguments: a processor for each of its {@link TableFunction#parts parts}. */
+    /**
+     * Makes the processors of a function without table arguments: one for each of its {@link TableFunction#parts
+     * parts}.
+     */
     public static TableFunctionProcessorProvider ofParts(Function<WorkUnit, TableFunctionSplitProcessor> processor) {
         return new TableFunctionProcessorProvider() {
             @Override
@@ -30,7 +33,7 @@ public final class Processors {
         };
     }
 
-    /** For a function with one input table: a processor for each thread that makes its rows. */
+    /** Makes the processors of a function with one input table: one for each thread that produces that table's rows. */
     public static StreamingProcessors streaming(Supplier<TableFunctionDataProcessor> processor) {
         return new StreamingProcessors() {
             @Override

@@ -17,10 +17,13 @@ public interface TableFunction extends ConnectorTableFunction {
     /** The class of the handles that {@code analyze} returns, which no other function may share. */
     Class<? extends ConnectorTableFunctionHandle> handleType();
 
-    /** Called on the nodes that run the function. */
+    /** Returns the processors that do the function's work. It is called on the nodes that run the function. */
     TableFunctionProcessorProvider processors(ConnectorTableFunctionHandle handle);
 
-    /** Called on the gateway, for a function without table arguments. Its split processor receives these parts. */
+    /**
+     * Divides the work of a function without table arguments. It is called on the gateway, and the function's split
+     * processor receives these parts.
+     */
     default List<WorkUnit> parts(StatementScope scope, ConnectorTableFunctionHandle handle) {
         return List.of(WorkUnit.onGateway(""));
     }

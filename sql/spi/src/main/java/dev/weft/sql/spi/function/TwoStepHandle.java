@@ -7,9 +7,9 @@ import io.trino.spi.function.table.ConnectorTableFunctionHandle;
  * engine runs the function twice: where the rows are, and then once on what that gives.
  */
 public interface TwoStepHandle extends ConnectorTableFunctionHandle {
-    /** Takes some of the input, and returns one {@code VARBINARY} column. */
+    /** The handle of the first step, which takes some of the input and returns one {@code VARBINARY} column. */
     ConnectorTableFunctionHandle partialStep();
 
-    /** Takes that column, and returns the function's result. */
+    /** The handle of the second step, which takes the first step's column and returns the function's result. */
     ConnectorTableFunctionHandle finalStep();
 }

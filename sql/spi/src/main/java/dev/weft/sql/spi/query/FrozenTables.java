@@ -12,7 +12,7 @@ import java.util.TreeMap;
  *
  * @param records the catalog's records, by key
  * @param versions each table's version, by {@code schema.table}, for display
- * @param rows of all the tables together
+ * @param rows how many rows all the tables have together
  */
 public record FrozenTables(Map<String, String> records, Map<String, Long> versions, long rows, List<String> roots) {
     public static final FrozenTables NONE = new FrozenTables(Map.of(), Map.of(), 0, List.of());

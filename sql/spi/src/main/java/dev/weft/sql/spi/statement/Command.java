@@ -22,6 +22,8 @@ public interface Command {
     List<List<Object>> run(Context context) throws Exception;
 
     /**
+     * What a command knows of the statement that it runs for.
+     *
      * @param session the client's user, start time and time zone
      * @param catalog the client's current catalog, against which unqualified names resolve
      * @param schema the client's current schema

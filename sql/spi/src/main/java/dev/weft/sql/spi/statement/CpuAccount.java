@@ -6,7 +6,7 @@ import java.util.function.Supplier;
 
 /** Where a query's processor time is charged. A table function that hands work to other threads takes it along. */
 public interface CpuAccount {
-    /** Bound while the engine runs a part of a client's query. */
+    /** The account of the current thread. It is bound while the engine runs a part of a client's query. */
     ScopedValue<CpuAccount> CURRENT = ScopedValue.newInstance();
 
     static CpuAccount current() {

@@ -9,8 +9,9 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * A few slots, and a line for them. A free slot goes to the user who holds fewest, and among those to the one who was
- * served longest ago. No user can hold more than half, so one user alone never makes another wait.
+ * A few slots for running work, and a queue of those who wait for one. A free slot goes to the user who holds fewest,
+ * and among those to the one who was served longest ago. No user can hold more than half, so one user alone never makes
+ * another wait.
  */
 public final class FairQueue {
     private final int slots;
@@ -19,7 +20,7 @@ public final class FairQueue {
     private final List<Ticket> waiting = new ArrayList<>();
     private final List<Ticket> running = new ArrayList<>();
 
-    /** Only of users who have a ticket. */
+    /** When each user last got a slot. Only users who have a ticket are listed. */
     private final Map<String, Long> lastServed = new HashMap<>();
 
     private long served;
@@ -32,7 +33,7 @@ public final class FairQueue {
         this.waitingEachMax = waitingEachMax;
     }
 
-    /** Empty if the line is full, or the user's share of it. */
+    /** Joins the queue. The result is empty if the queue is full, or the user's share of it is. */
     public synchronized Optional<Ticket> join(String user) {
         if (waiting.size() >= waitingMax || count(waiting, user) >= waitingEachMax) {
             return Optional.empty();
@@ -43,7 +44,7 @@ public final class FairQueue {
         return Optional.of(ticket);
     }
 
-    /** Gives up a slot or a place in the line. */
+    /** Gives up a slot or a place in the queue. */
     public synchronized void leave(Ticket ticket) {
         waiting.remove(ticket);
         running.remove(ticket);

@@ -3,7 +3,7 @@ package dev.weft.sql.spi.statement;
 import dev.weft.cluster.catalog.Snapshot;
 import io.trino.spi.connector.ConnectorTransactionHandle;
 
-/** What one statement sees. It exists on the statement's gateway only. */
+/** One statement's view of the catalog, and who sent it. It exists only on the statement's gateway. */
 public interface StatementScope {
     /** The scope behind the handle that Trino passes to a table function's {@code analyze}. */
     static StatementScope of(ConnectorTransactionHandle transaction) {
@@ -13,12 +13,15 @@ public interface StatementScope {
     /** The statement's one linearizable snapshot. The files that it names are kept until the statement ends. */
     Snapshot snapshot();
 
-    /** A provided table outside the schema {@code system} names each entry whose files it will read, or they may go. */
+    /**
+     * Keeps the files of a catalog entry for the whole statement. A provided table outside the schema {@code system}
+     * must call this for each entry whose files it will read, or they may be collected.
+     */
     void noteRead(String key);
 
-    /** Who sent the statement. */
+    /** The user who sent the statement. */
     String user();
 
-    /** Whether the record with this key is one of {@code Query.frozen}. */
+    /** Whether the record with this key is among the frozen tables of an internal query. */
     boolean isFrozen(String key);
 }

@@ -27,12 +27,12 @@ public record WorkUnit(String payload, List<String> nodes, boolean gateway) {
         return new WorkUnit(payload, List.of(), true);
     }
 
-    /** The part behind the split that Trino passes to a table function's split processor. */
+    /** The unit of work behind the split that Trino passes to a table function's split processor. */
     public static WorkUnit of(ConnectorSplit split) {
         return ((Carrier) split).part();
     }
 
-    /** A split that carries a part. */
+    /** A split that carries a unit of work. */
     public interface Carrier extends ConnectorSplit {
         WorkUnit part();
     }

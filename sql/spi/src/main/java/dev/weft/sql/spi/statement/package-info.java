@@ -1,2 +1,2 @@
-/** Statements of our own, and what an extension's code has to hand in any statement. */
+/** Weft's own statements, and what an extension's code can use during any statement. */
 package dev.weft.sql.spi.statement;

@@ -23,7 +23,7 @@ public final class Tokens {
         END
     }
 
-    /** @param text without its quotes */
+    /** @param text the token's text, without its quotes */
     public record Token(Kind kind, String text, int start, int end) {
         public boolean is(String keywordOrSymbol) {
             return (kind == Kind.WORD || kind == Kind.SYMBOL) && text.equalsIgnoreCase(keywordOrSymbol);
@@ -57,7 +57,7 @@ public final class Tokens {
         return token;
     }
 
-    /** Passes the given words and symbols if they all come next, and otherwise stays put. */
+    /** Consumes the given words and symbols if they all come next, and otherwise consumes nothing. */
     public boolean accept(String... sequence) {
         int start = position;
         for (String expected : sequence) {
@@ -83,7 +83,7 @@ public final class Tokens {
         return next();
     }
 
-    /** Passes the end of the statement, which may have a semicolon. */
+    /** Consumes the end of the statement, which may have a semicolon. */
     public void expectEnd() {
         accept(";");
         expect(Kind.END, "the end of the statement");
@@ -97,7 +97,7 @@ public final class Tokens {
         return next().text.toLowerCase(Locale.ROOT);
     }
 
-    /** Passes everything up to the end, a semicolon, or the given words outside parentheses. */
+    /** Consumes and returns everything up to the end, a semicolon, or the given words outside parentheses. */
     public Excerpt excerpt(String what, String... stop) {
         int start = position;
         while (start < sql.length() && Character.isWhitespace(sql.charAt(start))) {

@@ -13,11 +13,11 @@ import java.util.function.Function;
 public sealed interface ProvidedTable {
     List<ColumnMetadata> columns();
 
-    /** A small table, whose rows the gateway computes. They hold the values that {@code Rows} accepts. */
+    /** A small table, whose rows the gateway computes. They hold the values that {@code ResultRows} accepts. */
     record Computed(List<ColumnMetadata> columns, Function<TupleDomain<String>, List<List<Object>>> rows)
             implements ProvidedTable {}
 
-    /** A table whose parts are read by {@link TableProvider#read}, where they lie. */
+    /** A table whose parts are read by {@link TableProvider#read}, on the nodes that hold them. */
     record Distributed(
             List<ColumnMetadata> columns,
             long estimatedRows,

@@ -11,25 +11,29 @@ import java.util.Optional;
 import java.util.OptionalLong;
 
 /**
- * Read-only tables inside the catalog {@code weft}. Several providers may share a schema. Users cannot create a schema
- * that a provider lists, nor tables in it.
+ * Adds read-only tables to the catalog {@code weft}, such as the system tables and the tables of a model. Several
+ * providers may share a schema. Users cannot create a schema that a provider lists, nor tables in it.
  */
 public interface TableProvider {
-    /** Tells this provider from the others, on every node. */
+    /** A name that tells this provider from the others, and is the same on every node. */
     String name();
 
     List<String> schemas(StatementScope scope);
 
-    /** Must not look at the snapshot for the schema {@code system}, whose tables say why the catalog is down. */
+    /**
+     * Whether this provider has tables in the schema. For the schema {@code system} it must not look at the snapshot,
+     * since those tables must work while the catalog is down.
+     */
     default boolean lists(StatementScope scope, String schema) {
         return schemas(scope).contains(schema);
     }
 
-    /** Called only for a schema that this provider lists. */
+    /** The names of the provider's tables in a schema. It is called only for a schema that this provider lists. */
     List<String> tables(StatementScope scope, String schema);
 
     /**
-     * Called only for a schema that this provider lists, and once per statement for each name and version.
+     * Looks up a table. It is called only for a schema that this provider lists, and once per statement for each name
+     * and version.
      *
      * @param version from {@code FOR VERSION AS OF}; throw a {@link TrinoException} if it is not kept
      */

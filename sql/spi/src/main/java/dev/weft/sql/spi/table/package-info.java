@@ -1,2 +1,2 @@
-/** Read-only tables that an extension makes up. */
+/** Read-only tables whose rows an extension supplies. */
 package dev.weft.sql.spi.table;

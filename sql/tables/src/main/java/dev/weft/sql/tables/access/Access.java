@@ -10,8 +10,8 @@ import dev.weft.sql.spi.statement.StatementScope;
  * through {@link InternalQueries} under the user's name obeys them by itself; code that reads the catalog directly must ask.
  *
  * <pre>{@code
- * Permissions viewer = access.viewer(request.user());
- * Models.all(viewer.snapshot()).stream().filter(viewer::sees)
+ * Permissions permissions = access.permissions(request.user());
+ * Models.all(permissions.snapshot()).stream().filter(permissions::sees)
  * }</pre>
  */
 public final class Access {
@@ -19,7 +19,7 @@ public final class Access {
     private final boolean enforced;
     private volatile InternalQueries queries;
 
-    /** @param enforced if not, every name is an administrator's, with no password */
+    /** @param enforced whether passwords and grants apply; if not, every name is an administrator's */
     public Access(Catalog catalog, boolean enforced) {
         this.catalog = catalog;
         this.enforced = enforced;
@@ -30,8 +30,8 @@ public final class Access {
     }
 
     /**
-     * By what this gateway knows, without waiting. Signing a request in brings that up to date, unless the gateways
-     * have no majority.
+     * The user's permissions by this gateway's latest snapshot, without waiting. Signing a request in brings that
+     * snapshot up to date, unless the gateways have no majority.
      */
     public Permissions viewer(String user) {
         return viewer(user, catalog.latest());

@@ -52,7 +52,7 @@ public record AccessExtension(Catalog catalog, Access access) implements Extensi
 
             @Override
             public List<List<Object>> run(Context context) {
-                // Only now is the client's schema known.
+                // The statement is parsed again, since only now is the client's schema known.
                 return execute(AccessParser.parse(sql, context.schema()).orElseThrow(), context.scope());
             }
         });

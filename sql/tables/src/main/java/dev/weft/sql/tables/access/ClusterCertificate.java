@@ -28,11 +28,11 @@ import javax.security.auth.x500.X500Principal;
 public final class ClusterCertificate {
 
     private static final LocalDate FIRST_DAY = LocalDate.of(2020, 1, 1);
-    /** The last that the builder's two-digit years can express. */
+    /** The last day that the builder's two-digit years can express. */
     private static final LocalDate LAST_DAY = LocalDate.of(2049, 12, 30);
 
     private final KeyPair keys;
-    /** Differs between clusters, or a client could trust only one of them at a time. */
+    /** The authority's name. It differs between clusters, or a client could trust only one of them at a time. */
     private final X500Principal name;
 
     public ClusterCertificate(Secret secret) {
@@ -50,7 +50,7 @@ public final class ClusterCertificate {
         }
     }
 
-    /** What clients trust, as PEM. It is no secret. */
+    /** The authority's certificate, as PEM, which clients are given to trust. It is no secret. */
     public String authority() {
         return sign(issued(name).addSanDnsName("weft.invalid"));
     }
@@ -64,7 +64,7 @@ public final class ClusterCertificate {
         try {
             names.add(InetAddress.getLocalHost().getHostName());
         } catch (UnknownHostException _) {
-            // Then no client knows the machine by that name either.
+            // If the machine cannot resolve its own name, no client knows it by that name either.
         }
         CertificateBuilder certificate = issued(new X500Principal("CN=Weft node"));
         for (String each : names) {

@@ -45,10 +45,13 @@ public final class Logins {
     private final String firstPassword;
     private final Semaphore waiting = new Semaphore(WAITING_MAX);
     private final Semaphore hashing;
-    /** Keyed anew by each process. */
+    /** A fast hash for remembering verified passwords. Each process gives it a new random key. */
     private final HashFunction quickHash =
             Hashing.hmacSha256(UUID.randomUUID().toString().getBytes(UTF_8));
-    /** By the stored hash, so that a change of password leaves the old one unknown. */
+    /**
+     * The quick hashes of passwords that were found right. They are keyed by the stored hash, so that a change of
+     * password makes the old one unknown.
+     */
     private final Cache<PasswordHash, HashCode> verified =
             CacheBuilder.newBuilder().maximumSize(REMEMBERED_MAX).build();
 
@@ -71,7 +74,7 @@ public final class Logins {
         }
     }
 
-    /** Takes as long to refuse an unknown user as a wrong password. */
+    /** Checks a password. It takes as long to refuse an unknown user as a wrong password. */
     private boolean isRight(Snapshot snapshot, String user, String password) {
         Optional<Account> account = Accounts.find(snapshot, user, Account.Kind.USER);
         if (account.isPresent() && account.get().password().isEmpty()) {
@@ -97,7 +100,7 @@ public final class Logins {
         try {
             statement = AccessParser.parse(sql, Tables.DEFAULT_SCHEMA);
         } catch (TrinoException _) {
-            // The engine reports it.
+            // The engine will report the syntax error.
             return sql;
         }
         AccessStatement.Password password = switch (statement.orElse(null)) {

@@ -31,7 +31,7 @@ public final class Permissions {
             StandardErrorCode.TABLE_NOT_FOUND.toErrorCode(),
             StandardErrorCode.COLUMN_NOT_FOUND.toErrorCode());
 
-    /** A model's query can name a model, even its own. */
+    /** Set while a model's query is being checked, to stop a recursion: that query can name a model, even its own. */
     private static final ScopedValue<Boolean> TRYING_A_SOURCE = ScopedValue.newInstance();
 
     private final String user;
@@ -60,19 +60,29 @@ public final class Permissions {
         return administrator;
     }
 
-    /** @param action completes "Cannot ..." */
+    /**
+     * Refuses unless the user is an administrator.
+     *
+     * @param action completes the message "Cannot ..."
+     */
     public void requireAdministrator(String action) {
         require(administrator, action);
     }
 
-    /** @param action completes "Cannot ..." */
+    /**
+     * Refuses unless the action is allowed.
+     *
+     * @param action completes the message "Cannot ..."
+     */
     public static void require(boolean allowed, String action) {
         if (!allowed) {
             throw new AccessDeniedException("Cannot " + action);
         }
     }
 
-    /** Whether the user may alter and drop it, and grant on it. The owner of a schema manages all that is in it. */
+    /**
+     * Whether the user may alter and drop the object, and grant on it. The owner of a schema manages all that is in it.
+     */
     public boolean manages(Securable object) {
         return administrator || (names.contains(user) && rightsOver(object).anyMatch(rights -> rights.isOwnedBy(user)));
     }
@@ -81,7 +91,7 @@ public final class Permissions {
         return manages(object) || granted(rightsOver(object)).contains(privilege);
     }
 
-    /** Whether the user has any right to it, and so may know its shape. */
+    /** Whether the user has any right to the object, and so may know its shape. */
     public boolean sees(Securable object) {
         return manages(object)
                 || !Collections.disjoint(granted(rightsOver(object)), object.privileges())
@@ -94,7 +104,9 @@ public final class Permissions {
         return sees(new Securable.Model(model.name()));
     }
 
-    /** Its progress, that is. Its errors are a part of {@link #seesSourceOf(Job) the source}. */
+    /**
+     * Whether the user may see the job's progress. Its errors count as a part of {@link #seesSourceOf(Job) the source}.
+     */
     public boolean sees(Job job) {
         return administrator
                 || job.terms().user().equals(user)
@@ -147,14 +159,20 @@ public final class Permissions {
                 && read.frozen().records().keySet().stream().allMatch(key -> since(key) <= modelSince);
     }
 
-    /** A view that is replaced can show something else entirely, whereas a table's old versions stay a part of it. */
+    /**
+     * The revision since which an object has been the same thing. A view that is replaced can show something else
+     * entirely, whereas a table's old versions stay a part of it.
+     */
     private long since(String key) {
         Entry entry = snapshot.get(key).orElseThrow();
         boolean view = Tables.isRelationKey(key) && entry.as(Relation.class) instanceof Relation.View;
         return view ? entry.revision() : Rights.of(snapshot, key).since();
     }
 
-    /** A job outlives its model, whose name someone else may then take. Its id is the revision that recorded it. */
+    /**
+     * The model that a job trained, if it still exists. A job outlives its model, whose name someone else may then
+     * take; a job's id is the revision that recorded it, which tells the two apart.
+     */
     private Optional<Model> modelOf(Job job) {
         return Models.find(snapshot, job.terms().model())
                 .filter(model ->

@@ -3,17 +3,21 @@ package dev.weft.sql.tables.access;
 import dev.weft.sql.tables.catalog.WeftError;
 import java.util.Map;
 
-/** What came of checking a password. It travels with the request, among its identity's extra credentials. */
+/** The result of checking a password. It travels with the request, among its identity's extra credentials. */
 public enum SignIn {
     REFUSED,
     CONFIRMED,
     /**
-     * Right by what this gateway last knew, for want of a majority. The password may have been changed since, so it is
-     * good for asking what is wrong, and for nothing that takes a right: not even if the majority comes back meanwhile.
+     * The password was right by what this gateway last knew, but no majority could confirm that. It may have been
+     * changed since, so this sign-in is good for asking what is wrong, and for nothing that takes a right, even if the
+     * majority comes back meanwhile.
      */
     PROVISIONAL;
 
-    /** A client can add credentials of its own, but not take this one away. */
+    /**
+     * The extra credential that marks a provisional sign-in. A client can add credentials of its own, but cannot take
+     * this one away.
+     */
     private static final String MARK = "weft.provisional";
 
     public Map<String, String> credentials() {

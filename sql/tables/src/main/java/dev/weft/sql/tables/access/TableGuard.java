@@ -35,17 +35,17 @@ import java.util.stream.Collectors;
  * tables. Whatever is not allowed here is refused.
  */
 public record TableGuard(Access access) implements ConnectorAccessControl {
-    /** Not a table of a model, but what a function asks to read in order to score with it. */
+    /** A pretend table of a model. A function asks to read it in order to check the right to score with the model. */
     public static final String SCORES = "$scores";
 
-    /** The same, in order to list its batches. */
+    /** A pretend table of a model, which stands for the right to list its batches. */
     public static final String BATCHES = "$batches";
 
     /** The text in the row filter that marks a view which runs with someone else's rights, for the planner to find. */
     public static final String FOREIGN_VIEW = "$foreign_view";
 
     private static final Set<String> ABOUT_THE_SOURCE = Set.of("inputs", BATCHES);
-    /** Their tables show each user their own rows. */
+    /** The schemas that anyone may read, because their tables show each user only their own rows. */
     private static final Set<String> OPEN_SCHEMAS = Set.of(TableFunction.SCHEMA, "information_schema");
 
     @Override
@@ -68,7 +68,10 @@ public record TableGuard(Access access) implements ConnectorAccessControl {
         }
     }
 
-    /** Asked of a view's owner when another reads it. To share something this way is to grant it. */
+    /**
+     * Trino asks this of a view's owner when another user reads the view. Sharing a table this way amounts to granting
+     * it.
+     */
     @Override
     public void checkCanCreateViewWithSelectFromColumns(
             ConnectorSecurityContext context, SchemaTableName table, Optional<String> branch, Set<String> columns) {
@@ -304,7 +307,10 @@ public record TableGuard(Access access) implements ConnectorAccessControl {
     @Override
     public void checkCanExecuteProcedure(ConnectorSecurityContext context, SchemaRoutineName procedure) {}
 
-    /** The right to a frozen table was checked when it was frozen, and the table may since have been dropped. */
+    /**
+     * Whether anyone may read the table. That includes a frozen table: the right to it was checked when it was frozen,
+     * and it may since have been dropped.
+     */
     private static boolean needsNoRight(ConnectorSecurityContext context, SchemaTableName table) {
         return OPEN_SCHEMAS.contains(table.getSchemaName())
                 || StatementScope.of(context.getTransactionHandle()).isFrozen(Tables.key(table));
@@ -328,7 +334,10 @@ public record TableGuard(Access access) implements ConnectorAccessControl {
                 .orElse(true);
     }
 
-    /** The tables of a model go with the model, and a listing such as {@code t$files} with its table. */
+    /**
+     * The object whose grants cover a table. The tables of a model go with the model, and a listing such as {@code
+     * t$files} with its table.
+     */
     private static Securable objectOf(Permissions permissions, SchemaTableName name) {
         Securable model = new Securable.Model(name.getSchemaName());
         if (model.existsIn(permissions.snapshot())) {
@@ -358,7 +367,10 @@ public record TableGuard(Access access) implements ConnectorAccessControl {
         require(permissions.manages(objectOf(permissions, table)), verb + " " + objectOf(permissions, table));
     }
 
-    /** Inside a view, this is the view's owner rather than the statement's user. */
+    /**
+     * The permissions that apply. Inside a view, these are the view's owner's rather than those of the statement's
+     * user.
+     */
     private Permissions viewer(ConnectorSecurityContext context) {
         SignIn.requireConfirmed(context.getIdentity().getExtraCredentials());
         return access.viewer(

@@ -15,7 +15,10 @@ public record Account(int format, String name, Kind kind, Optional<PasswordHash>
     public enum Kind {
         USER,
         ROLE,
-        /** Holds the name of a dropped user for as long as they own something, lest a namesake inherit it. */
+        /**
+         * Reserves the name of a dropped user for as long as they own something, so that a new user of that name cannot
+         * inherit it.
+         */
         FORMER_USER
     }
 

@@ -49,14 +49,14 @@ public final class Accounts {
         return find(snapshot, name).filter(account -> account.kind() == kind);
     }
 
-    /** In the order of their names. */
+    /** All users or all roles, in the order of their names. */
     public static List<Account> all(Snapshot snapshot, Kind kind) {
         Map<String, Account> all = new TreeMap<>(BUILT_IN);
         snapshot.scan(PREFIX, Account.class).forEach(account -> all.put(account.name(), account));
         return all.values().stream().filter(account -> account.kind() == kind).toList();
     }
 
-    /** The user's own name and all their roles, also through other roles. Empty if there is no such user. */
+    /** The user's own name and all their roles, also through other roles. The set is empty if there is no such user. */
     public static Set<String> namesOf(Snapshot snapshot, String user) {
         Set<String> names = new HashSet<>();
         Deque<String> pending = new ArrayDeque<>();
@@ -88,7 +88,7 @@ public final class Accounts {
         put(change, get(change, user, Kind.USER).withPassword(password));
     }
 
-    /** Takes back all that was granted to the user or role. */
+    /** Drops a user or role, and takes back all that was granted to it. */
     public static void drop(Transaction.Builder change, String name, Kind kind) {
         get(change, name, kind);
         if (BUILT_IN.containsKey(name)) {
@@ -123,7 +123,7 @@ public final class Accounts {
         put(change, account.withRoles(Sets.difference(account.roles(), roles)));
     }
 
-    /** A user or role, which the transaction then depends on. */
+    /** Looks up a user or role, and makes the transaction require that it stays unchanged. */
     public static Account get(Transaction.Builder change, String name) {
         change.requireUnchanged(PREFIX + name);
         return find(change.snapshot(), name).orElseThrow(() -> missing("user or role", name));

@@ -12,12 +12,15 @@ import javax.crypto.spec.PBEKeySpec;
 
 /** A password as it is stored: {@code pbkdf2-sha256:ROUNDS:SALT:KEY}, the last two in hexadecimal. */
 public record PasswordHash(@JsonValue String text) {
-    /** OWASP's advice for PBKDF2 with SHA-256. */
+    /** The number of rounds that OWASP advises for PBKDF2 with SHA-256. */
     private static final int ROUNDS = 600_000;
 
     private static final int SALT_BYTES = 16;
     private static final int KEY_BITS = 256;
-    /** From 100,000 to 999,999 rounds, so that a hash from a client is neither weak nor a way to waste our time. */
+    /**
+     * The form of a valid hash. It allows from 100,000 to 999,999 rounds, so that a hash from a client is neither weak
+     * nor a way to waste our time.
+     */
     private static final Pattern FORM = Pattern.compile("pbkdf2-sha256:[1-9][0-9]{5}:[0-9a-f]{32}:[0-9a-f]{64}");
 
     private static final SecureRandom RANDOM = new SecureRandom();
@@ -33,19 +36,19 @@ public record PasswordHash(@JsonValue String text) {
         return FORM.matcher(text).matches();
     }
 
-    /** Slow, by design. */
+    /** Hashes a password with a new salt. This is slow by design. */
     public static PasswordHash of(String password) {
         byte[] salt = new byte[SALT_BYTES];
         RANDOM.nextBytes(salt);
         return of(salt, stretch(password, salt, ROUNDS));
     }
 
-    /** Takes as long to try as any other, and matches no password. */
+    /** A hash that takes as long to try as any other, and matches no password. */
     public static PasswordHash decoy() {
         return of(new byte[SALT_BYTES], new byte[KEY_BITS / Byte.SIZE]);
     }
 
-    /** Slow, by design. */
+    /** Checks a password against this hash. This is slow by design. */
     public boolean matches(String password) {
         String[] parts = text.split(":");
         HexFormat hex = HexFormat.of();

@@ -41,7 +41,7 @@ public record Rights(int format, Optional<String> owner, long since, Map<String,
         return snapshot.get(PREFIX + object, Rights.class).orElse(NONE);
     }
 
-    /** By object. */
+    /** The rights of all objects whose keys have the prefix, by those keys. */
     public static Map<String, Rights> under(Snapshot snapshot, String objectPrefix) {
         Map<String, Rights> found = new TreeMap<>();
         for (Entry entry : snapshot.scan(PREFIX + objectPrefix)) {
@@ -58,7 +58,10 @@ public record Rights(int format, Optional<String> owner, long since, Map<String,
         return grants.getOrDefault(grantee, Set.of());
     }
 
-    /** Gives an object that is being created to its maker. One that is only being replaced keeps its rights. */
+    /**
+     * Makes the user the owner of an object that is being created. An object that is only being replaced keeps its
+     * rights.
+     */
     public static void claim(Transaction.Builder change, String object, String maker, Snapshot seen) {
         checkNotTakenMeanwhile(change, object, maker, seen);
         if (change.snapshot().get(object).isEmpty()) {
@@ -66,13 +69,16 @@ public record Rights(int format, Optional<String> owner, long since, Map<String,
         }
     }
 
-    /** The same, but the grants on what is replaced end with it. */
+    /** Does as {@link #claim} does, except that the grants on a replaced object end with it. */
     public static void claimAfresh(Transaction.Builder change, String object, String maker, Snapshot seen) {
         checkNotTakenMeanwhile(change, object, maker, seen);
         begin(change, object, maker, seen);
     }
 
-    /** A statement's right to drop or rename was judged on the snapshot that it saw, and holds only for that object. */
+    /**
+     * Refuses if another object has taken the name. A statement's right to drop or rename was judged on the snapshot
+     * that it saw, and holds only for that object.
+     */
     public static void requireSameObject(Transaction.Builder change, String object, Snapshot seen) {
         Rights now = of(change.snapshot(), object);
         Rights judged = of(seen, object);
@@ -96,7 +102,10 @@ public record Rights(int format, Optional<String> owner, long since, Map<String,
                         new Rights(FORMAT, old.owner, change.snapshot().revision(), old.grants));
     }
 
-    /** A record of a backup, fit for another cluster: its revision keeps its rank, but comes before all of that cluster's. */
+    /**
+     * Adapts a record from a backup to another cluster. Its revision keeps its order among the backup's, but comes
+     * before all of that cluster's.
+     */
     public static Transaction.Put restored(Transaction.Put record, long backupRevision) {
         if (!record.key().startsWith(PREFIX)) {
             return record;
@@ -133,7 +142,10 @@ public record Rights(int format, Optional<String> owner, long since, Map<String,
         });
     }
 
-    /** A statement's right to replace was judged on the snapshot that it saw, perhaps hours ago. */
+    /**
+     * Refuses if another user has created the object meanwhile. A statement's right to replace was judged on the
+     * snapshot that it saw, perhaps hours ago.
+     */
     private static void checkNotTakenMeanwhile(Transaction.Builder change, String object, String maker, Snapshot seen) {
         Optional<String> owner = of(change.snapshot(), object).owner;
         if (owner.isPresent() && !owner.get().equals(maker) && !owner.equals(of(seen, object).owner)) {

@@ -21,7 +21,7 @@ public final class FileFilter implements Predicate<ManifestEntry> {
     private final TupleDomain<String> predicate;
     private final Optional<BitSet> buckets;
 
-    /** @param predicate by field */
+    /** @param predicate is keyed by the columns' fields */
     public FileFilter(TableDefinition definition, TupleDomain<String> predicate) {
         this.predicate = predicate;
         this.buckets = predicate.getDomains().flatMap(domains -> buckets(definition, domains));

@@ -47,7 +47,10 @@ public final class TableCommitter {
     private final Catalog catalog;
     private final Store store;
     private final ManifestTree manifestTree;
-    /** Commits to one table take turns on each gateway, so that each has only the other gateways for rivals. */
+    /**
+     * Locks by which commits to one table take turns on each gateway, so that each commit competes only with those of
+     * other gateways.
+     */
     private final Striped<Lock> turns = Striped.lock(256);
 
     public TableCommitter(Catalog catalog, Store store, ManifestTree manifestTree) {
@@ -91,8 +94,9 @@ public final class TableCommitter {
     }
 
     /**
-     * Adds a version. Removing a file that another commit has removed is a conflict. So is a {@link TableOperation#CHANGE}
-     * that another has overtaken, unless it would still read the same files. Nothing else is.
+     * Commits a new version of a table. There are two kinds of conflict: the statement removes a file that another
+     * commit has removed, or it is a {@link TableOperation#CHANGE} that would no longer read the same files because of
+     * a commit since it began.
      *
      * @param seen the table as the statement saw it
      * @param scanned passes the files that the statement reads, which include those that it removes
@@ -149,7 +153,10 @@ public final class TableCommitter {
         }
     }
 
-    /** Inserts alone overtake nothing: they read nothing of the table, so they can count as having come afterwards. */
+    /**
+     * Whether a later commit has changed the files that the statement read. Inserts alone do not count: they read
+     * nothing of the table, so they can be taken to have come afterwards.
+     */
     private boolean isOvertaken(Table seen, Table now, Predicate<ManifestEntry> scanned) {
         return now.changedAt() > seen.current().number()
                 && !filesApart(seen.current(), now.current(), scanned)
@@ -228,7 +235,10 @@ public final class TableCommitter {
         return sorted.isEmpty() ? List.of() : List.of(writer.build(sorted, changes.distinct()));
     }
 
-    /** The statement's work is done by now, so it waits longer than others for a majority of the gateways. */
+    /**
+     * Repeats a call to the catalog through an outage. The statement's work is done by now, so it waits longer than
+     * others for a majority of the gateways.
+     */
     private static <T> T patiently(Supplier<T> call) {
         Deadline deadline = Deadline.after(PATIENCE);
         while (true) {

@@ -8,7 +8,7 @@ public enum TableOperation {
     INSERT,
     /** A DELETE, UPDATE or MERGE that reads the table to decide what to write. */
     CHANGE,
-    /** Removes all rows, without reading them. */
+    /** A DELETE that removes all rows, without reading them. */
     DELETE,
     OPTIMIZE;
 

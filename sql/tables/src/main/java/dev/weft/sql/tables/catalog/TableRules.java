@@ -86,7 +86,10 @@ public final class TableRules {
                         "Table '%s' was dropped, renamed or replaced meanwhile; nothing was changed".formatted(name)));
     }
 
-    /** For a table that is replaced with rows read from itself, which would undo whatever was committed meanwhile. */
+    /**
+     * Refuses if the table has been written to since the statement saw it. Replacing a table with rows read from itself
+     * would otherwise undo those commits.
+     */
     public static void requireUnwritten(Snapshot snapshot, SchemaTableName name, Table seen) {
         if (stillThere(snapshot, name, seen).current().number()
                 != seen.current().number()) {
@@ -147,7 +150,10 @@ public final class TableRules {
         store(change, name, next);
     }
 
-    /** A table's history changes only together with its own record, so one condition covers both. */
+    /**
+     * Writes a table's record, and drops the versions that it no longer keeps. A table's history changes only together
+     * with its own record, so one condition covers both.
+     */
     private static void store(Transaction.Builder change, SchemaTableName name, Table table) {
         change.requireUnchanged(Tables.key(name))
                 .put(Tables.key(name), table, table.current().rootNames());

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 
 /** Reads schemas, tables and views from a snapshot of the catalog. */
 public final class Tables {
-    /** Always exists, and has no record. */
+    /** This schema always exists, and has no record. */
     public static final String DEFAULT_SCHEMA = "main";
 
     private static final String SCHEMAS = "schema/";
@@ -41,7 +41,7 @@ public final class Tables {
         return "table-version/" + table.id() + "/";
     }
 
-    /** Where a version is kept once it is no longer the current one. */
+    /** The key under which a version is kept once it is no longer the current one. */
     public static String historyKey(Table table, long version) {
         return historyPrefix(table) + "%019d".formatted(version);
     }

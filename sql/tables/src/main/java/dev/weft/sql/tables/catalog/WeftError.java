@@ -22,7 +22,7 @@ public enum WeftError implements ErrorCodeSupplier {
         return new ErrorCode(FIRST_CODE + ordinal(), name(), ErrorType.EXTERNAL);
     }
 
-    /** For a statement that makes its one commit through {@code Catalog.update}. */
+    /** The error for an outage in a statement that makes its one commit through {@code Catalog.update}. */
     public static TrinoException ofCommand(CatalogUnavailable outage) {
         return outage instanceof CatalogUnavailable.DuringCommit
                 ? OUTCOME_UNKNOWN.withoutRestart(outage.getMessage() + "; look before repeating it", outage)
@@ -30,7 +30,7 @@ public enum WeftError implements ErrorCodeSupplier {
                         outage.getMessage() + "; nothing was changed, and the statement can be retried", outage);
     }
 
-    /** The engine restarts a statement after any other of these errors, if it can. */
+    /** Makes an error after which the engine does not restart the statement, as it otherwise would if it could. */
     public TrinoException withoutRestart(String message, Throwable cause) {
         ErrorCode code = new ErrorCode(toErrorCode().getCode(), name(), ErrorType.EXTERNAL, true);
         return new TrinoException(() -> code, message, cause);

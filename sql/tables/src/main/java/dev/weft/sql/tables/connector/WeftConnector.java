@@ -185,7 +185,10 @@ public final class WeftConnector implements Connector {
         executor.shutdownNow();
     }
 
-    /** A function may be the first to look at the catalog, so its scope must be set up before it is analysed. */
+    /**
+     * Wraps a table function so that the statement's scope is set up before the function is analysed, since it may be
+     * the first to look at the catalog.
+     */
     private record ScopedFunction(TableFunction function, OpenScopes scopes) implements ConnectorTableFunction {
         @Override
         public String getSchema() {

@@ -78,7 +78,10 @@ record NodesTable(Membership membership, Store store, Predicate<String> isServin
                 .toList();
     }
 
-    /** It comes from the leader. Without one, an operator needs most of all to know which gateways are missing. */
+    /**
+     * The store's status, which comes from the leader. If there is no leader, the error says which gateways are
+     * missing, since an operator needs that most of all.
+     */
     private StoreStatus status() {
         try {
             return store.status();
@@ -114,7 +117,7 @@ record NodesTable(Membership membership, Store store, Predicate<String> isServin
                 disk.map(StoreStatus.Node::missingCopies).orElseGet(() -> copiesDue(member, status)));
     }
 
-    /** A node that does not report lacks, for all practical purposes, every copy that it should have. */
+    /** How many copies a node should have. For a node that does not report, all of them count as missing. */
     private static long copiesDue(Member member, StoreStatus status) {
         return status.groups().stream()
                 .filter(group -> group.members().contains(member.id()))

@@ -11,7 +11,7 @@ public final class Floats {
     private final Block vectors;
     private final ArrayBlock arrays;
     private final Block elements;
-    /** Null unless the elements lie in one array with no NULL among them. */
+    /** The block of elements, if they lie in one array with no NULL among them, and otherwise null. */
     private final IntArrayBlock plain;
 
     private int[] bits;
@@ -26,7 +26,7 @@ public final class Floats {
         bits = plain == null ? new int[0] : plain.getRawValues();
     }
 
-    /** Returns false if the row is NULL. */
+    /** Moves to a row, and returns false if that row is NULL. */
     public boolean moveTo(int row) {
         if (vectors.isNull(row)) {
             return false;
@@ -43,7 +43,10 @@ public final class Floats {
         return true;
     }
 
-    /** A NULL element has the bits that {@link VectorHash} takes for it. */
+    /**
+     * The array that holds the current row's elements. A NULL element has the bits that {@link VectorHash} takes for
+     * it.
+     */
     public int[] bits() {
         return bits;
     }

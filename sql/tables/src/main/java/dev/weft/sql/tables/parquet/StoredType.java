@@ -120,7 +120,7 @@ public final class StoredType {
         };
     }
 
-    /** Parquet needs the fields to have distinct names. */
+    /** The stored type of a row. Parquet needs its fields to have distinct names. */
     private static Type storedRow(RowType row) {
         List<String> names = row.getFields().stream()
                 .map(field -> field.getName().orElse("").toLowerCase(Locale.ROOT))

@@ -6,11 +6,11 @@ import io.trino.spi.block.LongArrayBlock;
 import java.util.Optional;
 
 /**
- * The hash by which the feed knows a vector. Files store it beside every {@code ARRAY(REAL)}, so that rows can be drawn
- * without being read. Changing it changes every model's batches, and makes every stored hash wrong.
+ * The hash by which training's sampler knows a vector. Files store it beside every {@code ARRAY(REAL)}, so that rows
+ * can be drawn without being read. Changing it changes every model's batches, and makes every stored hash wrong.
  */
 public final class VectorHash {
-    /** Of a NULL of any type. Its lower half stands for a NULL element. */
+    /** The hash of a NULL of any type. Its lower half stands for a NULL element. */
     public static final long OF_NULL = 0x6A09_E667_F3BC_C908L;
 
     private static final long ODD_MULTIPLIER = 0xD6E8_FEB8_6659_FD93L;
@@ -18,9 +18,10 @@ public final class VectorHash {
     private VectorHash() {}
 
     /**
-     * Takes 32 bits of each element, and two elements to a step.
+     * Hashes a vector, taking 32 bits of each element and two elements to a step.
      *
-     * @param floats whether the bits are those of floats, which have one zero and one NaN here
+     * @param floats whether the bits are those of floats, in which case all zeros count as one value, and so do all
+     *     NaNs
      */
     public static long of(int[] bits, int start, int length, boolean floats) {
         long hash = length;
@@ -33,7 +34,7 @@ public final class VectorHash {
         return length % 2 == 0 ? hash : RowHashes.combine(hash, canonical(bits[index], floats));
     }
 
-    /** A {@code BIGINT} for each of some vectors, NULL ones included. */
+    /** Returns a {@code BIGINT} hash for each of some vectors, NULL ones included. */
     public static Block ofEach(Block vectors) {
         long[] hashes = new long[vectors.getPositionCount()];
         Floats floats = new Floats(vectors);

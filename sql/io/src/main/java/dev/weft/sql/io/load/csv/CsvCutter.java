@@ -22,7 +22,7 @@ public final class CsvCutter {
     private int filled;
     private long line = 1;
 
-    /** @param pieceBytes also the size of the largest record */
+    /** @param pieceBytes the size of a piece, and so of the largest record */
     public CsvCutter(String file, InputStream input, CsvDialect dialect, int pieceBytes) throws IOException {
         this(file, input, dialect, pieceBytes, List.of());
     }
@@ -76,7 +76,7 @@ public final class CsvCutter {
         return Optional.of(cut);
     }
 
-    /** Null at the end of the file. */
+    /** Fills the buffer and reads its first record. Returns null at the end of the file. */
     private CsvRecords fillAndFindFirst() throws IOException {
         filled += input.readNBytes(buffer, filled, buffer.length - filled);
         if (filled == 0) {

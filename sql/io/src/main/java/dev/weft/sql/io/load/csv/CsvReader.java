@@ -22,7 +22,7 @@ public final class CsvReader {
         this.names = names;
     }
 
-    /** Null when no rows are left. */
+    /** The next page of rows, or null when no rows are left. */
     public Page nextPage(List<Type> types) {
         List<FieldParser> parsers = types.stream().map(FieldParser::of).toList();
         var page = new PageBuilder(types);
@@ -66,7 +66,7 @@ public final class CsvReader {
         return guesses;
     }
 
-    /** Skips blank lines, except where one column makes them NULLs. */
+    /** Moves to the next row. It skips blank lines, except in a file of one column, where they are NULLs. */
     private boolean nextRow() {
         while (records.next()) {
             if (records.fields() == names.size()) {
@@ -84,7 +84,10 @@ public final class CsvReader {
         return false;
     }
 
-    /** Files that were joined end to end repeat their header, perhaps after a byte order mark. */
+    /**
+     * Whether this record is the header again. Files that were joined end to end repeat it, perhaps after a byte order
+     * mark.
+     */
     private boolean repeatsHeader() {
         for (int column = names.size() - 1; column >= 0; column--) {
             Slice text = records.field(column);

@@ -78,7 +78,7 @@ public final class CsvRecords {
         return fields == 1 && starts[0] == ends[0];
     }
 
-    /** Without its quotes, or null for NULL. */
+    /** A field of the current record without its quotes, or null for NULL. */
     public Slice field(int index) {
         int start = starts[index];
         int size = ends[index] - start;

@@ -13,7 +13,7 @@ import java.util.regex.Pattern;
  * that every value has fitted. The sets of any pieces combine by AND, so the whole file has its say, in any order.
  */
 public enum TypeGuess {
-    /** Fits no value, so it survives only in a column of NULLs. */
+    /** This guess fits no value, so it survives only in a column of NULLs. */
     NOTHING("varchar", _ -> false),
     BOOLEAN("boolean", word(text -> text.equalsIgnoreCase("true") || text.equalsIgnoreCase("false"))),
     BIGINT("bigint", word(TypeGuess::isBigint)),
@@ -28,7 +28,7 @@ public enum TypeGuess {
             "timestamp(6) with time zone",
             word(text -> ValueSyntax.zonedTimestamp(text).getNano() % 1000 == 0)),
     ZONED_NANO_TIMESTAMP("timestamp(9) with time zone", word(text -> ValueSyntax.zonedTimestamp(text) != null)),
-    /** Only while a REAL holds each whole number exactly. */
+    /** This guess holds only while a REAL keeps each whole number exactly. */
     REALS("array(real)", elements(word(text -> isReal(text) && !isLongInteger(text)))),
     BIGINTS("array(bigint)", elements(word(TypeGuess::isBigint))),
     DOUBLES("array(double)", elements(word(TypeGuess::isDouble))),
@@ -77,7 +77,7 @@ public enum TypeGuess {
                 : BOOLEAN.fits(text);
     }
 
-    /** A test may also say no by throwing, as the parsers do. */
+    /** Whether the value fits this type. The test may also say no by throwing, as the parsers do. */
     private boolean fits(Slice value) {
         try {
             return test.test(value);
@@ -121,8 +121,8 @@ public enum TypeGuess {
     }
 
     /**
-     * A postal code such as 01234, a telephone number such as +4712345678, or an identifier too long for a BIGINT,
-     * would lose something as a number.
+     * Whether the text would lose something as a number, as would a postal code such as 01234, a telephone number such
+     * as +4712345678, or an identifier too long for a BIGINT.
      */
     private static boolean isCode(String text) {
         int first = text.startsWith("-") || text.startsWith("+") ? 1 : 0;

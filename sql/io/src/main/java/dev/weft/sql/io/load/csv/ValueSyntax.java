@@ -30,7 +30,7 @@ final class ValueSyntax {
     private static final int DIGITS_MAX = 1000;
     private static final JsonFactory JSON = new JsonFactory();
 
-    /** Two bytes of text make an element, and each is an object of 32. */
+    /** The longest array. Two bytes of text make an element, and each element is an object of 32 bytes. */
     private static final int ELEMENTS_MAX = 1 << 20;
 
     private static final DateTimeFormatter ZONED = new DateTimeFormatterBuilder()
@@ -59,7 +59,10 @@ final class ValueSyntax {
         return (float) (isNumeral(text) ? finite(NumberInput.parseFloat(text, true)) : named(text));
     }
 
-    /** Reading digits takes quadratic time, and rounding 1e999999999 would take for ever. */
+    /**
+     * Parses a decimal of bounded size. Reading digits takes quadratic time, and rounding 1e999999999 would take for
+     * ever.
+     */
     static BigDecimal decimal(String text) {
         checkArgument(text.length() <= DIGITS_MAX);
         BigDecimal exact = new BigDecimal(text);
@@ -164,7 +167,7 @@ final class ValueSyntax {
         return text.slice(start, end - start);
     }
 
-    /** Java alone would also take "1f" and "0x1p3". */
+    /** Whether the text may be a decimal numeral. Java's parser alone would also take "1f" and "0x1p3". */
     private static boolean isNumeral(String text) {
         char last = text.charAt(text.length() - 1);
         return (last == '.' || last >= '0' && last <= '9') && text.indexOf('x') < 0 && text.indexOf('X') < 0;

@@ -28,10 +28,10 @@ final class ChunkInspection {
     private static final int HEADER_BYTES_MAX = 16 << 20;
     private static final int DELTA_BLOCK_MAX = 1 << 16;
 
-    /** An offset, a flag for NULL, and in a list two levels. */
+    /** The memory that each value takes besides itself: an offset, a flag for NULL, and in a list two levels. */
     private static final int BYTES_BESIDE_VALUE = 16;
 
-    /** @param pageBytes for a page and the dictionary */
+    /** @param pageBytes the memory for a page and the dictionary */
     record Demand(long pageBytes, long rowBytes) {}
 
     private record Page(PageHeader header, long start, int count, Encoding encoding) {}
@@ -90,7 +90,10 @@ final class ChunkInspection {
         return new Demand(dictionaries + largest, rowBytes());
     }
 
-    /** A dictionary's entry may stand in every place of a list, but other text is used once. */
+    /**
+     * The most memory that one row can take. A dictionary's entry may stand in every place of a list, but other text is
+     * used once.
+     */
     private long rowBytes() {
         double values = longestRow.values();
         return (long)
@@ -150,7 +153,10 @@ final class ChunkInspection {
         return Math.max(size, expanded);
     }
 
-    /** Each value is a start and an end. Returns the bytes of all. */
+    /**
+     * Notes the sizes of text values, each of which is stored as a shared start and its own end. Returns the bytes of
+     * all.
+     */
     private long noteText(LongSummaryStatistics starts, LongSummaryStatistics ends) {
         long bytes = starts.getSum() + ends.getSum();
         widestValue = Math.max(widestValue, Math.max(0, starts.getMax()) + Math.max(0, ends.getMax()));
@@ -174,7 +180,7 @@ final class ChunkInspection {
         return lengths;
     }
 
-    /** Passes a run of lengths in the delta encoding. */
+    /** Reads past a run of lengths in the delta encoding, and returns their statistics. */
     private static LongSummaryStatistics deltaLengths(ByteBuffer values, int countMax) throws IOException {
         var lengths = new LongSummaryStatistics();
         if (!values.hasRemaining()) {
@@ -192,7 +198,7 @@ final class ChunkInspection {
         return lengths;
     }
 
-    /** Returns the number of values. */
+    /** Checks the header of a run in the delta encoding, and returns its number of values. */
     private static long checkDeltaHeader(ByteBuffer values, int countMax) throws IOException {
         if (!values.hasRemaining()) {
             return 0;
@@ -243,7 +249,7 @@ final class ChunkInspection {
                 .order(LITTLE_ENDIAN);
     }
 
-    /** The buffer's position is the header's end. */
+    /** Reads a page's header. The returned buffer's position is the header's end. */
     private ByteBuffer headerAt(long at, long end) throws IOException {
         for (int length = USUAL_HEADER_BYTES; ; length *= 16) {
             ByteBuffer header = file.read(at, (int) Math.min(length, end - at));

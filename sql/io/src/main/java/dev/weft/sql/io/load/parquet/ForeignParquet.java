@@ -98,7 +98,10 @@ public final class ForeignParquet {
         return new Inspected(openBytes + batchRows * rowBytes, opener(group, options(batchRows, bufferBytes)));
     }
 
-    /** It does not keep the footer, which may be large, while it waits for its turn. */
+    /**
+     * Returns a way to open the reader later. It does not keep the footer, which may be large, while it waits for its
+     * turn.
+     */
     private Callable<ParquetReader> opener(BlockMetadata group, ParquetReaderOptions options) throws IOException {
         List<Column> fields = new ArrayList<>();
         for (ColumnMetadata column : columns()) {

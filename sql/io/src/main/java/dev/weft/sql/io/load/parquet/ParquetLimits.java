@@ -8,10 +8,10 @@ import java.util.concurrent.Semaphore;
 final class ParquetLimits {
     private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
-    /** For one page, one row, or one batch of rows. */
+    /** The most for one page, one row, or one batch of rows. */
     static final int PAGE_BYTES = Math.clamp(HEAP_BYTES / 16, 32 << 20, 256 << 20);
 
-    /** For a parsed footer, or for a page and a dictionary of every column, which the reader holds at once. */
+    /** The most for a parsed footer, or for a page and a dictionary of every column, which the reader holds at once. */
     static final long FILE_BYTES = HEAP_BYTES / 4;
 
     private static final Semaphore BRIEF_KILOBYTES = new Semaphore(kilobytes(FILE_BYTES), true);
@@ -28,7 +28,10 @@ final class ParquetLimits {
         }
     }
 
-    /** Runs work that holds so many bytes until it returns, when those of other threads leave room for that. */
+    /**
+     * Runs work that holds so many bytes until it returns. It first waits until other threads' work leaves room for
+     * that.
+     */
     static <T> T holding(long bytes, Work<T> work) throws IOException {
         int share = kilobytes(Math.min(bytes, FILE_BYTES));
         try {

@@ -62,7 +62,10 @@ final class ParquetTypes {
         };
     }
 
-    /** The reader finds a field by its name in any case, so it would read one of two such fields twice. */
+    /**
+     * The type of a group of fields. Names that differ only in case are refused, since the reader would read one of two
+     * such fields twice.
+     */
     private static Type row(GroupColumnIO group) {
         Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
         List<RowType.Field> fields = new ArrayList<>();

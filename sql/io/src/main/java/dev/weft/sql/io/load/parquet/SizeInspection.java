@@ -51,7 +51,10 @@ record SizeInspection(ParquetDataSourceId name, long size, ForeignParquet.Bytes 
         }
     }
 
-    /** The footer lists the fields depth first. Readers recurse over them, and keep each one's whole path. */
+    /**
+     * Refuses a schema that is too large or too deep. The footer lists the fields depth first; readers recurse over
+     * them, and keep each one's whole path.
+     */
     private static void checkSchema(List<SchemaElement> fields) throws IOException {
         require(fields.size() <= FIELDS_MAX, "it has over " + FIELDS_MAX + " fields");
         Deque<Integer> childrenLeft = new ArrayDeque<>();

@@ -48,7 +48,7 @@ final class ThriftSkipper {
         throw new IllegalArgumentException("it has a number without end");
     }
 
-    /** A count of things that take at least a byte each. */
+    /** Checks a count of things that take at least a byte each against what is left of the buffer. */
     static int within(ByteBuffer in, long count) {
         if (count < 0 || count > in.remaining()) {
             throw new BufferUnderflowException();

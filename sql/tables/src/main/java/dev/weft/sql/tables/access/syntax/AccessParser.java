@@ -16,7 +16,10 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 
-/** Takes {@code GRANT}, {@code REVOKE} and the statements about roles from Trino, whose own know nothing of models. */
+/**
+ * Parses the statements about users, roles and grants. It takes {@code GRANT}, {@code REVOKE} and the statements about
+ * roles over from Trino, whose grammar knows nothing of models.
+ */
 public final class AccessParser {
     private static final int PASSWORD_LENGTH_MIN = 8;
     private static final int PASSWORD_LENGTH_MAX = 256;
@@ -29,7 +32,7 @@ public final class AccessParser {
         this.currentSchema = currentSchema;
     }
 
-    /** Empty if the statement is of another kind. */
+    /** Parses a statement. The result is empty if it is not about users, roles or grants. */
     public static Optional<AccessStatement> parse(String sql, String currentSchema) {
         AccessParser parser = new AccessParser(sql, currentSchema);
         Optional<AccessStatement> statement = Optional.ofNullable(parser.statement());

@@ -16,10 +16,10 @@ public sealed interface AccessStatement {
 
     record Drop(Account.Kind kind, String name, boolean ifExists) implements AccessStatement {}
 
-    /** @param grant or else revoke */
+    /** @param grant true to grant, and false to revoke */
     record ChangeRoles(boolean grant, Set<String> roles, Set<String> members) implements AccessStatement {}
 
-    /** @param grant or else revoke */
+    /** @param grant true to grant, and false to revoke */
     record ChangePrivileges(boolean grant, Set<Privilege> privileges, Securable object, Set<String> grantees)
             implements AccessStatement {}
 

@@ -19,13 +19,15 @@ import java.util.Set;
 
 /** Something on which privileges can be granted. */
 public sealed interface Securable {
-    /** Of its record in the catalog. */
+    /** The key of the object's record in the catalog. */
     String key();
 
-    /** Those that mean something for it. */
+    /** The privileges that can be granted on this kind of object. */
     Set<Privilege> privileges();
 
-    /** What is granted on the container holds for all that is in it, now or later. */
+    /**
+     * The object that contains this one. What is granted on the container holds for all that is in it, now or later.
+     */
     default Optional<Securable> container() {
         return Optional.empty();
     }
@@ -34,7 +36,7 @@ public sealed interface Securable {
         return snapshot.get(key()).isPresent();
     }
 
-    /** Creating in the catalog means making schemas and models. */
+    /** The catalog {@code weft}. The privilege to create in it means making schemas and models. */
     record Catalog() implements Securable {
         @Override
         public String key() {
@@ -79,7 +81,7 @@ public sealed interface Securable {
         }
     }
 
-    /** Or a view. */
+    /** A table or a view. */
     record Table(SchemaTableName name) implements Securable {
         @Override
         public String key() {

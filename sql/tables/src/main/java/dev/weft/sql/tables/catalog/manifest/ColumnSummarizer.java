@@ -96,7 +96,7 @@ public final class ColumnSummarizer {
         return ((Comparable<Object>) left).compareTo(right);
     }
 
-    /** A slice would keep its whole page in memory. */
+    /** Copies a value out of its page, since a slice would keep the whole page in memory. */
     private static Object detached(Object value) {
         return value instanceof Slice slice ? slice.copy() : value;
     }

@@ -24,7 +24,7 @@ import java.util.zip.InflaterInputStream;
 /**
  * One manifest of a table's tree, and its form on disk.
  *
- * @param distinct covers everything below; only a root has it
+ * @param distinct counts the distinct values of everything below; only a root has it
  */
 record ManifestNode(List<ManifestEntry> entries, DistinctCounts distinct) {
     private static final int FORMAT = 1;
@@ -83,7 +83,7 @@ record ManifestNode(List<ManifestEntry> entries, DistinctCounts distinct) {
         }
     }
 
-    /** Roughly what it takes of the heap. */
+    /** Roughly how much heap the decoded manifest takes. */
     int heapBytes() {
         return 1024 * distinct.sketches().size()
                 + entries.stream()

@@ -48,7 +48,7 @@ final class SortKeys {
         return List.of(BIGINT, INTEGER, SMALLINT, TINYINT, DATE).contains(type);
     }
 
-    /** A key at or below the value. */
+    /** A sort key at or below the value. */
     static byte[] floor(Type type, Object value) {
         return switch (value) {
             case Slice text -> text.getBytes(0, Math.min(text.length(), TEXT_BYTES_MAX));
@@ -59,7 +59,7 @@ final class SortKeys {
         };
     }
 
-    /** A key at or above the value, or null if no short one exists. */
+    /** A sort key at or above the value, or null if no short one exists. */
     static byte[] ceiling(Type type, Object value) {
         return switch (value) {
             case Slice text when text.length() > TEXT_BYTES_MAX -> successor(text.getBytes(0, TEXT_BYTES_MAX));
@@ -70,7 +70,7 @@ final class SortKeys {
         };
     }
 
-    /** The value in Trino's native form. */
+    /** Turns a sort key back into a value in Trino's native form. */
     static Object decode(Type type, byte[] key) {
         if (type instanceof VarcharType) {
             return Slices.wrappedBuffer(key);

@@ -68,7 +68,10 @@ public final class Statistics {
                 .build();
     }
 
-    /** The sketches cover the whole table, and rows since deleted, so the bounds of the files at hand cap them. */
+    /**
+     * Estimates a field's distinct values. The sketches cover the whole table, and rows since deleted, so the bounds of
+     * the files at hand cap them.
+     */
     private Estimate distinctValues(String field, Type type, ColumnSummary summary, Optional<DoubleRange> range) {
         OptionalLong sketched = distinct.count(field);
         if (sketched.isEmpty() || !ValueHash.supports(type)) {

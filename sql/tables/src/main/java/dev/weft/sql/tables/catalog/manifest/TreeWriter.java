@@ -15,7 +15,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Writes the manifests of one commit. Whatever it does not change is shared with the tree before. */
+/** Writes the manifests of one commit. Whatever it does not change is shared with the previous version's tree. */
 public final class TreeWriter {
     static final int FANOUT = 512;
     /** Roots of about the same size are merged when there are this many, so each entry is rewritten only a few times. */
@@ -33,7 +33,7 @@ public final class TreeWriter {
 
     /** Several roots, and one that lists the same files. */
     public record Merger(List<Subtree> parts, Subtree whole) {
-        /** Does nothing if another commit has changed one of the parts. */
+        /** Replaces the parts by the whole, or does nothing if another commit has changed one of the parts. */
         public List<Subtree> applyTo(List<Subtree> roots) {
             return roots.containsAll(parts)
                     ? Stream.concat(roots.stream().filter(root -> !parts.contains(root)), Stream.of(whole))
@@ -75,7 +75,7 @@ public final class TreeWriter {
     }
 
     /**
-     * Rewrites the paths to some files without them, and gives nothing if no file remains.
+     * Removes some files from a tree, by rewriting the manifests above them. The result is empty if no file remains.
      *
      * @param filter passes at least those files, and saves reading the rest of the tree
      */

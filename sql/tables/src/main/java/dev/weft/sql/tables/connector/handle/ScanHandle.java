@@ -17,11 +17,11 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
- * A scan of a table, which the statement's scope resolves to the same source every time.
+ * A scan of a table, which the statement's scope resolves to the same table every time.
  *
  * @param provider absent for a stored table
  * @param predicate only saves work; the engine applies it again
- * @param fields those that it reads, once they are known
+ * @param fields the fields that it reads, once they are known
  * @param smallFilesOnly whether it reads just the files that are worth merging
  */
 public record ScanHandle(
@@ -33,7 +33,10 @@ public record ScanHandle(
         boolean smallFilesOnly)
         implements ConnectorTableHandle {
     private static final long SMALL_FILE_BYTES = 32 << 20;
-    /** Stubs are small, but some of their vectors will be fetched. */
+    /**
+     * Reading stubs counts as this many times less work than reading their vectors. Stubs are small, but some of their
+     * vectors will be fetched.
+     */
     private static final int STUB_WORK_DIVISOR = 8;
 
     public ScanHandle where(TupleDomain<WeftColumn> narrower) {
@@ -48,13 +51,13 @@ public record ScanHandle(
         return new ScanHandle(name, version, provider, predicate, Optional.of(wanted), smallFilesOnly);
     }
 
-    /** Whether it asks for rows by their keys. */
+    /** Whether the scan asks for rows by their keys. */
     public boolean isLookup() {
         return predicate.getDomains().orElse(Map.of()).values().stream()
                 .anyMatch(domain -> domain.getValues().isDiscreteSet());
     }
 
-    /** About how many bytes it reads from a file: all of it, unless the columns that it wants are smaller. */
+    /** About how many bytes the scan reads from a file: all of it, unless the columns that it wants are smaller. */
     public long work(ManifestEntry file) {
         long size = file.ref().size();
         return fields.map(wanted ->

@@ -12,7 +12,7 @@ public record WeftColumn(String name, String field, Type type) implements Column
         return new FileColumn(field, type);
     }
 
-    /** What can stand in for this stored column, if it is one of vectors. */
+    /** The column of stubs that can stand in for this one, if this is a stored column of vectors. */
     public Optional<WeftColumn> stubs() {
         return Optional.of(inFile())
                 .filter(FileColumn::isVector)

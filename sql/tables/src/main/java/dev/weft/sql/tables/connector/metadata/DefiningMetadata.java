@@ -210,7 +210,10 @@ abstract class DefiningMetadata extends ReadMetadata {
         });
     }
 
-    /** Schemas and views have no ids. The rule comes first, so that it can say that the object is gone. */
+    /**
+     * Applies a rule to a schema or a view, provided that it is still the object on which the user's right was judged;
+     * these have no ids. The rule comes first, so that it can say that the object is gone.
+     */
     private void changeAsJudged(String object, Consumer<Transaction.Builder> rule) {
         committer.apply(change -> {
             rule.accept(change);

@@ -193,7 +193,7 @@ abstract class ReadMetadata implements ConnectorMetadata {
                 scan.where(predicate), constraint.getSummary(), constraint.getExpression(), false));
     }
 
-    /** Only notes which columns are read, so that splits can be sized by them. */
+    /** Notes which columns are read, so that splits can be sized by them. No projection is pushed down. */
     @Override
     public Optional<ProjectionApplicationResult<ConnectorTableHandle>> applyProjection(
             ConnectorSession session,
@@ -228,7 +228,7 @@ abstract class ReadMetadata implements ConnectorMetadata {
         });
     }
 
-    /** A {@link SmallScan}, if it is one. */
+    /** Describes the scan as a {@link SmallScan}, if it is one. */
     @Override
     public Optional<Object> getInfo(ConnectorSession session, ConnectorTableHandle table) {
         Optional<SmallScan> small = switch (nameResolver.source(table)) {

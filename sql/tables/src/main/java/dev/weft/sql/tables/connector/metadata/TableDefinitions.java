@@ -105,7 +105,7 @@ public final class TableDefinitions {
                 table.getComment());
     }
 
-    /** A column whose field differs from that of any column that the table has ever had. */
+    /** Defines a column that is added later. Its field differs from that of any column that the table has ever had. */
     static TableColumn laterColumn(ColumnMetadata column) {
         String stem = PLAIN_NAME.matcher(column.getName()).matches() ? column.getName() : "column";
         return column(
@@ -113,7 +113,7 @@ public final class TableDefinitions {
                 stem + "$" + Long.toUnsignedString(ThreadLocalRandom.current().nextLong(), Character.MAX_RADIX));
     }
 
-    /** DELETE, UPDATE and MERGE add a column of this name to the table's own. */
+    /** Refuses the name of the column that DELETE, UPDATE and MERGE add to a table's own. */
     static void checkName(String column) {
         if (column.equals(DataFileReader.ROW_ID.field())) {
             throw new TrinoException(NOT_SUPPORTED, "A column cannot be named '%s'".formatted(column));

@@ -97,7 +97,7 @@ public final class WeftMetadata extends DefiningMetadata {
             boolean replace) {
         nameResolver.checkWritable(table.getTable().getSchemaName());
         Relation.Table empty = TableDefinitions.emptyTable(table);
-        // Refuses now, and not after all the rows are written, if the commit is bound to fail.
+        // Refuse now, and not after all the rows are written, if the commit is bound to fail.
         TableRules.createTable(Transaction.on(scope.snapshot()), table.getTable(), empty, replace);
         return beginWrite(table.getTable(), empty, replace, Optional.empty());
     }

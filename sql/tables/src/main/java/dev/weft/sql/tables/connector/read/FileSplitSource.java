@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 
 /** Hands out a scan's files a batch at a time, skipping those that its predicate or a join's keys rule out. */
 final class FileSplitSource implements ConnectorSplitSource {
-    /** Less than this is quicker to read than to wait for a join's keys. */
+    /** A scan of fewer bytes than this is quicker to read than to wait for a join's keys. */
     private static final long WORTH_WAITING_BYTES = 256 << 20;
 
     private static final long WAIT_MILLIS = 1000;

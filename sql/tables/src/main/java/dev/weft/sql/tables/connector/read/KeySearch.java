@@ -25,7 +25,7 @@ import java.util.Set;
 final class KeySearch implements ConnectorPageSource {
     private static final Set<Type> WHOLE_NUMBERS = Set.of(BIGINT, INTEGER, DATE);
 
-    /** A value that more rows of one page have is no key, and the engine's own filter is then the faster. */
+    /** If more rows of one page than this have the value, it is no key, and the engine's own filter is the faster. */
     private static final int MATCHES_MAX = 64;
 
     private final ConnectorPageSource rows;
@@ -41,7 +41,7 @@ final class KeySearch implements ConnectorPageSource {
         this.key = domain.getSingleValue();
     }
 
-    /** @param fields those of the source's columns, by which the predicate names them */
+    /** @param fields the fields of the source's columns, by which the predicate names them */
     static ConnectorPageSource over(ConnectorPageSource rows, List<String> fields, TupleDomain<String> predicate) {
         Map<String, Domain> domains = predicate.getDomains().orElse(Map.of());
         for (int channel = 0; channel < fields.size(); channel++) {

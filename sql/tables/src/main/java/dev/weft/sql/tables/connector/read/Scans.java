@@ -147,7 +147,10 @@ public final class Scans implements ConnectorSplitManager, ConnectorPageSourcePr
         return handleResolver.provider(scan.provider().orElseThrow()).read(workUnit.payload(), wanted, predicate);
     }
 
-    /** A dedicated gateway is warm, and is not training. Handing it a small file costs a worker far less than a task. */
+    /**
+     * The node that runs tiny scans by itself: this one, if it is a dedicated gateway. Such a gateway is warm and is
+     * not training, and handing it a small file costs a worker far less than a task.
+     */
     private Optional<HostAddress> smallScanHost(ConnectorScope scope) {
         Member self = membership.self();
         return !scope.isInternal() && !self.computes() ? Optional.of(hosts.apply(self)) : Optional.empty();
@@ -163,7 +166,10 @@ public final class Scans implements ConnectorSplitManager, ConnectorPageSourcePr
                         .toArray());
     }
 
-    /** The gateway has waited long enough for the others already, and no restart would choose another node. */
+    /**
+     * Computes a provided table's rows, and makes any failure final. The gateway has waited long enough for the other
+     * nodes already, and no restart would choose another node.
+     */
     private static List<List<Object>> rows(ProvidedTable.Computed table, TupleDomain<String> predicate) {
         try {
             return table.rows().apply(predicate);

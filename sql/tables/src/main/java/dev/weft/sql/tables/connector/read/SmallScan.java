@@ -10,7 +10,7 @@ public record SmallScan(long rows, long bytes) {
     public static final long ROWS_MAX = 200_000;
     public static final long BYTES_MAX = 2 << 20;
 
-    /** However little a file holds, it takes a call to fetch. */
+    /** Each file counts as at least this many bytes, since even a tiny one takes a call to fetch. */
     private static final long FILE_BYTES_MIN = 32 << 10;
 
     public static final Optional<SmallScan> NOTHING = of(0, 0);

@@ -49,7 +49,7 @@ final class SplitPlacer {
         return packs ? batch.stream().map(this::pack).toList() : batch;
     }
 
-    /** Fills one holder up to a split's worth before starting on the next. */
+    /** Places a split so that one holder is filled up to a split's worth of work before the next gets any. */
     private FileSplit pack(FileSplit split) {
         Optional<HostAddress> chosen = split.holders().stream()
                 .filter(node -> workByNode.getOrDefault(node, 0L) + split.work() <= FileSplit.WORK_MAX)

@@ -85,7 +85,10 @@ public final class ConnectorScope implements ConnectorTransactionHandle, Stateme
         return Objects.requireNonNull(user, "user");
     }
 
-    /** The first call counts: later ones can come from inside a view, in the name of its owner. */
+    /**
+     * Records who sent the statement. Only the first call counts, since later ones can come from inside a view, in the
+     * name of its owner.
+     */
     public synchronized void identify(String sender) {
         user = Objects.requireNonNullElse(user, sender);
     }
@@ -180,7 +183,10 @@ public final class ConnectorScope implements ConnectorTransactionHandle, Stateme
         return pinned.snapshot();
     }
 
-    /** A statement can be cancelled while it is being planned. */
+    /**
+     * Registers something to release when the statement ends. If it has ended already, as when it was cancelled while
+     * being planned, this releases it and throws.
+     */
     private void hold(Runnable release) {
         if (closed) {
             release.run();

@@ -72,7 +72,7 @@ public final class NameResolver {
         return find(scan.name(), scan.version()).orElseThrow(() -> new TableNotFoundException(scan.name()));
     }
 
-    /** Like {@link #source}, for a scan that is about to run. */
+    /** Resolves a scan that is about to run, as {@link #source} does, and notes that the statement reads the table. */
     public ResolvedTable beginScan(ScanHandle scan) {
         if (scan.version().isEmpty()) {
             scope.noteScanned(scan.name());
@@ -98,7 +98,10 @@ public final class NameResolver {
         }
     }
 
-    /** Nothing is stored there, so its tables can be found while the catalog cannot be read. */
+    /**
+     * Whether the name is in the schema {@code system}. Nothing is stored there, so its tables can be found while the
+     * catalog cannot be read.
+     */
     private static boolean isSystem(SchemaTableName name) {
         return name.getSchemaName().equals(TableFunction.SCHEMA);
     }

@@ -11,7 +11,10 @@ import java.util.concurrent.ConcurrentMap;
  * outside at any moment. Either the commit begins first, or its client may be told that nothing was changed: never both.
  */
 public final class WriteOutcomes {
-    /** A client that is waiting hears of its failure long before so many other statements have written or failed. */
+    /**
+     * How many statements' outcomes are remembered. A client that is waiting hears of its failure long before so many
+     * other statements have written or failed.
+     */
     private static final int REMEMBERED_MAX = 20_000;
 
     private final ConcurrentMap<String, Boolean> commits = CacheBuilder.newBuilder()
@@ -25,7 +28,7 @@ public final class WriteOutcomes {
         }
     }
 
-    /** Returns false if it is too late for that. */
+    /** Makes sure that the statement will never commit. Returns false if its commit has already begun. */
     public boolean ruleOutCommit(String queryId) {
         return !commits.computeIfAbsent(queryId, _ -> false);
     }

@@ -10,7 +10,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** How writers tell the gateway of their files. */
+/** Encodes the messages, which Trino calls fragments, in which writers tell the gateway of their files. */
 public final class Fragments {
     private static final int FILES_PER_FRAGMENT = 256;
 

@@ -52,7 +52,10 @@ final class TableSink implements ConnectorPageSink {
     private volatile long finishedBytes;
     private volatile boolean aborted;
 
-    /** Partition values that differ may share a hash, and so a file. That costs a little pruning and nothing else. */
+    /**
+     * Identifies one open file. Partition values that differ may share a hash, and so a file, which costs a little
+     * pruning and nothing else.
+     */
     private record Slot(long partition, int bucket) {}
 
     TableSink(WriteHandle write, Store store, Executor executor, long heapBytesMax) {
@@ -141,7 +144,10 @@ final class TableSink implements ConnectorPageSink {
         return slots;
     }
 
-    /** A bucket stays on one copy group and a small table on few, so that a lookup finds its files on one node. */
+    /**
+     * Chooses where a file goes. A bucket stays on one copy group and a small table on few, so that a lookup finds its
+     * files on one node.
+     */
     private CopyPlacement placement(Slot slot, long bytes) {
         long table = write.table().id().hashCode();
         if (!write.definition().bucketedBy().isEmpty()) {

@@ -17,8 +17,8 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Which writer gets which rows, so that a partition or a bucket is not scattered over many small files, and a file is
- * rewritten by one writer only. Rows of a table with no layout are written where they are produced.
+ * Decides which writer gets which rows, so that a partition or a bucket is not scattered over many small files, and a
+ * file is rewritten by one writer only. Rows of a table with no layout are written where they are produced.
  *
  * @param partitionColumns how many of the routing columns, from the first, are partition columns
  * @param bucketColumns the positions of the bucket columns among them

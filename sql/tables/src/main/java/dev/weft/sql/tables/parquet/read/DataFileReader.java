@@ -49,7 +49,7 @@ import org.joda.time.DateTimeZone;
 
 /** Reads the row groups that start in a range of one Parquet file. A column is decoded only if it is asked for. */
 public final class DataFileReader implements ConnectorPageSource {
-    /** Asks for each row's file and its position there, instead of a stored column. No stored field has such a name. */
+    /** The column to ask for to get each row's file and its position there. No stored field has such a name. */
     public static final FileColumn ROW_ID = new FileColumn(
             "$row_id", RowType.from(List.of(RowType.field("file", VARCHAR), RowType.field("position", BIGINT))));
 
@@ -81,7 +81,7 @@ public final class DataFileReader implements ConnectorPageSource {
         void read(FileRef file, long position, ByteBuffer into);
     }
 
-    /** @param predicate by field; row groups that cannot satisfy it are skipped */
+    /** @param predicate is keyed by field; row groups that cannot satisfy it are skipped */
     public DataFileReader(
             Bytes bytes,
             FileRef file,
@@ -132,7 +132,7 @@ public final class DataFileReader implements ConnectorPageSource {
                 : Stream.of(stored.field(), stored.hashes().field());
     }
 
-    /** For stubs that is their vector, and for any other column itself. */
+    /** The stored column behind a requested one: for stubs that is their vector, and for any other column itself. */
     private static FileColumn storedAs(FileColumn column) {
         return VectorStubs.vectorFieldOf(column.field())
                 .map(field -> new FileColumn(field, Vectors.TYPE))
@@ -199,7 +199,10 @@ public final class DataFileReader implements ConnectorPageSource {
                 .orElseThrow();
     }
 
-    /** Trino sizes pages by the columns that it reads itself, which leaves the vectors out. */
+    /**
+     * The options for Trino's reader. It sizes pages by the columns that it reads itself, which leaves the vectors out,
+     * so we limit the rows.
+     */
     private ParquetReaderOptions options() {
         int rows = Math.clamp(VECTOR_PAGE_BYTES / Math.max(1, vectorRowBytes), 1, OPTIONS.getMaxReadBlockRowCount());
         return ParquetReaderOptions.builder(OPTIONS)

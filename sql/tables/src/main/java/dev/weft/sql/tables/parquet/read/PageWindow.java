@@ -15,7 +15,10 @@ import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.Util;
 
-/** Decodes single pages of vectors, wherever they lie. It keeps the stretch of a file that it read last. For one thread. */
+/**
+ * Decodes single pages of vectors, wherever they lie. It keeps the stretch of a file that it read last. It is not
+ * thread-safe.
+ */
 final class PageWindow {
     private final DataFileReader.Bytes bytes;
     private byte[] buffer = new byte[0];
@@ -52,7 +55,10 @@ final class PageWindow {
         }
     }
 
-    /** The store reads whole units anyway, and the next page that is wanted may lie in the same one. */
+    /**
+     * Moves the window to a range of a file, rounded out to the store's units. The store reads whole units anyway, and
+     * the next page that is wanted may lie in the same one.
+     */
     private void slide(FileRef next, long from, long to) {
         long nextStart = from - from % Store.READ_UNIT_BYTES;
         long nextEnd = Math.min(next.size(), Math.ceilDiv(to, Store.READ_UNIT_BYTES) * Store.READ_UNIT_BYTES);

@@ -27,7 +27,7 @@ final class VectorChunk {
     private final List<PageLocation> pages;
     private final long[] firstRows;
     private Decoded last;
-    /** The pages read without a gap, which are the best guess at how many more will be. */
+    /** The size of the pages that were last read without a gap, which is the best guess at how much more will be. */
     private long streakBytes;
 
     record Decoded(long firstRow, Block rows) {
@@ -76,7 +76,7 @@ final class VectorChunk {
         return found >= 0 ? found : -found - 2;
     }
 
-    /** For the page after the last, a row that no file has. */
+    /** The first row of a page. For the page after the last, it is a row that no file has. */
     long firstRowOf(int page) {
         return page < firstRows.length ? firstRows[page] : Long.MAX_VALUE;
     }

@@ -42,7 +42,7 @@ public final class VectorStubs {
     private static final int PAGE_LENGTH = 4;
     private static final int ROW_IN_PAGE = 5;
 
-    /** No stored field has such a sign in its name. */
+    /** The end of the field name of a column of stubs. No stored field has such a sign in its name. */
     private static final String SUFFIX = "$stub";
 
     private static final Block NULL_VECTOR =
@@ -63,12 +63,12 @@ public final class VectorStubs {
         return hashes.isNull(row) ? VectorHash.OF_NULL : BIGINT.getLong(hashes, row);
     }
 
-    /** As {@code BIGINT}, and NULL where the stub is. */
+    /** The vectors' hashes, as {@code BIGINT}. A hash is NULL where its stub is. */
     public Block hashes() {
         return fields.get(HASH);
     }
 
-    /** What to ask a {@link DataFileReader} for. */
+    /** The column to ask a {@link DataFileReader} for, in order to get stubs for this vector. */
     public static FileColumn standingFor(FileColumn vector) {
         return new FileColumn(vector.field() + SUFFIX, TYPE);
     }
@@ -106,7 +106,7 @@ public final class VectorStubs {
         return RowBlock.fromFieldBlocks(count, fields);
     }
 
-    /** Finds the vectors behind stubs. For one thread. */
+    /** Fetches the vectors behind stubs. It is not thread-safe. */
     public static final class Fetcher {
         private final PageWindow window;
         private Slice fileName;

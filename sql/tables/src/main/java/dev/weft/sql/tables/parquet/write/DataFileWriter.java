@@ -50,7 +50,7 @@ public final class DataFileWriter implements AutoCloseable {
         return encoder.heapBytes();
     }
 
-    /** Returns once every copy is synced. */
+    /** Ends the file, and returns once every copy is synced. */
     public FileRef finish() {
         sizeIfComplete = encoder.writtenBytes();
         try {

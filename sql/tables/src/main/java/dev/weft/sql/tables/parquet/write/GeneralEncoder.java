@@ -18,7 +18,7 @@ import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.schema.MessageType;
 
-/** Trino's writer, which takes columns of any type. */
+/** Encodes with Trino's Parquet writer, which takes columns of any type. */
 final class GeneralEncoder implements Encoder {
     private final List<StoredType> types;
     private final MessageType schema;
@@ -62,7 +62,10 @@ final class GeneralEncoder implements Encoder {
         flushes += out.getCount() > before ? 1 : 0;
     }
 
-    /** Trino's writer does not say when it ends a row group. It puts out bytes only then, but holds back a few thousand. */
+    /**
+     * Estimates the chunks, since Trino's writer does not say when it ends a row group. It puts out bytes only then,
+     * but holds back a few thousand.
+     */
     @Override
     public long chunks() {
         return leaves * Math.max(flushes, rows / GROUP_ROWS);
@@ -87,7 +90,7 @@ final class GeneralEncoder implements Encoder {
         return schema;
     }
 
-    /** Once it has finished. */
+    /** The file's footer, which exists once the encoder has finished. */
     FileMetaData footer() {
         return writer.getFileMetaData();
     }

@@ -24,11 +24,20 @@ import org.apache.parquet.format.PageType;
 import org.apache.parquet.format.Type;
 import org.apache.parquet.format.Util;
 
-/** One row group's part of an {@code ARRAY(REAL)} column, in small pages with an index, so that a row can be read alone. */
+/**
+ * Writes one row group's part of an {@code ARRAY(REAL)} column, in small pages with an index, so that a row can be read
+ * alone.
+ */
 final class VectorChunkWriter {
-    /** A quarter of what the store reads at least. Smaller pages would slow full scans, and save little. */
+    /**
+     * How many elements a page holds: a quarter of the least that the store reads. Smaller pages would slow full scans,
+     * and save little.
+     */
     private static final int PAGE_LEVELS = (16 << 10) / Float.BYTES;
-    /** Measured values hardly shrink, and are read much faster as they are. Pixels and counts shrink severalfold. */
+    /**
+     * A chunk is compressed only if that shrinks it to this share. Measured values hardly shrink, and are read much
+     * faster as they are, whereas pixels and counts shrink severalfold.
+     */
     private static final double WORTH_COMPRESSING = 0.8;
 
     private final List<String> path;

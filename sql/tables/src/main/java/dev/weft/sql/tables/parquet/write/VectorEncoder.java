@@ -38,7 +38,7 @@ final class VectorEncoder implements Encoder {
     private final CountingOutputStream out;
     private final int[] otherChannels;
     private final int[] vectorChannels;
-    /** The other columns, and then the hashes. */
+    /** The columns that Trino's writer encodes: all but the vectors, and then the hashes. */
     private final List<FileColumn> general;
 
     private final List<ColumnDescriptor> vectorElements;
