@@ -46,7 +46,7 @@ public abstract sealed class OpenTransfers<H extends AutoCloseable> implements W
 
     @Override
     public final Response answer(Request request) throws IOException {
-        access.viewer(request.user()).requireAdministrator("back up or restore");
+        access.permissions(request.user()).requireAdministrator("back up or restore");
         List<String> path = request.path();
         if (path.isEmpty() || !path.getFirst().equals(VERSION)) {
             throw new ClusterException(

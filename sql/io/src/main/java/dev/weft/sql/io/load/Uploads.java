@@ -100,7 +100,8 @@ public final class Uploads implements WebService {
     }
 
     private String begin(String user) {
-        Permissions.require(access.viewer(user).mayLoad(), "upload files without the right to create or fill a table");
+        Permissions.require(
+                access.permissions(user).mayLoad(), "upload files without the right to create or fill a table");
         if (uploads.size() >= UPLOADS_MAX) {
             throw new IllegalStateException("This gateway has too many loads under way; try again later");
         }

@@ -60,7 +60,7 @@ public record ModelFiles(ClusterNode cluster, Store store, Feeds feeds, Access a
     private Response download(Request request, boolean onnx) {
         PinnedSnapshot pin = store.pin();
         try {
-            Body file = export(request, access.viewer(request.user(), pin.snapshot()), onnx);
+            Body file = export(request, access.permissions(request.user(), pin.snapshot()), onnx);
             return new Response("application/octet-stream", new Body(file.length(), out -> {
                 try (pin) {
                     file.writer().writeTo(out);
@@ -92,7 +92,7 @@ public record ModelFiles(ClusterNode cluster, Store store, Feeds feeds, Access a
 
     private Response upload(Request request) throws IOException {
         try (PinnedSnapshot pin = store.pin()) {
-            Permissions permissions = access.viewer(request.user(), pin.snapshot());
+            Permissions permissions = access.permissions(request.user(), pin.snapshot());
             Model model = modelOf(request, permissions);
             Securable object = new Securable.Model(model.name());
             Permissions.require(

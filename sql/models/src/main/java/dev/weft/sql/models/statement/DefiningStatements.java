@@ -211,7 +211,7 @@ final class DefiningStatements {
 
     List<List<Object>> showModels(Context context) {
         Snapshot snapshot = context.scope().snapshot();
-        Permissions permissions = access.viewer(context.scope());
+        Permissions permissions = access.permissions(context.scope());
         return Models.all(snapshot).stream()
                 .filter(permissions::sees)
                 .map(model -> describe(snapshot, model, permissions.seesSourceOf(model)))

@@ -28,7 +28,7 @@ record ModelGuard(Access access) {
         if (!access.enforced()) {
             return;
         }
-        Permissions permissions = access.viewer(scope);
+        Permissions permissions = access.permissions(scope);
         switch (statement) {
             case ModelStatement.CreateModel create -> {
                 require(permissions.may(Privilege.CREATE, new Securable.Catalog()), "create models");
@@ -64,7 +64,7 @@ record ModelGuard(Access access) {
         if (trained == null || !access.enforced() || failure instanceof ModelException) {
             return failure;
         }
-        Permissions permissions = access.viewer(scope);
+        Permissions permissions = access.permissions(scope);
         if (Models.find(permissions.snapshot(), trained)
                 .map(permissions::seesSourceOf)
                 .orElse(true)) {

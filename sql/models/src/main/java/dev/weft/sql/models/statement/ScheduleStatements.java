@@ -51,7 +51,7 @@ record ScheduleStatements(Catalog catalog, Access access) {
     }
 
     List<List<Object>> show(Context context) {
-        Permissions permissions = access.viewer(context.scope());
+        Permissions permissions = access.permissions(context.scope());
         return TrainingSchedule.all(context.scope().snapshot()).stream()
                 .filter(schedule -> permissions.manages(new Securable.Model(schedule.model())))
                 .map(ScheduleStatements::describe)

@@ -85,15 +85,15 @@ public final class JobTables implements TableProvider {
         return switch (name.getTableName()) {
             case "jobs" -> Optional.of(new ProvidedTable.Computed(JobRow.COLUMNS, _ -> jobs(scope)));
             case "placement" ->
-                Optional.of(
-                        new ProvidedTable.Computed(PLACEMENT, predicate -> placement(access.viewer(scope), predicate)));
+                Optional.of(new ProvidedTable.Computed(
+                        PLACEMENT, predicate -> placement(access.permissions(scope), predicate)));
             case "trace" ->
                 Optional.of(new ProvidedTable.Computed(
                         TraceTable.COLUMNS,
-                        _ -> access.viewer(scope.user()).isAdministrator()
+                        _ -> access.permissions(scope.user()).isAdministrator()
                                 ? TraceTable.rows(trainingService.timelines())
                                 : List.of()));
-            case "traffic" -> Optional.of(TrafficTable.of(trainingService, () -> access.viewer(scope)));
+            case "traffic" -> Optional.of(TrafficTable.of(trainingService, () -> access.permissions(scope)));
             default -> Optional.empty();
         };
     }
@@ -108,10 +108,11 @@ public final class JobTables implements TableProvider {
                 throw e;
             }
             return rows(
-                    access.viewer(scope.user(), catalog.latest()), _ -> JobStatus.stalled(unavailable.getMessage()));
+                    access.permissions(scope.user(), catalog.latest()),
+                    _ -> JobStatus.stalled(unavailable.getMessage()));
         }
         boolean active = Jobs.all(snapshot).stream().anyMatch(Job::isActive);
-        return rows(access.viewer(scope), active ? trainingService.statuses() : _ -> JobStatus.busy("idle"));
+        return rows(access.permissions(scope), active ? trainingService.statuses() : _ -> JobStatus.busy("idle"));
     }
 
     private static List<List<Object>> rows(Permissions permissions, LongFunction<JobStatus> statuses) {

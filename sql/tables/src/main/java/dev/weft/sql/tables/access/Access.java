@@ -33,16 +33,16 @@ public final class Access {
      * The user's permissions by this gateway's latest snapshot, without waiting. Signing a request in brings that
      * snapshot up to date, unless the gateways have no majority.
      */
-    public Permissions viewer(String user) {
-        return viewer(user, catalog.latest());
+    public Permissions permissions(String user) {
+        return permissions(user, catalog.latest());
     }
 
-    public Permissions viewer(String user, Snapshot snapshot) {
+    public Permissions permissions(String user, Snapshot snapshot) {
         return new Permissions(user, snapshot, enforced, queries);
     }
 
-    public Permissions viewer(StatementScope scope) {
-        return viewer(scope.user(), scope.snapshot());
+    public Permissions permissions(StatementScope scope) {
+        return permissions(scope.user(), scope.snapshot());
     }
 
     void connect(InternalQueries gatewayQueries) {

@@ -72,10 +72,10 @@ public record AccessExtension(Catalog catalog, Access access) implements Extensi
     private List<List<Object>> execute(AccessStatement statement, StatementScope scope) {
         switch (statement) {
             case ShowAccounts show -> {
-                return AccessListings.accounts(access.viewer(scope), show.kind());
+                return AccessListings.accounts(access.permissions(scope), show.kind());
             }
             case ShowGrants show -> {
-                return AccessListings.grants(access.viewer(scope), show.object());
+                return AccessListings.grants(access.permissions(scope), show.object());
             }
             case CreateUser create ->
                 administer(
@@ -162,7 +162,7 @@ public record AccessExtension(Catalog catalog, Access access) implements Extensi
         try {
             catalog.update(snapshot -> {
                 Transaction.Builder change = Transaction.on(snapshot);
-                rule.accept(access.viewer(scope.user(), snapshot), change);
+                rule.accept(access.permissions(scope.user(), snapshot), change);
                 return change.build();
             });
         } catch (CatalogUnavailable e) {

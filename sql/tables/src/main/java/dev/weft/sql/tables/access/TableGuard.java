@@ -54,7 +54,7 @@ public record TableGuard(Access access) implements ConnectorAccessControl {
         if (needsNoRight(context, table)) {
             return;
         }
-        Permissions permissions = viewer(context);
+        Permissions permissions = permissions(context);
         Securable object = objectOf(permissions, table);
         if (object instanceof Securable.Model && table.getTableName().equals(SCORES)) {
             require(permissions.may(SCORE, object), "score with " + object);
@@ -99,7 +99,7 @@ public record TableGuard(Access access) implements ConnectorAccessControl {
             ConnectorSecurityContext context, SchemaTableName table, List<ColumnSchema> columns) {
         if (!table.getTableName().equals("versions")
                 || needsNoRight(context, table)
-                || seesSource(viewer(context), table)) {
+                || seesSource(permissions(context), table)) {
             return Map.of();
         }
         return columns.stream()
@@ -136,17 +136,17 @@ public record TableGuard(Access access) implements ConnectorAccessControl {
 
     @Override
     public void checkCanCreateSchema(ConnectorSecurityContext context, String schema, Map<String, Object> properties) {
-        require(viewer(context).may(CREATE, new Securable.Catalog()), "create schemas");
+        require(permissions(context).may(CREATE, new Securable.Catalog()), "create schemas");
     }
 
     @Override
     public void checkCanDropSchema(ConnectorSecurityContext context, String schema) {
-        require(viewer(context).manages(new Securable.Schema(schema)), "drop schema " + schema);
+        require(permissions(context).manages(new Securable.Schema(schema)), "drop schema " + schema);
     }
 
     @Override
     public void checkCanRenameSchema(ConnectorSecurityContext context, String schema, String newName) {
-        require(viewer(context).manages(new Securable.Schema(schema)), "rename schema " + schema);
+        require(permissions(context).manages(new Securable.Schema(schema)), "rename schema " + schema);
         checkCanCreateSchema(context, newName, Map.of());
     }
 
@@ -158,7 +158,7 @@ public record TableGuard(Access access) implements ConnectorAccessControl {
 
     @Override
     public void checkCanCreateView(ConnectorSecurityContext context, SchemaTableName name) {
-        Permissions permissions = viewer(context);
+        Permissions permissions = permissions(context);
         Securable schema = new Securable.Schema(name.getSchemaName());
         require(permissions.may(CREATE, schema), "create tables or views in " + schema);
         if (objectOf(permissions, name).existsIn(permissions.snapshot())) {
@@ -236,7 +236,7 @@ public record TableGuard(Access access) implements ConnectorAccessControl {
 
     @Override
     public Set<String> filterSchemas(ConnectorSecurityContext context, Set<String> schemas) {
-        Permissions permissions = viewer(context);
+        Permissions permissions = permissions(context);
         return schemas.stream()
                 .filter(schema -> OPEN_SCHEMAS.contains(schema)
                         || schema.equals(Tables.DEFAULT_SCHEMA)
@@ -247,7 +247,7 @@ public record TableGuard(Access access) implements ConnectorAccessControl {
 
     @Override
     public Set<SchemaTableName> filterTables(ConnectorSecurityContext context, Set<SchemaTableName> tables) {
-        Supplier<Permissions> permissions = Suppliers.memoize(() -> viewer(context));
+        Supplier<Permissions> permissions = Suppliers.memoize(() -> permissions(context));
         return tables.stream()
                 .filter(table ->
                         needsNoRight(context, table) || permissions.get().sees(objectOf(permissions.get(), table)))
@@ -320,7 +320,7 @@ public record TableGuard(Access access) implements ConnectorAccessControl {
         if (!access.enforced() || OPEN_SCHEMAS.contains(name.getSchemaName())) {
             return false;
         }
-        Permissions permissions = viewer(context);
+        Permissions permissions = permissions(context);
         return !permissions.isAdministrator()
                 && Tables.view(permissions.snapshot(), name)
                         .flatMap(view -> view.decoded().getOwner())
@@ -352,18 +352,18 @@ public record TableGuard(Access access) implements ConnectorAccessControl {
     }
 
     private void requireSight(ConnectorSecurityContext context, SchemaTableName table) {
-        Permissions permissions = viewer(context);
+        Permissions permissions = permissions(context);
         require(permissions.sees(objectOf(permissions, table)), "access " + objectOf(permissions, table));
     }
 
     private void requirePrivilege(
             ConnectorSecurityContext context, Privilege privilege, SchemaTableName table, String verb) {
-        Permissions permissions = viewer(context);
+        Permissions permissions = permissions(context);
         require(permissions.may(privilege, objectOf(permissions, table)), verb + " " + objectOf(permissions, table));
     }
 
     private void requireManager(ConnectorSecurityContext context, SchemaTableName table, String verb) {
-        Permissions permissions = viewer(context);
+        Permissions permissions = permissions(context);
         require(permissions.manages(objectOf(permissions, table)), verb + " " + objectOf(permissions, table));
     }
 
@@ -371,9 +371,9 @@ public record TableGuard(Access access) implements ConnectorAccessControl {
      * The permissions that apply. Inside a view, these are the view's owner's rather than those of the statement's
      * user.
      */
-    private Permissions viewer(ConnectorSecurityContext context) {
+    private Permissions permissions(ConnectorSecurityContext context) {
         SignIn.requireConfirmed(context.getIdentity().getExtraCredentials());
-        return access.viewer(
+        return access.permissions(
                 context.getIdentity().getUser(),
                 StatementScope.of(context.getTransactionHandle()).snapshot());
     }

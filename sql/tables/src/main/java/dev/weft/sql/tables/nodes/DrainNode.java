@@ -27,7 +27,7 @@ record DrainNode(Membership membership, Access access, String node, Member.State
 
     @Override
     public List<List<Object>> run(Context context) {
-        access.viewer(context.scope()).requireAdministrator("drain nodes");
+        access.permissions(context.scope()).requireAdministrator("drain nodes");
         List<Member> matches = Member.allIn(context.scope().snapshot()).stream()
                 .filter(member -> List.of(member.id(), member.address().toString(), member.machine())
                         .contains(node))

@@ -99,6 +99,6 @@ public final class SystemGuard extends DefaultSystemAccessControl {
     private boolean isAdministrator(Identity identity) {
         return !access.enforced()
                 || (SignIn.isConfirmed(identity.getExtraCredentials())
-                        && access.viewer(identity.getUser()).isAdministrator());
+                        && access.permissions(identity.getUser()).isAdministrator());
     }
 }
