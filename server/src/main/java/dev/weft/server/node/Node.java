@@ -80,7 +80,7 @@ final class Node implements AutoCloseable {
                 EngineSettings.of(settings.directory(), listenerSettings, training::isComputing),
                 extensions));
         own(new ThirdCopyService(cluster, store));
-        scorers.rationBy(engine.ration());
+        scorers.limitBy(engine.ration());
         if (cluster.self().gateway()) {
             own(new CronRunner(cluster.catalog(), training));
         }

@@ -47,8 +47,8 @@ public final class Scorers implements AutoCloseable {
     }
 
     /** From now on, holds {@link #pacedThreads} to the ration, and what those of other nodes ask of this one. */
-    public void rationBy(CpuQuota cpuQuota) {
-        scoringThreads.rationBy(cpuQuota);
+    public void limitBy(CpuQuota cpuQuota) {
+        scoringThreads.limitBy(cpuQuota);
     }
 
     /** Cached. It reads the version's manifest, but no weights. */

@@ -36,7 +36,7 @@ final class ScoringThreads implements AutoCloseable {
         pacedVisits = pacing(pool("score-holder-paced-", threads, new ArrayBlockingQueue<>(PACED_VISITS_WAITING_MAX)));
     }
 
-    void rationBy(CpuQuota cpuQuota) {
+    void limitBy(CpuQuota cpuQuota) {
         this.cpuQuota = cpuQuota;
     }
 

@@ -24,7 +24,10 @@ import java.util.stream.Stream;
 record Catalogs(Function<ConnectorContext, Connector> weft) implements Plugin {
     private static final String MEMORY = "memory";
 
-    /** Only benchmarks ask for it: each gateway numbers memory tables by itself, and two would mix their rows on the workers. */
+    /**
+     * The size of the catalog {@code memory}, which exists only if this property is set. Only benchmarks ask for it:
+     * each gateway numbers memory tables by itself, and two would mix their rows on the workers.
+     */
     private static final Optional<String> MEMORY_SIZE =
             Optional.ofNullable(System.getProperty("weft.memory-catalog-size"));
 
@@ -44,7 +47,7 @@ record Catalogs(Function<ConnectorContext, Connector> weft) implements Plugin {
                 .build();
     }
 
-    /** Workers create a catalog when their first task for it arrives. */
+    /** Creates the catalogs on a gateway. Workers create a catalog when their first task for it arrives. */
     static void create(CatalogManager catalogs) {
         Stream.concat(
                         Stream.of(WeftConnector.NAME, "tpch", "tpcds"),

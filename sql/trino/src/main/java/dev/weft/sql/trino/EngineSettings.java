@@ -7,6 +7,8 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 
 /**
+ * How to start the SQL engine.
+ *
  * @param directory the node's directory, of which the engine uses {@code sql/}, for scratch files only
  * @param training whether the node is training just now
  * @param overrides Trino's configuration properties, which replace those that the engine would choose

@@ -57,7 +57,7 @@ public final class SqlEngine implements AutoCloseable {
     private final ScheduledExecutorService watcher = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("sql-nodes").factory());
 
-    /** Those that a gateway runs for the database itself count too. */
+    /** How many statements a gateway has run. Those that it runs for the database itself count too. */
     public record StatementCounts(long running, long queued, long ended, long failed) {}
 
     private SqlEngine(Injector trino) {
@@ -65,7 +65,7 @@ public final class SqlEngine implements AutoCloseable {
     }
 
     /**
-     * Returns once the node serves on its base port.
+     * Starts the engine, and returns once the node serves on its base port.
      *
      * @throws ClusterException if the port is taken or the directory cannot be used
      */
@@ -112,29 +112,32 @@ public final class SqlEngine implements AutoCloseable {
         }
         // Trino turns every statement away until this is set. Any earlier, it would say that tables do not exist.
         engine.part(AccessControlManager.class).setSystemAccessControls(List.of(new SystemGuard(access)));
-        // It wakes a hundred times a second, for a figure that nothing here reads.
+        // The pause meter wakes a hundred times a second, for a figure that nothing here reads.
         engine.part(PauseMeter.class).stop();
         engine.part(StartupStatus.class).startupComplete();
         LiveNodes.announce(node.membership());
         return engine;
     }
 
-    /** On a gateway: whether a member is alive and has finished starting, so that statements use it. */
+    /** Whether a member is alive and has finished starting, so that statements use it. Only a gateway can tell. */
     public static boolean isServing(Membership membership, String nodeId) {
         return LiveNodes.isServing(membership, nodeId);
     }
 
-    /** For work that clients' queries cause outside the engine. */
+    /**
+     * The quota of processor time for clients' queries, to which work that they cause outside the engine is charged
+     * too.
+     */
     public CpuQuota ration() {
         return part(TokenBucketQuota.class);
     }
 
-    /** Only a gateway has them. */
+    /** Runs the system's own queries. It exists only on a gateway. */
     public InternalQueries queries() {
         return part(GatewayQueries.class);
     }
 
-    /** Only a gateway has them. */
+    /** Counts the statements of this node, which must be a gateway. */
     public StatementCounts statementCounts() {
         DispatchManager dispatcher = part(DispatchManager.class);
         QueryManagerStats totals = dispatcher.getStats();
@@ -178,7 +181,10 @@ public final class SqlEngine implements AutoCloseable {
         return trino.getInstance(type);
     }
 
-    /** Trino would report these failures several seconds later, and at great length. */
+    /**
+     * Checks the port and the scratch directory. Trino would report these failures several seconds later, and at great
+     * length.
+     */
     private static void prepare(ClusterNode node, EngineSettings settings) {
         int port = node.self().address().port();
         try {

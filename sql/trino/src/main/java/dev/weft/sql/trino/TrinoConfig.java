@@ -43,7 +43,7 @@ final class TrinoConfig {
         set("http.include-exception-in-response", false);
         set("internal-communication.shared-secret", node.secret().derive("trino " + node.clusterId()));
         set("internal-communication.http2.enabled", false);
-        // It must exist, but is never scanned.
+        // The folder of plugins must exist, but is never scanned.
         set("plugin.dir", scratch);
         set("catalog.management", "dynamic");
         set("sql.default-catalog", WeftConnector.NAME);
@@ -61,7 +61,7 @@ final class TrinoConfig {
         set("task.max-writer-count", Math.min(concurrency, 8));
         set("task.task-notification-threads", 2 + cores / 4);
         set("exchange.client-threads", 2 + cores);
-        // Each runnable thread gets as much of a core as training does.
+        // Threads are few, because each runnable one gets as much of a core as training does.
         set("http-server.threads.max", 12 + 4 * cores);
     }
 

@@ -196,7 +196,10 @@ final class TrinoModules {
         binder.bind(GatewayQueries.class).in(Singleton.class);
     }
 
-    /** A bare override would hide the inner module from the bootstrap, which must hand it the configuration. */
+    /**
+     * Trino's main module with our replacements. A bare override would hide the inner module from the bootstrap, which
+     * must hand it the configuration.
+     */
     private record Replacing(ServerMainModule server, Module replacements) implements ConfigurationAwareModule {
         @Override
         public void setConfigurationFactory(ConfigurationFactory factory) {

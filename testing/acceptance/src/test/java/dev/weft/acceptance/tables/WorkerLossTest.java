@@ -93,7 +93,7 @@ final class WorkerLossTest {
     }
 
     @Test
-    void aWorkerThatHasRestartedRehearsesBeforeItGetsAClientsTasks() {
+    void aWorkerThatHasRestartedWarmsUpBeforeItGetsAClientsTasks() {
         cluster.node(1).restart();
 
         assertThat(sql.column("""

@@ -20,7 +20,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 
-/** One version as a file. Its length is known at once, and its weights are read a band at a time as it is written. */
+/**
+ * Exports one version as a file. The file's length is known at once, and the weights are read a band at a time as it is
+ * written.
+ */
 final class ModelExport {
     static final String FORMAT_KEY = "weft.format";
     static final String FORMAT = "1";

@@ -56,7 +56,10 @@ public record ModelFiles(ClusterNode cluster, Store store, Feeds feeds, Access a
         };
     }
 
-    /** The pin keeps the version's files until the last byte is out, however far training moves on meanwhile. */
+    /**
+     * Sends an export. A pin keeps the version's files until the last byte is out, however far training moves on
+     * meanwhile.
+     */
     private Response download(Request request, boolean onnx) {
         PinnedSnapshot pin = store.pin();
         try {

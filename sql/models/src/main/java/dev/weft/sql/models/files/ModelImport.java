@@ -56,7 +56,10 @@ record ModelImport(ClusterNode cluster, Store store, Feeds feeds) {
                 .map(json -> Json.read(json, Encoding.class));
     }
 
-    /** Weights mean nothing under other means and categories than those that they were trained with. */
+    /**
+     * Gives the model the encoding from the file. Weights mean nothing under other means and categories than those that
+     * they were trained with.
+     */
     private Model withEncoding(Model model, Encoding theirs, Lease lease) {
         Encoding encoding = model.encoding(store).withFeaturesOf(theirs);
         Model.Inputs inputs = Model.Inputs.write(encoding, store, lease);
@@ -78,7 +81,10 @@ record ModelImport(ClusterNode cluster, Store store, Feeds feeds) {
         }
     }
 
-    /** In the file's order. A matrix of one row may come as a vector, as PyTorch's biases do. */
+    /**
+     * Matches the file's tensors to the model's matrices, in the file's order. A matrix of one row may come as a
+     * vector, as PyTorch's biases do.
+     */
     private static Map<Safetensors.Tensor, Parameter> match(Safetensors head, List<Parameter> all) {
         Map<String, Parameter> wanted = new LinkedHashMap<>(Maps.uniqueIndex(
                 all.stream().filter(parameter -> !parameter.optimizers()).toList(), Parameter::name));

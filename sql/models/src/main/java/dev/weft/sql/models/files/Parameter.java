@@ -31,7 +31,7 @@ record Parameter(Slot slot, Shape shape, boolean optimizers) {
                 .toList();
     }
 
-    /** In a safetensors file: {@code weights.2} for {@code weights[2]}. */
+    /** The matrix's name in a safetensors file: {@code weights.2} for {@code weights[2]}. */
     String name() {
         return slot.family() + slot.indices().stream().map(index -> "." + index).collect(Collectors.joining());
     }

@@ -80,7 +80,7 @@ record Safetensors(List<Tensor> tensors, Map<String, String> metadata) {
         return new Safetensors(tensors, metadata);
     }
 
-    /** Padded, so that a reader who maps the file finds the elements aligned. */
+    /** Encodes the head. It is padded, so that a reader who maps the file finds the elements aligned. */
     byte[] toBytes() {
         ObjectNode header = Json.MAPPER.createObjectNode();
         metadata.forEach(header.putObject(METADATA)::put);

@@ -64,7 +64,7 @@ final class VersionWriter implements AutoCloseable {
         }
     }
 
-    /** Returns once every copy is synced. */
+    /** Ends the version's files and writes its manifest. It returns once every copy is synced. */
     Version finish(Step initial) {
         parts.add(file.finish());
         List<StoredTile> tiles = VersionPart.tilesOf(parts);

@@ -30,16 +30,22 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Runs a model's query for the feed, always at its frozen tables and its recorded time. */
+/** Runs a model's query for training, always at its frozen tables and its recorded time. */
 final class SourceDatabase implements SourceEngine {
-    /** The feed repeats a failed scan itself, because a scan leaves things behind on the nodes. */
+    /**
+     * The session properties of a scan. Trino must not restart it: a scan leaves things behind on the nodes, so
+     * training repeats a failed one itself.
+     */
     private static final Map<String, String> PROPERTIES =
             Map.of("retry_policy", "NONE", InternalQuery.REPEATABLE, "true");
 
-    /** Their tables are generated, and the same every time. */
+    /** The catalogs whose tables are generated, and so are the same every time. */
     private static final List<String> GENERATED_CATALOGS = List.of("tpch", "tpcds");
 
-    /** Another node's exception arrives as a stand-in, whose text begins with the name of its class. */
+    /**
+     * Recognises the errors that the cluster caused. Another node's exception arrives as a stand-in, whose text begins
+     * with the name of its class.
+     */
     private static final Pattern FAULTS_OF_THE_CLUSTER =
             Pattern.compile("^dev\\.weft\\.|^java\\.(io|nio|net|util\\.concurrent)\\.|Interrupted|OutOfMemory");
 
@@ -121,7 +127,7 @@ final class SourceDatabase implements SourceEngine {
         String terms = column.kind() != SourceColumn.Kind.BAG
                 ? "ARRAY[" + value + "]"
                 : column.type().startsWith("map") ? "map_keys(" + value + ")" : value;
-        // The feed sees a CHAR without its padding.
+        // The encoder sees a CHAR without its padding.
         String text = column.type().matches("(\\w+\\()?char\\(.*")
                 ? "rtrim(CAST(bag.term AS varchar))"
                 : "CAST(bag.term AS varchar)";
@@ -160,7 +166,7 @@ final class SourceDatabase implements SourceEngine {
                 .with(PROPERTIES);
     }
 
-    /** Tells the failures that another attempt may cure from those that it cannot. */
+    /** Runs the work, and sorts its failures into those that another attempt may cure and those that it cannot. */
     private static <T> T translated(Supplier<T> work) {
         try {
             return work.get();

@@ -15,7 +15,10 @@ import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
 import java.util.function.Supplier;
 
-/** Gives the trainer's refusals their error codes. Trino takes any other exception for a fault of the system, and may try again. */
+/**
+ * Gives the training module's refusals their error codes. Trino takes any other exception for a fault of the system,
+ * and may try again.
+ */
 public final class UserErrors {
     private UserErrors() {}
 

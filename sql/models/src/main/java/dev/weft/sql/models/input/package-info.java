@@ -1,2 +1,2 @@
-/** Lets the feed read a model's query, and lets users list a batch. */
+/** Lets training read a model's query, and lets users list a batch. */
 package dev.weft.sql.models.input;

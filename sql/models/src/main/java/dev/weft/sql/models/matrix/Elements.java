@@ -35,7 +35,9 @@ final class Elements {
         return map(new Formula.Binary(function, new Formula.Constant((float) x), FIRST), y);
     }
 
-    /** An operand with one row or one column is repeated to match the other. */
+    /**
+     * Combines two matrices element by element. An operand with one row or one column is repeated to match the other.
+     */
     static Slice combine(BinaryFunction function, Slice x, Slice y) {
         if (!fit(rows(x), rows(y)) || !fit(cols(x), cols(y))) {
             throw MatrixValues.invalid("Cannot combine matrices of %s and %s element by element", shape(x), shape(y));

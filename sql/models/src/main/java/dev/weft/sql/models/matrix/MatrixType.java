@@ -29,7 +29,10 @@ public final class MatrixType extends AbstractVariableWidthType {
         return NAME;
     }
 
-    /** Equal means the same shape and bits. Trino cannot plan a join to a UNION ALL of a type that has no equality. */
+    /**
+     * Matrices are equal if they have the same shape and bits. The type needs an equality, or Trino could not plan a
+     * join to a UNION ALL of it.
+     */
     @Override
     public boolean isComparable() {
         return true;

@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
  * row as little-endian floats.
  */
 public final class MatrixValues {
-    /** 16 MiB, which keeps a row within what Trino's pages can carry. */
+    /** The largest value takes 16 MiB, which keeps a row within what Trino's pages can carry. */
     static final int ELEMENTS_MAX = 1 << 22;
 
     private static final int VERSION = 1;
@@ -39,7 +39,10 @@ public final class MatrixValues {
         return matrix;
     }
 
-    /** For people: the shape and the first few elements, as in {@code 128 x 64 [0.01230, -1.500, 2.000, ...]}. */
+    /**
+     * Describes a value for people to read, by its shape and first few elements, as in {@code 128 x 64 [0.01230,
+     * -1.500, 2.000, ...]}.
+     */
     public static String summary(Slice value) {
         int elements = rows(validate(value)) * cols(value);
         return IntStream.range(0, Math.min(elements, SUMMARY_ELEMENTS))

@@ -18,7 +18,8 @@ import java.util.Optional;
 
 /**
  * Does a scoring function's work on other threads than Trino's, a slice of a page at a time. Slices keep the results
- * small, and let queries take turns. Those of a query that has much to do go to threads that keep to the node's ration.
+ * small, and let queries take turns. The slices of a query that has much to do go to threads that keep to the node's
+ * quota of processor time.
  */
 abstract class PageProcessor implements TableFunctionDataProcessor, AutoCloseable {
     private record Outcome(int rows, Optional<Page> result) {}
@@ -86,7 +87,7 @@ abstract class PageProcessor implements TableFunctionDataProcessor, AutoCloseabl
                 : usedInput();
     }
 
-    /** Paced threads pay as they go, and must not be charged again. */
+    /** Starts to score a slice. Paced threads charge the quota as they go, so their time must not be charged again. */
     private BackgroundWork<Outcome> start(Page slice) {
         int rows = slice.getPositionCount();
         boolean brief = scorer.isBrief(rowsDone + rows);

@@ -32,7 +32,9 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Function;
 
-/** A function of {@code (model, input, version)}. The version is fixed here, from the statement's one snapshot. */
+/**
+ * A table function of {@code (model, input, version)}. The version is fixed here, from the statement's one snapshot.
+ */
 abstract class ScoringFunction<H extends ScoringFunction.ScoringHandle> extends AbstractConnectorTableFunction
         implements TableFunction {
     static final String INPUT = "INPUT";

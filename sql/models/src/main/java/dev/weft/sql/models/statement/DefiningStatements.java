@@ -48,7 +48,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 
-/** {@code CREATE}, {@code ALTER}, {@code DROP} and {@code SHOW}. */
+/** Runs {@code CREATE MODEL}, {@code ALTER MODEL}, {@code DROP MODEL} and the {@code SHOW} statements. */
 final class DefiningStatements {
     static final List<ColumnMetadata> TEXT = List.of(new ColumnMetadata("create model", VARCHAR));
     static final List<ColumnMetadata> MODELS = List.of(
@@ -133,7 +133,9 @@ final class DefiningStatements {
         return existing.isEmpty() || create.ifExists() == IfExists.REPLACE;
     }
 
-    /** Reports a mistake at its place in the statement, rather than in the query. */
+    /**
+     * Freezes the model's query. A mistake is reported at its place in the whole statement, rather than in the query.
+     */
     private FrozenQuery freeze(SourceQuery query, Snapshot snapshot, Excerpt written) {
         try {
             return feeds.freeze(query, snapshot);
@@ -150,7 +152,10 @@ final class DefiningStatements {
         return model;
     }
 
-    /** Reports a mistake at its place in the statement, rather than in the program. */
+    /**
+     * Checks the model's program. A mistake is reported at its place in the whole statement, rather than in the
+     * program.
+     */
     private static void bind(Model model, Optional<Excerpt> written) {
         try {
             model.requireRoomForProgram();

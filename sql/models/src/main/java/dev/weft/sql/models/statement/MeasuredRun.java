@@ -95,7 +95,7 @@ final class MeasuredRun {
         return text;
     }
 
-    /** Of all nodes together. */
+    /** Adds up a figure over all nodes, for one iteration. */
     private static double perIteration(List<NodeProfile> nodes, ToDoubleFunction<RunProfile> total) {
         return nodes.stream()
                 .mapToDouble(node -> node.perIteration(total.applyAsDouble(node.profile())))

@@ -17,7 +17,7 @@ import io.trino.spi.TrinoException;
 import io.trino.spi.security.AccessDeniedException;
 import java.util.function.Predicate;
 
-/** Who may run each statement about a model, and how much of its failure they may read. */
+/** Decides who may run each statement about a model, and how much of its failure they may read. */
 record ModelGuard(Access access) {
     /** The model on which {@link #check} judged the statement, and so the only one that it may change. */
     static ModelRef checked(String model, Context context) {
@@ -53,7 +53,10 @@ record ModelGuard(Access access) {
         }
     }
 
-    /** A job reads with its model's owner's rights, and its errors can quote the rows and the query. */
+    /**
+     * Hides a failure's message from a user who may not see the source. A job reads with its model's owner's rights,
+     * and its errors can quote the rows and the query.
+     */
     RuntimeException censor(RuntimeException failure, ModelStatement statement, StatementScope scope) {
         String trained = switch (statement) {
             case ModelStatement.Train train -> train.model();
@@ -93,7 +96,7 @@ record ModelGuard(Access access) {
                         || permissions.seesSourceOf(Models.get(permissions.snapshot(), model)));
     }
 
-    /** The statement itself says what to do if there is no such model. */
+    /** Checks a right to a model. If there is no such model it passes, and the statement itself says what to do. */
     private static void check(Permissions permissions, String model, String verb, Predicate<Securable> allowed) {
         Securable object = new Securable.Model(model);
         require(!object.existsIn(permissions.snapshot()) || allowed.test(object), verb + " " + object);

@@ -13,13 +13,16 @@ import java.util.function.Supplier;
 final class PlanningLimits {
     private static final int LONG_PLANNINGS_MAX = 4;
 
-    /** Nobody waits in it, since a planning may hold its program's lock. */
+    /** The slots for long plannings. Nobody waits for one, since a planning may hold its program's lock. */
     private final FairQueue longOnes = new FairQueue(LONG_PLANNINGS_MAX, Integer.MAX_VALUE, Integer.MAX_VALUE);
 
     private final Duration longAfter;
     private final Duration timeMax;
 
-    /** The model's query has no part in it. */
+    /**
+     * Too many large programs are being planned. This error says nothing about the model's query, so anyone may read
+     * it.
+     */
     static final class Exceeded extends TrinoException {
         private Exceeded() {
             super(

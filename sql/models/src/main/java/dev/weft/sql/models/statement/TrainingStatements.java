@@ -61,7 +61,7 @@ final class TrainingStatements {
         } catch (PlanningLimits.Exceeded e) {
             throw e;
         } catch (TrinoException e) {
-            // Its position, if it has one, is not in the statement that the user is looking at.
+            // The error's position, if it has one, is not in the statement that the user is looking at.
             throw new TrinoException(
                     e::getErrorCode, Optional.empty(), "Cannot run the model's query: " + e.getRawMessage(), e);
         }

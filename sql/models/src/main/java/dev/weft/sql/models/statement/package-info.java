@@ -1,2 +1,2 @@
-/** The statements about models, and the tables in which models and jobs can be read. */
+/** Runs the statements about models. */
 package dev.weft.sql.models.statement;

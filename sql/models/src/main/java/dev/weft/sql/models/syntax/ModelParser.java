@@ -17,7 +17,7 @@ import java.util.Optional;
 
 /** Reads the statements about models. */
 public final class ModelParser {
-    /** Far beyond any run, and far from overflowing. */
+    /** The largest number of iterations. It is far beyond any run, and far from overflowing. */
     private static final long COUNT_MAX = 1L << 48;
 
     private static final int NESTING_MAX = 4;
@@ -29,7 +29,7 @@ public final class ModelParser {
     }
 
     /**
-     * Empty if the statement does not begin like one of ours.
+     * Parses a statement. The result is empty if it does not begin like one about models.
      *
      * @throws io.trino.spi.TrinoException if it does, and then goes wrong
      */

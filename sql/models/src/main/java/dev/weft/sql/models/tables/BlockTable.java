@@ -35,7 +35,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** Some of a version's state, with one row for each stored block. */
+/** A table such as {@code m.weights}, which shows some of a version's state with one row for each stored block. */
 final class BlockTable {
     static final List<ColumnMetadata> COLUMNS = List.of(
             new ColumnMetadata("version", BIGINT),
@@ -49,7 +49,7 @@ final class BlockTable {
     static final List<ColumnMetadata> OPTIMIZER_COLUMNS =
             with(new ColumnMetadata("parameter", VARCHAR), new ColumnMetadata("moment", BIGINT));
 
-    /** For a family with more indices than the one that {@code layer} shows. */
+    /** The columns for a family that has more indices than the one that {@code layer} shows. */
     static final List<ColumnMetadata> INDEXED_COLUMNS = with(new ColumnMetadata("indices", new ArrayType(BIGINT)));
 
     private static final long PART_BYTES = 64 << 20;

@@ -45,7 +45,7 @@ final class JobRow {
             new ColumnMetadata("started_at", TIMESTAMP_TZ_MILLIS),
             new ColumnMetadata("ended_at", TIMESTAMP_TZ_MILLIS));
 
-    /** Their text can quote the source's rows and query. */
+    /** The columns whose text can quote the source's rows and query. */
     private static final Set<String> REASONS = Set.of("stalled_because", "error");
 
     private final Job job;

@@ -13,7 +13,7 @@ import io.trino.spi.predicate.ValueSet;
 final class Predicates {
     private Predicates() {}
 
-    /** Whether it may want a row in which a BIGINT column lies between two values, both included. */
+    /** Whether the predicate may want a row in which a BIGINT column lies between two values, both included. */
     static boolean admits(TupleDomain<String> predicate, String column, long low, long high) {
         return admits(
                 predicate, column, Domain.create(ValueSet.ofRanges(Range.range(BIGINT, low, true, high, true)), false));

@@ -39,7 +39,10 @@ public final class Commands {
     private final List<Extension> extensions;
     private final Store store;
     private final Map<String, CompletableFuture<List<List<Object>>>> running = new ConcurrentHashMap<>();
-    /** The most recently used are kept, and a client that waits keeps asking. */
+    /**
+     * The ids of the queries that return a command's rows. The most recently used are kept, and a client that waits
+     * keeps using its own.
+     */
     private final Cache<String, Boolean> queriesOfCommands =
             CacheBuilder.newBuilder().maximumSize(10_000).build();
 
@@ -79,7 +82,7 @@ public final class Commands {
                 .orElseThrow(() -> new TrinoException(SYNTAX_ERROR, "Not one of Weft's own statements"));
     }
 
-    /** For commands that return no rows. */
+    /** The procedure that runs the commands which return no rows. */
     public Procedure procedure() {
         try {
             MethodHandle run = MethodHandles.lookup()
@@ -109,7 +112,7 @@ public final class Commands {
         return queriesOfCommands.getIfPresent(queryId) != null;
     }
 
-    /** If Trino restarts the query, the same call arrives again and joins the first. */
+    /** Starts a command. If Trino restarts the query, the same call arrives again and joins the first. */
     CompletableFuture<List<List<Object>>> start(ConnectorSession session, Call call) {
         DispatchQuery query = dispatcher.getQuery(new QueryId(session.getQueryId()));
         CompletableFuture<List<List<Object>>> result = new CompletableFuture<>();

@@ -42,7 +42,10 @@ public final class Dialect extends SqlParser {
         return inTime(() -> super.createStatement(ordinary, location));
     }
 
-    /** A statement cannot be cancelled until it has been parsed, and nested parentheses can make that take very long. */
+    /**
+     * Parses with a time limit. A statement cannot be cancelled until it has been parsed, and nested parentheses can
+     * make that take very long.
+     */
     private static Statement inTime(Supplier<Statement> parse) {
         Runnable outer = Cancellation.current();
         Deadline deadline = Deadline.after(PARSING_TIME_MAX);

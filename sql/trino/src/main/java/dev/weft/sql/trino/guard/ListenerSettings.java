@@ -42,7 +42,10 @@ public record ListenerSettings(boolean passwords, boolean encrypt, Optional<Path
                 : member.address().port();
     }
 
-    /** Trino's properties. It reads keys only from files, so they are written to the directory. */
+    /**
+     * Returns the Trino properties for these settings. Trino reads keys only from files, so they are written to the
+     * directory.
+     */
     public Map<String, String> prepare(ClusterNode node, Path directory) {
         Member self = node.self();
         Map<String, String> properties = new HashMap<>(Map.of("http-server.http.enabled", "false"));
@@ -87,7 +90,7 @@ public record ListenerSettings(boolean passwords, boolean encrypt, Optional<Path
                     .issueTo(node.self().address().host());
         }
         Path keyFile = key.or(() -> certificate).orElseThrow();
-        // Fails in one line, where Trino would take pages.
+        // Loading the key here fails with one line, where Trino's error would take pages.
         PemReader.loadKeyStore(certificate.get().toFile(), keyFile.toFile(), Optional.empty());
         return PemWriter.writePrivateKey(PemReader.loadPrivateKey(keyFile.toFile(), Optional.empty()))
                 + operatorsChain();

@@ -22,7 +22,10 @@ record PasswordCheck(Logins logins) implements Authenticator {
     static final String NAME = "weft";
 
     private static final String CHALLENGE = "Basic realm=\"Weft\"";
-    /** No statement that sets a password is longer, short of its comments. */
+    /**
+     * How much of a statement is searched for a password. No statement that sets one is longer, apart from its
+     * comments.
+     */
     private static final int STATEMENT_BYTES_MAX = 8 << 10;
 
     @Override

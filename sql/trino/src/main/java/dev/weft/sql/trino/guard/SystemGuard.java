@@ -19,10 +19,10 @@ import java.util.Set;
  * them besides those of {@link dev.weft.sql.tables.access.TableGuard}. Nobody may act as another user.
  */
 public final class SystemGuard extends DefaultSystemAccessControl {
-    /** Not {@code memory}, whose tables have no owners. */
+    /** The catalogs that everyone may use. They do not include {@code memory}, whose tables have no owners. */
     private static final Set<String> OPEN_CATALOGS = Set.of("weft", "system", "tpch", "tpcds");
 
-    /** The others count the rows of everyone's queries. */
+    /** The tables of {@code system.runtime} that everyone may read. The others count the rows of everyone's queries. */
     private static final Set<String> OPEN_RUNTIME_TABLES = Set.of("nodes", "queries");
 
     private final Access access;
@@ -31,7 +31,7 @@ public final class SystemGuard extends DefaultSystemAccessControl {
         this.access = access;
     }
 
-    /** The gateways would not agree on it, and a connector can read a node's files. */
+    /** Nobody may create a catalog: the gateways would not agree on it, and a connector can read a node's files. */
     @Override
     public void checkCanCreateCatalog(SystemSecurityContext context, String catalog) {
         AccessDeniedException.denyCreateCatalog(catalog);
@@ -42,7 +42,10 @@ public final class SystemGuard extends DefaultSystemAccessControl {
         AccessDeniedException.denyDropCatalog(catalog);
     }
 
-    /** Only the sample catalogs have any, and they set how many splits a scan has. */
+    /**
+     * Nobody may set a catalog's session properties. Only the sample catalogs have any, and they set how many splits a
+     * scan has.
+     */
     @Override
     public void checkCanSetCatalogSessionProperty(SystemSecurityContext context, String catalog, String property) {
         AccessDeniedException.denySetCatalogSessionProperty(catalog, property);

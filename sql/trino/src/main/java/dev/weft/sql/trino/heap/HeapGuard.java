@@ -37,7 +37,7 @@ import java.util.stream.Stream;
 public final class HeapGuard {
     private static final Logger LOG = Logger.get(HeapGuard.class);
 
-    /** Stopping a query that has less would not help. */
+    /** Stopping a query that holds less than this would not help. */
     private static final long NEGLIGIBLE_BYTES = Heap.BYTES / 50;
 
     private static final long LETTING_GO_NANOS_MAX = SECONDS.toNanos(5);
@@ -80,7 +80,7 @@ public final class HeapGuard {
         check(SplitAllocation.CURRENT.isBound() ? Optional.of(SplitAllocation.CURRENT.get()) : Optional.empty());
     }
 
-    /** @param caller empty while a statement is being planned, or its pages fetched */
+    /** @param caller is empty while a statement is being planned, or its pages fetched */
     private void check(Optional<SplitAllocation> caller) {
         caller.ifPresent(SplitAllocation::throwIfStopped);
         while (Heap.isCrowded()) {
@@ -117,7 +117,7 @@ public final class HeapGuard {
         return Optional.of(new Stop(hungriest, reason));
     }
 
-    /** The system's own queries, which feed training, go last. */
+    /** Finds the query that holds the most memory. The system's own queries, which feed training, are chosen last. */
     private Optional<Suspect> hungriest() {
         MemoryPoolInfo info = pool.getInfo();
         Map<QueryId, Long> counted = Stream.of(
@@ -140,7 +140,7 @@ public final class HeapGuard {
                 .max(Comparator.comparing(Suspect::ofClient).thenComparingLong(Suspect::bytes));
     }
 
-    /** Splits that are blocked would never come to a check. */
+    /** Fails the stopped query's tasks directly, since splits that are blocked would never come to a check. */
     private void failTasks(Stop stop) {
         stop.suspect().splits().stream()
                 .map(SplitAllocation::task)
@@ -163,7 +163,9 @@ public final class HeapGuard {
                 "The statement exceeds the memory limit of a node, whose heap is " + succinctBytes(Heap.BYTES));
     }
 
-    /** Trino restarts a query that fails with this code. */
+    /**
+     * The error for a query that was stopped to make room for others. Trino restarts a query that fails with this code.
+     */
     private static TrinoException crowdedOut() {
         return new TrinoException(
                 CLUSTER_OUT_OF_MEMORY,

@@ -34,7 +34,10 @@ final class ParsedTexts {
         ofPosition = lookup.findStatic(ParsedTexts.class, "limit", methodType(void.class, Block.class, int.class));
     }
 
-    /** The text is the first argument, which Trino passes either as a value, or as a block and a position in it. */
+    /**
+     * Adds the limit to a function if it is such a parser. The text is the first argument, which Trino passes either as
+     * a value, or as a block and a position in it.
+     */
     MethodHandle limited(ResolvedFunction function, MethodHandle call) {
         Type result = function.signature().getReturnType();
         if (!PARSERS.contains(function.name().functionName()) && !TREES.contains(result.getBaseName())) {

@@ -6,8 +6,8 @@ import java.lang.management.ManagementFactory;
 import java.util.function.Supplier;
 
 /**
- * What one split may hold without having counted it. Operators count their pages between turns, so that is at most
- * what the split has allocated in its current or latest turn.
+ * Bounds the memory that one split may hold without having counted it. Operators count their pages between turns on a
+ * thread, so that is at most what the split has allocated in its current or latest turn.
  */
 public final class SplitAllocation {
     private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
@@ -44,7 +44,10 @@ public final class SplitAllocation {
         }
     }
 
-    /** A split that is closed in the midst of a turn holds its memory until that ends. The action may run twice. */
+    /**
+     * Runs an action once the split's current turn is over, since a split that is closed in the midst of a turn holds
+     * its memory until then. The action may run twice.
+     */
     void whenIdle(Runnable action) {
         afterTurn = action;
         if (turn == null) {

@@ -23,7 +23,10 @@ public final class TpchTextRelease {
     private static final Duration PERIOD = Duration.ofSeconds(5);
     private static final Duration KEPT = Duration.ofSeconds(25);
 
-    /** A larger heap has a collector that runs by itself when idle, and a full collection would pause it for too long. */
+    /**
+     * The largest heap in which a collection is forced. A larger one has a collector that runs by itself when idle, and
+     * a full collection would pause it for too long.
+     */
     private static final long COLLECTED_HEAP_BYTES_MAX = 2L << 30;
 
     private final Provider<SqlTaskManager> tasks;

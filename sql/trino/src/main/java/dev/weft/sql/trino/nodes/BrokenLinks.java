@@ -40,8 +40,8 @@ final class BrokenLinks {
     }
 
     /**
-     * Few nodes that between them are at an end of every link: never this one, and never the last that computes. A link
-     * to a node that is down needs no other explanation, and is forgotten.
+     * Chooses a few nodes to do without, so that every broken link has one of them at an end. It never chooses this
+     * node, nor the last that computes. A link to a node that is down needs no other explanation, and is forgotten.
      */
     Set<Address> toAvoid(Set<Address> alive, int computing) {
         links.forgiveIf(link -> !alive.containsAll(link.ends()));

@@ -49,7 +49,7 @@ public final class LiveNodes implements InternalNodeManager {
         refreshNodes(true);
     }
 
-    /** A member is alive some seconds before its engine is, so the engine speaks for itself. */
+    /** Tells the gateways that this node's engine is up. A member is alive some seconds before its engine is. */
     public static void announce(Membership membership) {
         membership.publish(REPORT, () -> true);
     }
@@ -61,7 +61,7 @@ public final class LiveNodes implements InternalNodeManager {
                 .isPresent();
     }
 
-    /** Tells one run of a node's process from the next. Empty while the node takes no tasks. */
+    /** An id that tells one run of a node's process from the next. It is empty while the node takes no tasks. */
     public Optional<String> bootId(String nodeId) {
         return Optional.ofNullable(bootIds.get(nodeId));
     }
@@ -74,7 +74,7 @@ public final class LiveNodes implements InternalNodeManager {
         return each instanceof Other other ? other.member : self();
     }
 
-    /** For a while, one of the two gets no new tasks. */
+    /** Records that one node could not reach another. For a while, one of the two gets no new tasks. */
     public synchronized void noteBrokenLink(Address caller, Address silent) {
         if (!caller.equals(silent)) {
             brokenLinks.add(caller, silent);
@@ -140,7 +140,10 @@ public final class LiveNodes implements InternalNodeManager {
         Optional.ofNullable(registrations.remove(listener)).ifPresent(Registration::close);
     }
 
-    /** A cold node is better than none. */
+    /**
+     * The nodes that are still warming up, and so get no tasks. If all are, none is left out, since a cold node is
+     * better than none.
+     */
     private List<InternalNode> cold(Set<InternalNode> active, Map<String, String> boots) {
         List<InternalNode> cold = computing(active).stream()
                 .filter(each -> !nodeWarmup.isReady(addressOf(each), boots.get(each.getNodeIdentifier()), each))
@@ -178,7 +181,7 @@ public final class LiveNodes implements InternalNodeManager {
             this.member = member.address();
         }
 
-        /** Trino would look up every node's name for every stage of every query. */
+        /** Caches the address. Trino would look up every node's name for every stage of every query. */
         @Override
         public InetAddress getInternalAddress() throws UnknownHostException {
             if (address == null) {

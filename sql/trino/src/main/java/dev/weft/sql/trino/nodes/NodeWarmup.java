@@ -20,7 +20,7 @@ import java.util.function.Consumer;
  * task, to load code, and every query in the cluster that gave it one would wait so long.
  */
 public final class NodeWarmup {
-    /** After this, a node is used however its rehearsal is going. */
+    /** After this time, a node is used even if its warm-up has not finished. */
     static final Duration TIME_MAX = Duration.ofSeconds(20);
 
     private static final int AT_ONCE_MAX = 8;
@@ -36,16 +36,19 @@ public final class NodeWarmup {
     private final Executor threads;
     private final Consumer<InternalQuery> queries;
     private final Map<Address, Boot> boots = new ConcurrentHashMap<>();
-    /** Each is run in the name of a user of its own, by which the scheduler knows where. */
+    /**
+     * The nodes that are warming up. Each warm-up query runs in the name of a user of its own, by which the scheduler
+     * knows where to run it.
+     */
     private final Map<String, InternalNode> nodesByUser = new ConcurrentHashMap<>();
 
-    private record Boot(String id, Optional<Deadline> rehearsingUntil) {
+    private record Boot(String id, Optional<Deadline> warmingUpUntil) {
         Boot ready() {
             return new Boot(id, Optional.empty());
         }
 
-        boolean isRehearsing() {
-            return rehearsingUntil.filter(deadline -> !deadline.passed()).isPresent();
+        boolean isWarmingUp() {
+            return warmingUpUntil.filter(deadline -> !deadline.passed()).isPresent();
         }
     }
 
@@ -59,17 +62,20 @@ public final class NodeWarmup {
         this.queries = queries;
     }
 
-    /** A node that is seen for the first time is ready: mostly all are starting then, and nobody is waiting. */
+    /**
+     * Whether a node may get clients' tasks; if it has restarted, this starts its warm-up. A node that is seen for the
+     * first time is ready, because mostly all are starting then, and nobody is waiting.
+     */
     boolean isReady(Address address, String bootId, InternalNode node) {
         Boot known = boots.computeIfAbsent(address, _ -> new Boot(bootId, Optional.empty()));
         if (known.id().equals(bootId)) {
-            return !known.isRehearsing();
+            return !known.isWarmingUp();
         }
         Boot restarted = new Boot(bootId, Optional.of(Deadline.after(TIME_MAX, clock)));
         boots.put(address, restarted);
         threads.execute(() -> {
-            if (restarted.isRehearsing()) {
-                rehearseOn(node);
+            if (restarted.isWarmingUp()) {
+                warmUp(node);
             }
             boots.replace(address, restarted, restarted.ready());
         });
@@ -80,13 +86,13 @@ public final class NodeWarmup {
         return Optional.ofNullable(nodesByUser.get(user));
     }
 
-    private void rehearseOn(InternalNode node) {
-        String user = "rehearsal-" + UUID.randomUUID();
+    private void warmUp(InternalNode node) {
+        String user = "warm-up-" + UUID.randomUUID();
         nodesByUser.put(user, node);
         try {
             queries.accept(InternalQuery.of(SQL, user).with(PROPERTIES));
         } catch (RuntimeException e) {
-            log.info("Node %s did not finish its rehearsal: %s", node.getNodeIdentifier(), e.getMessage());
+            log.info("Node %s did not finish its warm-up: %s", node.getNodeIdentifier(), e.getMessage());
         } finally {
             nodesByUser.remove(user);
         }

@@ -27,7 +27,10 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class SmallStatements {
     private static final String PROPERTY = "small_queries_on_gateway";
 
-    /** A row that a table function scores can cost millions of times more than any other. */
+    /**
+     * The most rows that a small query may score. A row that a table function scores can cost millions of times more
+     * than any other.
+     */
     private static final double SCORED_ROWS_MAX = 10_000;
 
     private final Metadata metadata;
@@ -41,7 +44,7 @@ public final class SmallStatements {
         }
     }
 
-    /** Upper bounds, rather than estimates. */
+    /** Upper bounds on the size of a plan node's output. They are not estimates. */
     private record Size(double rows, double bytes) {
         static final Size UNKNOWN = new Size(Double.POSITIVE_INFINITY, Double.POSITIVE_INFINITY);
 
@@ -59,7 +62,7 @@ public final class SmallStatements {
         this.metadata = metadata;
     }
 
-    /** Called once its plan is final, and before any node is chosen. */
+    /** Decides whether a query is small. It is called once the plan is final, and before any node is chosen. */
     public void consider(DispatchQuery query, Session session, PlanNode plan) {
         if (session.getSystemProperty(PROPERTY, Boolean.class) && isSmall(size(plan, session))) {
             running.add(query.getQueryId());

@@ -27,7 +27,7 @@ public record WarmNodeSelector(NodeSelector uniform) implements NodeSelector {
     private static final int WARM_NODES_MIN = 8;
 
     public record Factory(
-            UniformNodeSelectorFactory uniform, SmallStatements small, NodeWarmup rehearsals, InternalNode gateway)
+            UniformNodeSelectorFactory uniform, SmallStatements small, NodeWarmup warmup, InternalNode gateway)
             implements NodeSelectorFactory {
         @Inject
         public Factory {}
@@ -35,7 +35,7 @@ public record WarmNodeSelector(NodeSelector uniform) implements NodeSelector {
         @Override
         public NodeSelector createNodeSelector(Session session) {
             Optional<InternalNode> only =
-                    small.contains(session.getQueryId()) ? Optional.of(gateway) : rehearsals.nodeFor(session.getUser());
+                    small.contains(session.getQueryId()) ? Optional.of(gateway) : warmup.nodeFor(session.getUser());
             return only.isPresent()
                     ? new SingleNodeView(only.get(), gateway)
                     : new WarmNodeSelector(uniform.createNodeSelector(session));
@@ -48,7 +48,7 @@ public record WarmNodeSelector(NodeSelector uniform) implements NodeSelector {
         if (limit == 1) {
             return List.of(gateway);
         }
-        // Each gateway has its own favourites.
+        // Each gateway ranks the workers differently, and so has its own favourites.
         List<InternalNode> warm = allNodes().stream()
                 .sorted(Comparator.comparingLong(node -> XxHash64.hash(node.longHashCode() ^ gateway.longHashCode())))
                 .limit(Math.max(limit, WARM_NODES_MIN))

@@ -21,7 +21,10 @@ import java.util.stream.IntStream;
 
 /** Trino's optimizers, with ours among them. */
 public final class Optimizers implements PlanOptimizersFactory {
-    /** Trino's first two remove sugar, prune columns and merge each LIMIT with its sort. */
+    /**
+     * How many of Trino's optimizers clean the plan up. The first two remove syntactic sugar, prune columns and merge
+     * each LIMIT with its sort.
+     */
     private static final int CLEANING_OPTIMIZERS = 2;
 
     private final PlanOptimizers trinos;

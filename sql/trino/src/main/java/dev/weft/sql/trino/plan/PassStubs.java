@@ -81,7 +81,7 @@ record PassStubs() implements PlanOptimizer {
                 new TableFunctionHandle(old.catalogHandle(), handle.takingStubs(replaced), old.transactionHandle()));
     }
 
-    /** A node that puts out a stub too. */
+    /** A plan node that has been rewritten to put out a stub too. */
     private record Widened(PlanNode node, Symbol stub) {
         Widened under(UnaryOperator<PlanNode> parent) {
             return new Widened(parent.apply(node), stub);
@@ -136,7 +136,7 @@ record PassStubs() implements PlanOptimizer {
                 });
     }
 
-    /** For nodes that put out whatever their first source does. */
+    /** Adds the stub below a node that puts out whatever its first source does. */
     private static Optional<Widened> widenFirstSource(PlanNode node, Symbol vector, SymbolAllocator symbols) {
         List<PlanNode> sources = new ArrayList<>(node.getSources());
         if (!sources.getFirst().getOutputSymbols().contains(vector)) {

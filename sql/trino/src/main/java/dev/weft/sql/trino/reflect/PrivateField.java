@@ -2,7 +2,7 @@ package dev.weft.sql.trino.reflect;
 
 import java.lang.reflect.Field;
 
-/** A field that its class does not share. */
+/** A private field of a library's class, reached by reflection. */
 public record PrivateField<T>(Field field) {
     public static <T> PrivateField<T> of(Class<?> owner, String name) {
         try {

@@ -12,7 +12,7 @@ import java.util.List;
 @PreMatching
 @Priority(1)
 final class PublicPages implements ContainerRequestFilter {
-    /** A page can load nothing from elsewhere, and cannot be put in another site's frame. */
+    /** With this policy a page can load nothing from elsewhere, and cannot be put in another site's frame. */
     private static final String CONTENT_POLICY = "default-src 'self'; frame-ancestors 'none'";
 
     private final List<Extension> extensions;

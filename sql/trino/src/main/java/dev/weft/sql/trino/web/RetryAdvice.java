@@ -18,8 +18,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Has the last word on whether a statement that was failed from outside can be sent again. What loses a node, or stops a
- * query to free the heap, cannot know whether a commit had begun, and Trino's own errors give no advice at all.
+ * Has the last word on whether a statement that was failed from outside can be sent again. The code that fails a query
+ * for a lost node or a full heap cannot know whether a commit had begun, and Trino's own errors give no advice at all.
  */
 public record RetryAdvice(WriteOutcomes outcomes) implements ContainerResponseFilter {
     private static final Map<String, ErrorCodeSupplier> FROM_OUTSIDE = Maps.uniqueIndex(

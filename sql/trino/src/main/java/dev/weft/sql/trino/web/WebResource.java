@@ -111,12 +111,15 @@ public final class WebResource {
         }
     }
 
-    /** A client that is still sending would see a broken connection instead of why it was refused. */
+    /**
+     * Reads the rest of a refused request. A client that is still sending would otherwise see a broken connection
+     * instead of the reason.
+     */
     private static void drain(InputStream body) {
         try {
             ByteStreams.exhaust(ByteStreams.limit(body, DRAINED_BYTES_MAX));
         } catch (IOException _) {
-            // It has gone.
+            // The client has gone.
         }
     }
 

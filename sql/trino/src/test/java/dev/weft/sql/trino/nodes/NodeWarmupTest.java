@@ -21,24 +21,24 @@ final class NodeWarmupTest implements Clock {
             new InternalNode("a", URI.create("http://a:1"), new NodeVersion("1"), false);
 
     private final Deque<Runnable> due = new ArrayDeque<>();
-    private final List<InternalNode> rehearsedOn = new ArrayList<>();
+    private final List<InternalNode> warmedUp = new ArrayList<>();
     private final NodeWarmup nodeWarmup = new NodeWarmup(this, due::add, this::runAndFail);
     private long now;
 
     @Test
-    void onlyARestartIsRehearsedOnceAndAFailureKeepsNobodyOut() {
+    void onlyARestartIsWarmedUpOnceAndAFailureKeepsNobodyOut() {
         assertThat(isReady("first")).isTrue();
         assertThat(isReady("second")).isFalse();
         assertThat(isReady("second")).isFalse();
 
         due.forEach(Runnable::run);
 
-        assertThat(rehearsedOn).containsExactly(NODE);
+        assertThat(warmedUp).containsExactly(NODE);
         assertThat(isReady("second")).isTrue();
     }
 
     @Test
-    void anEarlierProcessesRehearsalDoesNotCountAndNobodyWaitsForEver() {
+    void anEarlierProcessesWarmUpDoesNotCountAndNobodyWaitsForEver() {
         List.of("first", "second", "third").forEach(this::isReady);
 
         due.removeFirst().run();
@@ -53,7 +53,7 @@ final class NodeWarmupTest implements Clock {
     }
 
     private void runAndFail(InternalQuery query) {
-        rehearsedOn.add(nodeWarmup.nodeFor(query.user()).orElseThrow());
+        warmedUp.add(nodeWarmup.nodeFor(query.user()).orElseThrow());
         throw WeftError.NODE_FAILED.because("It died", null);
     }
 

@@ -23,7 +23,10 @@ import java.util.function.Function;
 
 /** Translates the operators that {@code predict} runs, and so works for any recursive program. */
 public final class Onnx {
-    /** The graph takes any number of rows, but a step must be bound to one, and a single row would look repeated. */
+    /**
+     * The batch size for which the program is unrolled. The graph takes any number of rows, but a step must be bound to
+     * one number, and a single row would look like a repeated one.
+     */
     private static final int SOME_ROWS = 2;
 
     private final OnnxGraph graph = new OnnxGraph();
@@ -114,7 +117,7 @@ public final class Onnx {
         }
     }
 
-    /** As {@link Probabilities#normalize}. */
+    /** Does in ONNX what {@link Probabilities#normalize} does. */
     private String normalized(String rows) {
         String least = graph.apply("ReduceMin", Map.of("axes", List.of(1)), rows);
         String miss = graph.apply("Abs", graph.apply("Sub", reduce(Fold.SUM, 1, rows), graph.scalar(1)));

@@ -35,7 +35,7 @@ final class OnnxGraph {
     private final Set<String> names = new HashSet<>();
     private int values;
 
-    /** Each dimension is a number, or the name of a size that the caller chooses. */
+    /** Declares an input. Each dimension is a number, or the name of a size that the caller chooses. */
     String input(String name, Type type, Object... dimensions) {
         graph.add(11, declaration(claim(name), type, dimensions));
         return name;
@@ -121,7 +121,7 @@ final class OnnxGraph {
         return name;
     }
 
-    /** Columns lend their names to inputs, and a file with two values of one name would not load. */
+    /** Reserves a name. Columns lend their names to inputs, and a file with two values of one name would not load. */
     private String claim(String name) {
         if (!names.add(name)) {
             throw ModelException.invalid(
@@ -151,7 +151,7 @@ final class OnnxGraph {
         return new ProtoMessage().add(1, name).add(2, new ProtoMessage().add(1, tensor));
     }
 
-    /** Field 20 says which of the others holds the value. */
+    /** Encodes an attribute. Its field 20 says which of the other fields holds the value. */
     private static ProtoMessage attribute(String name, Object value) {
         ProtoMessage attribute = new ProtoMessage().add(1, name);
         return switch (value) {

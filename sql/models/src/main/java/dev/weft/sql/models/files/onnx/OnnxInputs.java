@@ -76,7 +76,10 @@ record OnnxInputs(OnnxGraph graph) {
                 weights);
     }
 
-    /** Whatever is not known goes to the last position. ONNX wants at least one key. */
+    /**
+     * Maps texts to their positions among the known ones. Any other text goes to the last position. ONNX wants at least
+     * one key, so an empty list gets a placeholder.
+     */
     private String positionOf(String texts, List<String> known) {
         List<String> keys = known.isEmpty() ? List.of(Encoding.OTHER) : known;
         List<Integer> positions = IntStream.range(0, keys.size()).boxed().toList();

@@ -146,7 +146,7 @@ final class BlockCells implements Cells {
         }
     }
 
-    /** A sum, because the order of a bag's terms means nothing. */
+    /** Hashes a bag as the sum of its terms' hashes, because their order means nothing. */
     private long bagHash(int row) {
         long[] sum = {0};
         terms(

@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
  * @param positions where each is among all of the input's columns
  */
 public record InputColumns(List<String> names, List<Type> types, List<Integer> positions) {
-    /** Finds columns by name. One without a name goes by the name under which Trino shows it. */
+    /** Finds columns by name. A column without a name goes by the name under which Trino shows it. */
     public static InputColumns select(TableArgument input, List<String> wanted) {
         List<RowType.Field> fields = input.getRowType().getFields();
         List<SourceColumn> all = IntStream.range(0, fields.size())

@@ -94,7 +94,10 @@ public enum ScalarForm {
         };
     }
 
-    /** Equal numbers have the same text whatever their types, so a class is still known when its column's type differs. */
+    /**
+     * A value as text. Equal numbers have the same text whatever their types, so a class is still known when its
+     * column's type differs.
+     */
     String text(Type type, Block block, int position) {
         return switch (this) {
             case INTEGRAL -> Long.toString(type.getLong(block, position));
@@ -115,7 +118,7 @@ public enum ScalarForm {
         };
     }
 
-    /** The inverse of {@link #text}. */
+    /** Writes the value that {@link #text} turned into this text. */
     public void write(Type type, String text, BlockBuilder out) {
         switch (this) {
             case INTEGRAL, TIME, TIMESTAMP, INSTANT, OTHER -> type.writeLong(out, Long.parseLong(text));
@@ -129,7 +132,7 @@ public enum ScalarForm {
         }
     }
 
-    /** Values that SQL holds equal hash alike, as a GROUP BY may return any one of them. */
+    /** Hashes a value. Values that SQL holds equal hash alike, as a GROUP BY may return any one of them. */
     long hash(Type type, Block block, int position) {
         return switch (this) {
             case INTEGRAL, DAY, TIME -> type.getLong(block, position);

@@ -1,2 +1,4 @@
-/** Shows Trino's pages to the trainer as {@code Rows} of {@code Cells}, for the feed and for scoring alike. */
+/**
+ * Shows Trino's pages to the training module as a {@code RowPage} of {@code Cells}, for sampling and for scoring alike.
+ */
 package dev.weft.sql.models.input.cells;

@@ -14,7 +14,7 @@ import io.trino.spi.function.SqlType;
 import io.trino.spi.type.StandardTypes;
 import java.util.function.ToDoubleFunction;
 
-/** Each is named like Trino's own, with {@code exact_} before it. */
+/** The exact aggregates of {@code DOUBLE}. Each is named like Trino's own, with {@code exact_} before it. */
 @AggregationFunction
 public final class DoubleAggregates {
     private DoubleAggregates() {}

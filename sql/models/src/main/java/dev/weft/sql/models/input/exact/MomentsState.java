@@ -26,7 +26,7 @@ public interface MomentsState extends AccumulatorState {
     void replace(Moments moments);
 
     final class Groups implements MomentsState, GroupedAccumulatorState {
-        /** Two sums of half a dozen digits, as ordinary data gives. */
+        /** The usual size of a group's state: two sums of half a dozen digits, as ordinary data gives. */
         private static final int GROUP_BYTES = 240;
 
         private Moments[] groups = new Moments[1];
@@ -62,7 +62,7 @@ public interface MomentsState extends AccumulatorState {
             return (long) groups.length * GROUP_BYTES;
         }
 
-        /** Windows copy the state of a single group. */
+        /** Copies the current group's state. Only window functions ask for that, and they have a single group. */
         @Override
         public AccumulatorState copy() {
             Groups copy = new Groups();

@@ -76,7 +76,7 @@ public final class Exchanges implements DirectExchangeClientSupplier {
                 exchange.getId().startsWith(OF_A_CLIENT) ? Optional.of(owners.of(query)) : Optional.empty());
         var calls =
                 new PageCalls(hosts, heap, claim, config.getMaxResponseSize().toBytes() / 2);
-        // Wire checks the pages, and each read acknowledges the one before.
+        // TaskCalls checks the pages, and each read acknowledges the one before.
         return new DirectExchangeClient(
                 self,
                 DataIntegrityVerification.NONE,
@@ -90,7 +90,7 @@ public final class Exchanges implements DirectExchangeClientSupplier {
                 memory,
                 callbacks,
                 failures) {
-            /** Does not wait until the reads of an earlier attempt have given up on their dead node. */
+            /** Finishes without waiting until the reads of an earlier attempt have given up on their dead node. */
             @Override
             public boolean isFinished() {
                 return outlivesRestarts ? buffer.isFinished() : super.isFinished();

@@ -125,7 +125,7 @@ final class ResultBuffer implements DirectExchangeBuffer {
 
     @Override
     public synchronized long getRemainingCapacityInBytes() {
-        // Requests are rationed by the room left, and one to a dead node keeps its share for a long time.
+        // Trino limits its requests by the room left, and one to a dead node keeps its share for a long time.
         return streaming ? Math.max(0, capacityBytes - bytes) : Math.max(capacityBytes, 4 * (capacityBytes - bytes));
     }
 

@@ -18,7 +18,7 @@ public final class ResultSlots {
     private static final long SMALL_RESULT_BYTES = 256 << 10;
     private static final int SLOTS_MIN = 16;
 
-    /** Who sent a query. Only a gateway knows, and only a gateway holds results. */
+    /** Tells who sent a query. Only a gateway knows, and only a gateway holds results. */
     public interface Owners {
         String of(QueryId query);
     }
@@ -36,12 +36,15 @@ public final class ResultSlots {
         return new Claim(user);
     }
 
-    /** The last quarter is for users who hold none, so that a few who read slowly cannot shut the others out. */
+    /**
+     * Whether the user may take a slot. The last quarter is for users who hold none, so that a few who read slowly
+     * cannot shut the others out.
+     */
     private boolean hasRoomFor(String user) {
         return held.contains(user) ? held.size() < slots * 3 / 4 : held.size() < slots;
     }
 
-    /** One result's. Many reads use it at once. */
+    /** One result's claim on a slot. Many reads use it at once. */
     final class Claim implements AutoCloseable {
         private final Optional<String> user;
         private final AtomicLong receivedBytes = new AtomicLong();
@@ -61,7 +64,7 @@ public final class ResultSlots {
             receivedBytes.addAndGet(bytes);
         }
 
-        /** Gives up after a second, as a read does. */
+        /** Waits for a slot, but gives up after a second, as a read does. */
         void awaitSlot() {
             long deadline = System.nanoTime() + SECONDS.toNanos(1);
             synchronized (held) {

@@ -99,7 +99,7 @@ final class LocalTaskHost implements TaskHost {
         BufferResult result = awaitBriefly(source.getResultsFuture())
                 .orElseGet(() -> BufferResult.emptyResults(source.getTaskInstanceId(), cursor.token(), false));
         source.recordHeartbeat();
-        // Looked at only now, so that the buffer of a task that has just failed is never taken for complete.
+        // The state is read only now, so that the buffer of a task that has just failed is never taken for complete.
         boolean failed = source.isTaskFailedOrFailing();
         Output output = new Output(
                 new Progress(

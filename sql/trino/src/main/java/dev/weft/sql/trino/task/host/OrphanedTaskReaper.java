@@ -75,7 +75,7 @@ public final class OrphanedTaskReaper {
         }
     }
 
-    /** The gateway may be alive after all, and then restarts the statement. */
+    /** Fails a gateway's tasks with an error that allows a restart, since the gateway may be alive after all. */
     private void failThoseOf(Boot gateway) {
         String message = "A node lost touch with the gateway; the statement can be retried";
         gateways.forEach((task, owner) -> {

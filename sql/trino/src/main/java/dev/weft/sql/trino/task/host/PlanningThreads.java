@@ -15,7 +15,7 @@ import java.util.function.Supplier;
 
 /**
  * Takes planning and parsing off the virtual threads, which are never preempted, and on which the node also answers
- * heartbeats. The time is charged to the ration but never held back: the debt holds back the tasks themselves.
+ * heartbeats. The time is charged to the queries' quota but never held back: the debt holds back the tasks themselves.
  */
 @Singleton
 final class PlanningThreads {
@@ -24,7 +24,7 @@ final class PlanningThreads {
 
     @Inject
     PlanningThreads(ClusterNode node, TokenBucketQuota ration) {
-        // Each runnable thread gets as much of a core as training does.
+        // Threads are few, because each runnable one gets as much of a core as training does.
         this.threads = new BoundedExecutor(
                 Executors.newCachedThreadPool(
                         Thread.ofPlatform().daemon().name("task-work-", 0).factory()),

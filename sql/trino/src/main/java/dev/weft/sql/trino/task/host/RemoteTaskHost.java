@@ -9,7 +9,7 @@ import io.trino.execution.TaskStatus;
 import io.trino.operator.PageTooLargeException;
 import io.trino.server.TaskUpdateRequest;
 
-/** Another node's {@link TaskService}. */
+/** The tasks of another node, reached through its {@link TaskService}. */
 record RemoteTaskHost(TaskRpc link, TaskCalls wire, TaskCalls.Boot self) implements TaskHost {
     @Override
     public TaskStatus update(TaskId task, TaskUpdateRequest update) {

@@ -50,7 +50,11 @@ final class TaskCalls {
 
     record Release(String task, int buffer) {}
 
-    /** @param checksum of the pages' bytes, since TCP's own is too weak */
+    /**
+     * Describes pages whose bytes travel beside it.
+     *
+     * @param checksum covers those bytes, since TCP's own checksum is too weak
+     */
     record Pages(Progress progress, List<Integer> lengths, long checksum) {}
 
     @Inject
@@ -90,7 +94,10 @@ final class TaskCalls {
         return new RpcMessage<>(new Pages(output.progress(), lengths, checksum(data.flip())), data);
     }
 
-    /** Each page gets an array of its own, because a reader counts, and frees, its memory page by page. */
+    /**
+     * Checks and unpacks pages. Each gets an array of its own, because a reader counts, and frees, its memory page by
+     * page.
+     */
     static Output unpack(RpcMessage<Pages> message) {
         if (checksum(message.data()) != message.value().checksum()) {
             throw WeftError.NODE_FAILED.because(

@@ -23,27 +23,31 @@ public interface TaskHost {
     /** Answers when there are pages, or after about a second. Those before the token are forgotten. */
     Output read(TaskId task, Cursor cursor);
 
-    /** One reader wants no more. A task finishes only when all its readers have said so. */
+    /** Says that one reader wants no more. A task finishes only when all its readers have said so. */
     void release(TaskId task, int buffer);
 
     /**
+     * What the gateway already knows of a task, and what it wants to hear.
+     *
      * @param full whether the report must have the task's statistics, as the last one always does
      * @param summary whether those may leave out each operator's own
      */
     record Seen(long statusVersion, long filtersVersion, boolean full, boolean summary) {}
 
-    /** @param filters the join keys that it has collected since those seen */
+    /** @param filters the join keys that the task has collected since those that the gateway has seen */
     record Report(TaskStatus status, Optional<TaskInfo> info, Optional<VersionedDynamicFilterDomains> filters) {}
 
-    /** @param clean whether readers may take what it has produced for all that there is */
+    /** @param clean whether readers may take what the task has produced for all that there is */
     record Ending(boolean clean, Optional<ExecutionFailureInfo> failure) {
         public static final Ending CANCEL = new Ending(true, Optional.empty());
         public static final Ending ABORT = new Ending(false, Optional.empty());
     }
 
     /**
-     * @param bytesMax for the pages, except that there is always one
-     * @param allowedBytes if they have more, they are withheld
+     * What a reader asks for.
+     *
+     * @param bytesMax limits the size of the pages, except that there is always one
+     * @param allowedBytes if the pages have more than this, they are withheld
      */
     record Cursor(int buffer, long token, long bytesMax, long allowedBytes) {}
 

@@ -6,7 +6,7 @@ import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Rpc;
 
-/** The way to each node's tasks. */
+/** Gives the {@link TaskHost} of any node. */
 @Singleton
 public final class TaskHosts {
     private final TaskCalls.Boot self;

@@ -22,13 +22,19 @@ import java.util.concurrent.TimeoutException;
  * apart, so while an answer is overdue, the node is asked something that costs it nothing.
  */
 record TaskRpc(Rpc rpc, Address address) {
-    /** It doubles with each try. After losing packets one connection can stay stuck, while a new one gets through. */
+    /**
+     * The time limit of the first try, which doubles with each further one. After losing packets one connection can
+     * stay stuck, while a new one gets through.
+     */
     private static final Duration FIRST_TIMEOUT = Duration.ofSeconds(5);
 
     private static final Duration OVERDUE = Duration.ofMillis(1500);
     private static final Duration PING_TIMEOUT = Duration.ofMillis(1750);
 
-    /** More than one, because the first may have timed out only because this node was paused itself. */
+    /**
+     * How often a silent node is pinged. Once is too few, because the first ping may have timed out only because this
+     * node was paused itself.
+     */
     private static final int PINGS = 2;
 
     private static final int TRIES = 5;

@@ -52,7 +52,10 @@ public final class TaskService {
         rpc.handle(TaskCalls.PING, _ -> self);
     }
 
-    /** All in one turn of a thread: on a node that trains, each hand-over waits for the core. */
+    /**
+     * Computes and encodes an answer in one turn of a thread, because on a node that trains, each hand-over between
+     * threads waits for the core.
+     */
     private RpcMessage<Void> reply(Supplier<?> answer) {
         return new RpcMessage<>(null, heavy.get(() -> taskCalls.encode(answer.get())));
     }

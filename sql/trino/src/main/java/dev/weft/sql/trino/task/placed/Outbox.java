@@ -19,10 +19,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 
-/** What a task has yet to be told. It is sent one letter at a time, so what piles up meanwhile goes together. Not thread-safe. */
+/**
+ * What a task has yet to be told. One update is sent at a time, so whatever piles up meanwhile goes out together. It is
+ * not thread-safe.
+ */
 final class Outbox {
-    static final int LETTER_SPLITS_MAX = 1000;
-    private static final long LETTER_BYTES_MAX = 4 << 20;
+    static final int UPDATE_SPLITS_MAX = 1000;
+    private static final long UPDATE_BYTES_MAX = 4 << 20;
 
     private final Predicate<PlanNodeId> isScan;
     private final Map<PlanNodeId, Deque<ScheduledSplit>> splits = new LinkedHashMap<>();
@@ -34,7 +37,7 @@ final class Outbox {
     private int scanSplits;
     private long scanWeight;
 
-    record Letter(List<SplitAssignment> splits, OutputBuffers buffers, Map<DynamicFilterId, Domain> filters) {}
+    record PendingUpdate(List<SplitAssignment> splits, OutputBuffers buffers, Map<DynamicFilterId, Domain> filters) {}
 
     /** @param isScan tells the sources that read tables from those that read other tasks */
     Outbox(Predicate<PlanNodeId> isScan, OutputBuffers buffers) {
@@ -73,14 +76,14 @@ final class Outbox {
         return hasNews || !splits.isEmpty();
     }
 
-    Letter take() {
+    PendingUpdate take() {
         List<SplitAssignment> assignments = new ArrayList<>();
-        int room = LETTER_SPLITS_MAX;
+        int room = UPDATE_SPLITS_MAX;
         long bytes = 0;
         for (PlanNodeId source : List.copyOf(splits.keySet())) {
             Deque<ScheduledSplit> queue = splits.get(source);
             Set<ScheduledSplit> some = new HashSet<>();
-            for (; !queue.isEmpty() && room > 0 && bytes < LETTER_BYTES_MAX; room--) {
+            for (; !queue.isEmpty() && room > 0 && bytes < UPDATE_BYTES_MAX; room--) {
                 bytes += queue.getFirst().split().getRetainedSizeInBytes();
                 some.add(queue.removeFirst());
             }
@@ -89,14 +92,14 @@ final class Outbox {
             }
             assignments.add(new SplitAssignment(source, some, queue.isEmpty() && closed.contains(source)));
         }
-        Letter letter = new Letter(assignments, buffers, Map.copyOf(filters));
+        PendingUpdate pending = new PendingUpdate(assignments, buffers, Map.copyOf(filters));
         filters.clear();
         hasNews = false;
-        return letter;
+        return pending;
     }
 
-    void delivered(Letter letter) {
-        letter.splits().forEach(assignment -> assignment.getSplits().forEach(split -> count(split, -1)));
+    void delivered(PendingUpdate pending) {
+        pending.splits().forEach(assignment -> assignment.getSplits().forEach(split -> count(split, -1)));
     }
 
     /** The splits of scans that are here or on their way, and so not yet in the task's own counts. */

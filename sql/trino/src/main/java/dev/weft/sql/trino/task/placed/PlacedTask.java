@@ -8,7 +8,7 @@ import dev.weft.sql.trino.task.host.TaskHost;
 import dev.weft.sql.trino.task.host.TaskHost.Ending;
 import dev.weft.sql.trino.task.host.TaskHost.Report;
 import dev.weft.sql.trino.task.host.TaskHost.Seen;
-import dev.weft.sql.trino.task.placed.Outbox.Letter;
+import dev.weft.sql.trino.task.placed.Outbox.PendingUpdate;
 import io.trino.execution.PartitionedSplitsInfo;
 import io.trino.execution.RemoteTask;
 import io.trino.execution.StateMachine.StateChangeListener;
@@ -124,7 +124,7 @@ final class PlacedTask implements RemoteTask {
         end(new Ending(false, Optional.of(Failures.toFailure(cause))));
     }
 
-    /** The node is still told, in case it is only paused. */
+    /** Gives the task up at once. Its node is still told, in case it is only paused. */
     @Override
     public void failLocallyImmediately(Throwable cause) {
         abort();
@@ -152,7 +152,7 @@ final class PlacedTask implements RemoteTask {
         return queue.whenBelow(weightMax);
     }
 
-    /** Only for restarting single tasks, which is off. */
+    /** Trino uses these two methods only to restart single tasks, which is switched off. */
     @Override
     public void setSpeculative(boolean speculative) {}
 
@@ -202,19 +202,19 @@ final class PlacedTask implements RemoteTask {
             return Optional.of(() -> host.end(getTaskId(), how));
         }
         if (ending.isEmpty() && outbox.hasNews() && !seen.status().state().isTerminatingOrDone()) {
-            Letter letter = outbox.take();
+            PendingUpdate pending = outbox.take();
             boolean first = !created;
             created = true;
-            return Optional.of(() -> send(letter, first));
+            return Optional.of(() -> send(pending, first));
         }
         delivering = false;
         return Optional.empty();
     }
 
-    private void send(Letter letter, boolean first) {
-        seen.saw(host.update(getTaskId(), assignment.request(letter, first)));
+    private void send(PendingUpdate pending, boolean first) {
+        seen.saw(host.update(getTaskId(), assignment.request(pending, first)));
         synchronized (this) {
-            outbox.delivered(letter);
+            outbox.delivered(pending);
             recount();
         }
     }

@@ -115,7 +115,10 @@ public final class RunningTasks implements RemoteTaskFactory {
                 .collect(Collectors.toSet());
     }
 
-    /** A task fails in this way when it cannot reach another node, or when this gateway cannot reach it. */
+    /**
+     * Records a broken link, if that is why a task failed: it could not reach another node, or this gateway could not
+     * reach it.
+     */
     private void noteBrokenLink(Address host, ExecutionFailureInfo failure) {
         if (failure.remoteHost() != null) {
             Address silent = Address.parse(failure.remoteHost().toString());

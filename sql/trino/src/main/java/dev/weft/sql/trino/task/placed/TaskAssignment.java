@@ -1,6 +1,6 @@
 package dev.weft.sql.trino.task.placed;
 
-import dev.weft.sql.trino.task.placed.Outbox.Letter;
+import dev.weft.sql.trino.task.placed.Outbox.PendingUpdate;
 import io.opentelemetry.api.trace.Span;
 import io.trino.Session;
 import io.trino.execution.TaskId;
@@ -13,22 +13,22 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * What a task is for, which never changes.
+ * The facts about a task that never change.
  *
  * @param summary false if the statement will show each operator's statistics
  */
 record TaskAssignment(
         TaskId task, Session session, PlanFragment fragment, boolean summary, DynamicFilterService filters) {
-    TaskUpdateRequest request(Letter letter, boolean first) {
+    TaskUpdateRequest request(PendingUpdate pending, boolean first) {
         return new TaskUpdateRequest(
                 session.toSessionRepresentation(),
                 session.getIdentity().getExtraCredentials(),
                 Span.getInvalid(),
                 first ? Optional.of(fragment.withoutEmbeddedJsonRepresentation()) : Optional.empty(),
                 Map.of(),
-                letter.splits(),
-                letter.buffers(),
-                letter.filters(),
+                pending.splits(),
+                pending.buffers(),
+                pending.filters(),
                 session.getExchangeEncryptionKey(),
                 false);
     }

@@ -62,10 +62,10 @@ final class TaskStatusTracker {
         }
     }
 
-    /** Nothing more will be heard. A task that was seen to end keeps that ending. */
+    /** Records that nothing more will be heard of the task. One that was seen to end keeps that ending. */
     synchronized void lose(Throwable cause) {
         TaskStatus known = status();
-        // A task that was failing already knows better why.
+        // A task that was already failing knows the cause better than we do.
         List<ExecutionFailureInfo> failures =
                 known.failures().isEmpty() ? List.of(Failures.toFailure(cause)) : known.failures();
         advanceTo(TaskStatus.failWith(known, TaskState.FAILED, failures));

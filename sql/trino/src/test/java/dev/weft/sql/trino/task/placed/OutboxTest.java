@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.sql.spi.statement.WorkUnit;
 import dev.weft.sql.tables.connector.read.PartSplit;
-import dev.weft.sql.trino.task.placed.Outbox.Letter;
+import dev.weft.sql.trino.task.placed.Outbox.PendingUpdate;
 import io.trino.connector.CatalogHandle;
 import io.trino.execution.SplitAssignment;
 import io.trino.execution.buffer.PipelinedOutputBuffers;
@@ -23,13 +23,13 @@ final class OutboxTest {
 
     @Test
     void aSourceIsClosedOnlyWithItsLastSplit() {
-        for (int i = 0; i <= Outbox.LETTER_SPLITS_MAX; i++) {
+        for (int i = 0; i <= Outbox.UPDATE_SPLITS_MAX; i++) {
             outbox.add(SCAN, SPLIT);
         }
         outbox.close(SCAN);
 
         SplitAssignment first = outbox.take().splits().getFirst();
-        assertThat(first.getSplits()).hasSize(Outbox.LETTER_SPLITS_MAX);
+        assertThat(first.getSplits()).hasSize(Outbox.UPDATE_SPLITS_MAX);
         assertThat(first.isNoMoreSplits()).isFalse();
         SplitAssignment second = outbox.take().splits().getFirst();
         assertThat(second.getSplits()).hasSize(1).doesNotContainAnyElementsOf(first.getSplits());
@@ -49,9 +49,9 @@ final class OutboxTest {
     void aScansSplitsCountUntilTheyAreDelivered() {
         outbox.add(SCAN, SPLIT);
         outbox.add(new PlanNodeId("exchange"), SPLIT);
-        Letter letter = outbox.take();
+        PendingUpdate pending = outbox.take();
         assertThat(outbox.undelivered().getCount()).isOne();
-        outbox.delivered(letter);
+        outbox.delivered(pending);
         assertThat(outbox.undelivered().getWeightSum()).isZero();
     }
 }
