@@ -9,6 +9,11 @@ public interface Cells {
     /** A number, or a date or time as days since 1970. */
     double number(int row);
 
+    /** The same, for any row: a NULL is NaN. */
+    default double numberOrNaN(int row) {
+        return isNull(row) ? Double.NaN : number(row);
+    }
+
     /** A category, a label or an id. */
     String text(int row);
 

@@ -13,6 +13,8 @@ import java.util.Optional;
  * @param rows how many rows it was fitted to
  * @param skippedRows how many more were left out for their NULL label
  * @param storedRows how many the source's tables held then, from which its later size can be guessed
+ * @param exampleBytes about how large a spooled example was then, which decides how the rows are shuffled. It is 0 in an
+ *     encoding from before spools were sparse, whose model keeps the shuffle of that time
  */
 public record Encoding(
         List<Feature> features,
@@ -21,9 +23,12 @@ public record Encoding(
         long rows,
         long skippedRows,
         long storedRows,
-        Optional<Holdout> holdout) {
+        Optional<Holdout> holdout,
+        int exampleBytes) {
     /** Stands for rare, unseen and NULL values in {@link #inputs}. */
     public static final String OTHER = "(other)";
+
+    private static final int TERMS_GUESS = 32;
 
     /** The column by which batches are audited, and its SQL type. */
     public record Id(String column, String type) {}
@@ -37,12 +42,22 @@ public record Encoding(
     public record Input(int position, String column, Optional<String> category, double mean, double scale) {}
 
     public Encoding holdingOut(Optional<Holdout> split) {
-        return new Encoding(features, target, id, rows, skippedRows, storedRows, split);
+        return new Encoding(features, target, id, rows, skippedRows, storedRows, split, exampleBytes);
     }
 
     /** About how many of the fitted rows are trained on. */
     public long trainingRows() {
         return Math.round(rows * (1 - holdout.map(Holdout::share).orElse(0.0)));
+    }
+
+    /** Unlike {@link #exampleBytes}, this is known for every encoding, and decides nothing but how much is sampled at once. */
+    public int typicalExampleBytes() {
+        return exampleBytes > 0
+                ? exampleBytes
+                : Float.BYTES
+                        + features.stream()
+                                .mapToInt(feature -> feature.spooledBytes(TERMS_GUESS))
+                                .sum();
     }
 
     public int featureWidth() {
@@ -69,7 +84,7 @@ public record Encoding(
             throw new EncodingException(
                     "These weights were trained on %s, but the model has %s".formatted(other.outline(), outline()));
         }
-        return new Encoding(other.features, target, id, rows, skippedRows, storedRows, holdout);
+        return new Encoding(other.features, target, id, rows, skippedRows, storedRows, holdout, exampleBytes);
     }
 
     private List<String> outline() {

@@ -20,6 +20,20 @@ public sealed interface Feature {
     int width();
 
     /**
+     * About how many bytes a spool takes for it.
+     *
+     * @param terms how many a row has, if it is a bag
+     */
+    default int spooledBytes(long terms) {
+        return switch (this) {
+            case Category _ -> 2;
+            case Bag _ -> 1 + 6 * (int) Math.min(terms, width());
+            case Moment _ -> Double.BYTES;
+            default -> width() * Float.BYTES;
+        };
+    }
+
+    /**
      * A number x becomes {@code (x - mean) / scale}, and a missing one becomes {@code (fill - mean) / scale}.
      *
      * @param fill the mean of the data, even when the model does not standardise
@@ -42,6 +56,17 @@ public sealed interface Feature {
         @Override
         public int width() {
             return 1 + 2 * cycles.size();
+        }
+
+        /** Writes the inputs for a number of days since 1970, or for NaN if the moment is missing. */
+        public void expand(double days, float[] into, int offset) {
+            into[offset] = scaling.apply(days);
+            for (int cycle = 0; cycle < cycles.size(); cycle++) {
+                double angle = cycles.get(cycle).angle(days);
+                // Math's sine may differ in the last bit between processors.
+                into[offset + 1 + 2 * cycle] = Double.isNaN(days) ? 0 : (float) StrictMath.sin(angle);
+                into[offset + 2 + 2 * cycle] = Double.isNaN(days) ? 0 : (float) StrictMath.cos(angle);
+            }
         }
     }
 

@@ -11,8 +11,13 @@ import java.util.Map;
 /** Applies an encoding's features to rows, whose columns it finds by name. For one thread. */
 public final class FeatureEncoder {
     /** Writes one feature into its place in a row of zeros. */
-    private interface Writer {
+    public interface Writer {
         void write(Cells cells, int row, float[] into, int offset);
+    }
+
+    /** Finds which of a category's inputs is 1. */
+    public interface CategoryLookup {
+        int position(Cells cells, int row);
     }
 
     private record Binding(int column, int offset, Writer writer) {}
@@ -64,33 +69,25 @@ public final class FeatureEncoder {
         }
     }
 
-    private static Writer writer(Feature feature) {
+    public static Writer writer(Feature feature) {
         return switch (feature) {
             case Feature.Numeric numeric ->
-                (cells, row, into, offset) -> into[offset] = numeric.scaling().apply(numberOrNaN(cells, row));
-            case Feature.Moment moment -> momentWriter(moment);
+                (cells, row, into, offset) -> into[offset] = numeric.scaling().apply(cells.numberOrNaN(row));
+            case Feature.Moment moment ->
+                (cells, row, into, offset) -> moment.expand(cells.numberOrNaN(row), into, offset);
             case Feature.Vector vector -> vectorWriter(vector);
             case Feature.Category category -> {
-                Map<String, Integer> positions = positionsOf(category.values());
-                int other = positions.size();
-                yield (cells, row, into, offset) ->
-                        into[offset + (cells.isNull(row) ? other : positions.getOrDefault(cells.text(row), other))] = 1;
+                CategoryLookup lookup = lookup(category);
+                yield (cells, row, into, offset) -> into[offset + lookup.position(cells, row)] = 1;
             }
             case Feature.Bag bag -> bagWriter(bag);
         };
     }
 
-    private static Writer momentWriter(Feature.Moment moment) {
-        return (cells, row, into, offset) -> {
-            double days = numberOrNaN(cells, row);
-            into[offset] = moment.scaling().apply(days);
-            for (int cycle = 0; cycle < moment.cycles().size() && !Double.isNaN(days); cycle++) {
-                double angle = moment.cycles().get(cycle).angle(days);
-                // Math's sine may differ in the last bit between processors.
-                into[offset + 1 + 2 * cycle] = (float) StrictMath.sin(angle);
-                into[offset + 2 + 2 * cycle] = (float) StrictMath.cos(angle);
-            }
-        };
+    public static CategoryLookup lookup(Feature.Category category) {
+        Map<String, Integer> positions = positionsOf(category.values());
+        Integer other = positions.size();
+        return (cells, row) -> cells.isNull(row) ? other : positions.getOrDefault(cells.text(row), other);
     }
 
     private static Writer vectorWriter(Feature.Vector vector) {
@@ -112,33 +109,12 @@ public final class FeatureEncoder {
     }
 
     private static Writer bagWriter(Feature.Bag bag) {
-        Map<String, Integer> positions = positionsOf(bag.terms());
-        List<Double> others = new ArrayList<>();
+        var counter = new BagCounter(bag);
         return (cells, row, into, offset) -> {
-            if (cells.isNull(row)) {
-                return;
+            for (int entry = counter.count(cells, row) - 1; entry >= 0; entry--) {
+                into[offset + counter.position(entry)] = counter.weight(entry);
             }
-            others.clear();
-            cells.terms(row, (term, weight) -> {
-                Integer position = positions.get(term);
-                if (position == null) {
-                    others.add(weight);
-                } else {
-                    into[offset + position] += (float) weight;
-                }
-            });
-            // A map's entries come in any order, and the sum must not show it.
-            others.sort(null);
-            double total = 0;
-            for (double weight : others) {
-                total += weight;
-            }
-            into[offset + positions.size()] = (float) total;
         };
-    }
-
-    private static double numberOrNaN(Cells cells, int row) {
-        return cells.isNull(row) ? Double.NaN : cells.number(row);
     }
 
     static Map<String, Integer> positionsOf(List<String> values) {

@@ -63,7 +63,20 @@ public final class EncodingFitter {
                 ? Optional.of(new Encoding.Id(
                         column(roles.id()).name(), column(roles.id()).type()))
                 : Optional.empty();
-        return new Encoding(features, target, id, profile.rows(), profile.skippedRows(), storedRows, Optional.empty());
+        int exampleBytes = Float.BYTES;
+        for (int feature = 0; feature < features.size(); feature++) {
+            long terms = profile.summary(roles.features()[feature]).values().total();
+            exampleBytes += features.get(feature).spooledBytes(Math.ceilDiv(terms, profile.rows()));
+        }
+        return new Encoding(
+                features,
+                target,
+                id,
+                profile.rows(),
+                profile.skippedRows(),
+                storedRows,
+                Optional.empty(),
+                exampleBytes);
     }
 
     private SourceColumn column(int position) {

@@ -14,6 +14,9 @@ final class ValueCounts {
     @JsonProperty
     private Map<String, Long> counts;
 
+    @JsonProperty
+    private long total;
+
     ValueCounts(int limit) {
         this(limit, new HashMap<>());
     }
@@ -28,7 +31,17 @@ final class ValueCounts {
         return counts == null;
     }
 
+    /** How many values have been added, also after there were too many to tell apart. */
+    long total() {
+        return total;
+    }
+
     void add(String value, long count) {
+        total += count;
+        tally(value, count);
+    }
+
+    private void tally(String value, long count) {
         if (!overflowed()) {
             counts.merge(value, count, Long::sum);
             if (counts.size() > limit) {
@@ -38,10 +51,11 @@ final class ValueCounts {
     }
 
     void add(ValueCounts other) {
+        total += other.total;
         if (other.overflowed()) {
             counts = null;
         } else {
-            other.counts.forEach(this::add);
+            other.counts.forEach(this::tally);
         }
     }
 

@@ -6,19 +6,27 @@ package dev.weft.training.input.order;
  * @param first the pass of the first segment, times the segments in a pass, plus its number in that pass
  */
 public record SegmentRange(long first, int size) {
+    /** From this share of the segments on, taking the rest too costs less than the chance of needing another scan. */
+    private static final double NEARLY_ALL = 0.7;
+
     /**
      * The segments that should hold some positions of the order, if the source has about so many rows.
      *
      * @param margin how far, in rows, a segment may lie from where it is expected
      */
     public static SegmentRange around(Shuffle shuffle, long rows, long from, long to, long margin) {
-        if (shuffle.singleSegment()) {
-            return new SegmentRange(0, 1);
-        }
         // A pass starts and ends exactly where it should, so no margin has to cross its edges.
         long first = segmentAt(shuffle, rows, from / rows, Math.max(0, from % rows - margin));
         long last = segmentAt(shuffle, rows, (to - 1) / rows, Math.min(rows - 1, (to - 1) % rows + margin));
-        return new SegmentRange(first, Math.toIntExact(last - first + 1));
+        long size = last - first + 1;
+        return !shuffle.dealsEachPass() && size >= NEARLY_ALL * shuffle.segments()
+                ? new SegmentRange(0, shuffle.segments())
+                : new SegmentRange(first, Math.toIntExact(size));
+    }
+
+    /** Whether these are all the segments of every pass, so that the source need not be scanned again. */
+    public boolean servesEveryPass(Shuffle shuffle) {
+        return !shuffle.dealsEachPass() && first == 0 && size == shuffle.segments();
     }
 
     private static long segmentAt(Shuffle shuffle, long rows, long pass, long rowInPass) {

@@ -9,29 +9,32 @@ import dev.weft.training.input.order.Shuffle;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 
-/** Hashes every row, encodes the few that fall in the window, and reports what it has {@link DrawResult}. */
+/** Hashes every row, encodes those that fall in the window, and reports a {@link DrawResult}. */
 final class DrawCollector implements ScanCollector {
+    /** A lane hands on its records when it has this many, or this many bytes of them. */
+    private static final int RECORDS_HELD_MAX = 1024;
+
+    private static final int BYTES_HELD_MAX = 256 << 10;
+
     private final SourceScan.Draw draw;
     private final Shuffle shuffle;
     private final SegmentRange segmentRange;
     private final SpoolPieceWriter piece;
-
+    private final AtomicLong rows = new AtomicLong();
+    private final Set<Integer> repeatsSeen = ConcurrentHashMap.newKeySet();
     private final long[] segmentRows;
-    private final BitSet repeatsSeen = new BitSet();
     private final LongStream.Builder census = LongStream.builder();
-    private long rows;
     private long rowsBefore;
-
-    /** Copies of a page's row that belong in a segment. */
-    private record Pick(int row, long content, int slot, int copies) {}
 
     DrawCollector(SourceScan.Draw draw, Path spillPath) {
         this.draw = draw;
@@ -43,73 +46,102 @@ final class DrawCollector implements ScanCollector {
 
     @Override
     public ScanLane open(List<SourceColumn> columns) {
-        ExampleReader exampleReader = new ExampleReader(draw.encoding(), columns);
-        return page -> add(exampleReader, page);
+        return new Lane(new ExampleReader(draw.encoding(), columns));
     }
 
-    /** Hashing and encoding are the work, so they stay outside the lock. */
-    private void add(ExampleReader exampleReader, RowPage page) {
-        int[] usable = new int[page.size()];
-        long[] contents = exampleReader.contents(page);
-        int count = 0;
-        for (int row = 0; row < page.size(); row++) {
-            if (exampleReader.isUsable(page, row)) {
-                usable[count] = row;
-                contents[count++] = contents[row];
-            }
-        }
-        for (Pick pick : pick(usable, contents, count)) {
-            piece.add(
-                    pick.slot(),
-                    pick.content(),
-                    pick.copies(),
-                    exampleReader.payload(draw.payload(), page, pick.row()));
-        }
-    }
+    /** Does all the work on a row without a lock, and adds its counts to the node's when it finishes. */
+    private final class Lane implements ScanLane {
+        private final ExampleReader reader;
+        private final long[] laneSegmentRows = new long[segmentRange.size()];
+        private final LongStream.Builder laneCensus = LongStream.builder();
+        private final ByteSink payload = new ByteSink();
+        private final ByteSink records = new ByteSink();
+        private final int[] slots = new int[RECORDS_HELD_MAX];
+        private final int[] ends = new int[RECORDS_HELD_MAX];
+        private int held;
+        private long laneRowsBefore;
 
-    private synchronized List<Pick> pick(int[] usable, long[] contents, int count) {
-        List<Pick> picks = new ArrayList<>();
-        rows += count;
-        if (rows > draw.rowsMax()) {
-            return picks;
+        Lane(ExampleReader reader) {
+            this.reader = reader;
         }
-        ThreadLocalRandom random = ThreadLocalRandom.current();
-        for (int index = 0; index < count; index++) {
-            long content = contents[index];
-            if (random.nextDouble() < draw.censusRate()) {
-                census.add(content);
-            }
-            int repeat = draw.repeats().indexOf(content);
-            if (repeat < 0) {
-                pickSingle(usable[index], content, picks);
-            } else if (!repeatsSeen.get(repeat)) {
-                repeatsSeen.set(repeat);
-                pickRepeated(usable[index], content, draw.repeats().copies()[repeat], picks);
-            }
-        }
-        return picks;
-    }
 
-    private void pickSingle(int row, long content, List<Pick> picks) {
-        for (long pass = segmentRange.firstPass(shuffle); pass <= segmentRange.lastPass(shuffle); pass++) {
-            long slot = segmentRange.slotOf(shuffle, pass, shuffle.segmentOf(pass, content, 0));
-            if (slot < 0) {
-                rowsBefore++;
-            } else if (slot < segmentRange.size()) {
-                segmentRows[(int) slot]++;
-                picks.add(new Pick(row, content, (int) slot, 0));
+        @Override
+        public void add(RowPage page) {
+            int[] usable = new int[page.size()];
+            int count = 0;
+            for (int row = 0; row < page.size(); row++) {
+                if (reader.isUsable(page, row)) {
+                    usable[count++] = row;
+                }
+            }
+            if (rows.addAndGet(count) > draw.rowsMax()) {
+                return;
+            }
+            long[] contents = reader.contents(page);
+            ThreadLocalRandom random = ThreadLocalRandom.current();
+            for (int index = 0; index < count; index++) {
+                int row = usable[index];
+                long content = contents[row];
+                if (draw.censusRate() > 0 && random.nextDouble() < draw.censusRate()) {
+                    laneCensus.add(content);
+                }
+                int repeat = draw.repeats().indexOf(content);
+                if (repeat < 0) {
+                    dealSingle(page, row, content);
+                } else if (repeatsSeen.add(repeat)) {
+                    dealRepeated(page, row, content, draw.repeats().copies()[repeat]);
+                }
             }
         }
-    }
 
-    private void pickRepeated(int row, long content, long copies, List<Pick> picks) {
-        Map<Integer, Long> copiesBySlot = new HashMap<>();
-        segmentRange.deal(shuffle, content, copies, (slot, dealt) -> {
-            if (slot >= 0) {
-                copiesBySlot.merge(slot, dealt, Long::sum);
+        private void dealSingle(RowPage page, int row, long content) {
+            for (long pass = segmentRange.firstPass(shuffle); pass <= segmentRange.lastPass(shuffle); pass++) {
+                long slot = segmentRange.slotOf(shuffle, pass, shuffle.segmentOf(pass, content, 0));
+                if (slot < 0) {
+                    laneRowsBefore++;
+                } else if (slot < segmentRange.size()) {
+                    laneSegmentRows[(int) slot]++;
+                    spool(page, row, content, (int) slot, 0);
+                }
             }
-        });
-        copiesBySlot.forEach((slot, dealt) -> picks.add(new Pick(row, content, slot, Math.toIntExact(dealt))));
+        }
+
+        private void dealRepeated(RowPage page, int row, long content, long copies) {
+            Map<Integer, Long> copiesBySlot = new HashMap<>();
+            segmentRange.deal(shuffle, content, copies, (slot, dealt) -> {
+                if (slot >= 0) {
+                    copiesBySlot.merge(slot, dealt, Long::sum);
+                }
+            });
+            copiesBySlot.forEach((slot, dealt) -> spool(page, row, content, slot, Math.toIntExact(dealt)));
+        }
+
+        private void spool(RowPage page, int row, long content, int slot, int copies) {
+            payload.clear();
+            reader.write(draw.payload(), page, row, payload);
+            SpoolPiece.writeRecord(content, copies, payload, records);
+            slots[held] = slot;
+            ends[held++] = records.size();
+            if (held == RECORDS_HELD_MAX || records.size() >= BYTES_HELD_MAX) {
+                handOn();
+            }
+        }
+
+        private void handOn() {
+            piece.add(records, slots, ends, held);
+            records.clear();
+            held = 0;
+        }
+
+        @Override
+        public void finish() {
+            handOn();
+            synchronized (DrawCollector.this) {
+                rowsBefore += laneRowsBefore;
+                Arrays.setAll(segmentRows, slot -> segmentRows[slot] + laneSegmentRows[slot]);
+                laneCensus.build().forEach(census);
+            }
+        }
     }
 
     @Override
@@ -117,7 +149,7 @@ final class DrawCollector implements ScanCollector {
         long[] hashes = census.build().toArray();
         ByteBuffer bytes = ByteBuffer.allocate(hashes.length * Long.BYTES);
         bytes.asLongBuffer().put(hashes);
-        return Json.toBytes(new DrawResult(rows, rowsBefore, segmentRows, !piece.isEmpty(), bytes.array()));
+        return Json.toBytes(new DrawResult(rows.get(), rowsBefore, segmentRows, !piece.isEmpty(), bytes.array()));
     }
 
     SpoolPiece seal(FileWriter file) throws IOException {

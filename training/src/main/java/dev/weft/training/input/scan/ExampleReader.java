@@ -2,39 +2,29 @@ package dev.weft.training.input.scan;
 
 import dev.weft.training.encoding.Cells;
 import dev.weft.training.encoding.Encoding;
-import dev.weft.training.encoding.FeatureEncoder;
 import dev.weft.training.encoding.Holdout;
 import dev.weft.training.encoding.LabelEncoder;
 import dev.weft.training.encoding.RowHashes;
 import dev.weft.training.encoding.RowPage;
 import dev.weft.training.encoding.SourceColumn;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
 
 /** Sees rows as training examples. For one thread. */
 public final class ExampleReader {
-    private final FeatureEncoder features;
+    private final ExampleWriter examples;
     private final Optional<LabelEncoder> labels;
     private final int idColumn;
     private final Optional<Holdout> holdout;
-    private final ByteBuffer example;
 
     ExampleReader(Encoding encoding, List<SourceColumn> columns) {
-        features = new FeatureEncoder(encoding, columns);
+        examples = new ExampleWriter(encoding, columns);
         labels = encoding.target().map(target -> new LabelEncoder(target, columns));
         idColumn = encoding.id()
                 .map(id -> SourceColumn.positionOf(id.column(), columns))
                 .orElse(-1);
         holdout = encoding.holdout();
-        example = ByteBuffer.allocate(bytes(encoding)).order(ByteOrder.LITTLE_ENDIAN);
-    }
-
-    /** The size of an {@link SourceScan.Payload#EXAMPLE}. */
-    public static int bytes(Encoding encoding) {
-        return (encoding.featureWidth() + 1) * Float.BYTES;
     }
 
     boolean isUsable(RowPage rowPage, int row) {
@@ -75,18 +65,14 @@ public final class ExampleReader {
         return contents;
     }
 
-    /** The array may be overwritten by the next call. */
-    byte[] payload(SourceScan.Payload payload, RowPage rowPage, int row) {
-        return switch (payload) {
-            case EXAMPLE -> {
-                example.asFloatBuffer().put(features.encode(rowPage, row)).put((float) label(rowPage, row));
-                yield example.array();
-            }
+    void write(SourceScan.Payload payload, RowPage rowPage, int row, ByteSink out) {
+        switch (payload) {
+            case EXAMPLE -> examples.write(rowPage, row, label(rowPage, row), out);
             case ID -> {
                 Cells ids = rowPage.column(idColumn);
-                yield ids.isNull(row) ? new byte[1] : ("\1" + ids.text(row)).getBytes(StandardCharsets.UTF_8);
+                out.put(ids.isNull(row) ? new byte[1] : ("\1" + ids.text(row)).getBytes(StandardCharsets.UTF_8));
             }
-        };
+        }
     }
 
     double label(RowPage rowPage, int row) {

@@ -85,7 +85,7 @@ public record SourceScan(String id, Task task) {
 
     /** What is spooled of a row. */
     public enum Payload {
-        /** Its features and then its label, as little-endian floats. */
+        /** Its label and features, in their {@link ExampleFormat}. */
         EXAMPLE,
         /** A byte that is 1 unless the id is NULL, and then the id's text. */
         ID

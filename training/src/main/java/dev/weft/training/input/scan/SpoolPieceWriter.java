@@ -10,7 +10,6 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -28,13 +27,14 @@ final class SpoolPieceWriter implements AutoCloseable {
 
     private static final class Slot {
         final List<Extent> spilled = new ArrayList<>();
-        ByteBuffer buffer = ByteBuffer.allocate(0);
+        final ByteSink buffer = new ByteSink();
     }
 
     private final Path spillPath;
     private final Slot[] slots;
     private final int bufferBytes;
     private FileChannel spill;
+    private long spilledBytes;
     private boolean empty = true;
     private boolean closed;
 
@@ -47,24 +47,31 @@ final class SpoolPieceWriter implements AutoCloseable {
         bufferBytes = Math.min(BUFFER_BYTES_MAX, BUFFERED_BYTES_MAX / segments);
     }
 
-    synchronized void add(int segment, long content, int copies, byte[] payload) {
+    /**
+     * Takes many records at once, since all of a node's scanning threads share this lock.
+     *
+     * @param segments the segment of each record
+     * @param ends where each record ends
+     */
+    synchronized void add(ByteSink records, int[] segments, int[] ends, int count) {
         if (closed) {
             throw new IllegalStateException("The scan has been given up");
         }
-        Slot slot = slots[segment];
-        int bytes = SpoolPiece.HEADER_BYTES + payload.length;
-        if (slot.buffer.remaining() < bytes) {
-            spill(slot);
-            if (slot.buffer.capacity() < bytes) {
-                slot.buffer = ByteBuffer.allocate(Math.max(bytes, bufferBytes)).order(ByteOrder.LITTLE_ENDIAN);
+        for (int record = 0, start = 0; record < count; start = ends[record++]) {
+            Slot slot = slots[segments[record]];
+            int bytes = ends[record] - start;
+            if (slot.buffer.size() + bytes > bufferBytes) {
+                spill(slot, slot.buffer.contents());
+                slot.buffer.clear();
             }
+            if (bytes > bufferBytes) {
+                spill(slot, records.contents().slice(start, bytes));
+            } else {
+                slot.buffer.reserve(bufferBytes);
+                slot.buffer.put(records, start, ends[record]);
+            }
+            empty = false;
         }
-        slot.buffer.putLong(content).putInt(copies).putInt(payload.length).put(payload);
-        if (slot.buffer.capacity() > bufferBytes) {
-            spill(slot);
-            slot.buffer = ByteBuffer.allocate(0);
-        }
-        empty = false;
     }
 
     synchronized boolean isEmpty() {
@@ -77,25 +84,24 @@ final class SpoolPieceWriter implements AutoCloseable {
             for (Extent extent : slots[segment].spilled) {
                 file.write(read(extent));
             }
-            file.write(slots[segment].buffer.duplicate().flip());
+            file.write(slots[segment].buffer.contents());
             offsets[segment + 1] = file.position();
         }
         return new SpoolPiece(file.finish().ref(), offsets);
     }
 
-    private void spill(Slot slot) {
-        if (slot.buffer.position() == 0) {
+    private void spill(Slot slot, ByteBuffer bytes) {
+        if (!bytes.hasRemaining()) {
             return;
         }
         try {
             if (spill == null) {
                 spill = FileChannel.open(spillPath, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE);
             }
-            slot.spilled.add(new Extent(spill.position(), slot.buffer.position()));
-            for (slot.buffer.flip(); slot.buffer.hasRemaining(); ) {
-                spill.write(slot.buffer);
+            slot.spilled.add(new Extent(spilledBytes, bytes.remaining()));
+            while (bytes.hasRemaining()) {
+                spilledBytes += spill.write(bytes, spilledBytes);
             }
-            slot.buffer.clear();
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot write sampled rows to disk: " + e.getMessage(), e);
         }

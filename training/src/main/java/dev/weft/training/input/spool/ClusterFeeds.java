@@ -3,6 +3,7 @@ package dev.weft.training.input.spool;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.membership.Member;
 import dev.weft.store.Store;
 import dev.weft.tensor.Span;
 import dev.weft.training.encoding.Encoding;
@@ -95,7 +96,8 @@ public final class ClusterFeeds implements Feeds, Validator {
     }
 
     private Feed open(FeedSpec spec, SourceScan.Payload payload) {
-        return new SpooledFeed(store, spec, new SourceSampler(node, sourceEngine, sizes, spec, payload));
+        return new SpooledFeed(store, spec, new SourceSampler(node, sourceEngine, sizes, spec, payload), () -> (int)
+                node.membership().alive().stream().filter(Member::takesWork).count());
     }
 
     @Override

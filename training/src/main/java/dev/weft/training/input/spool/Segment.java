@@ -40,11 +40,11 @@ final class Segment implements AutoCloseable {
     private final int[] sorted;
     private final SequencedMap<Long, int[]> orders = new LinkedHashMap<>();
 
-    private Segment(Arena arena, SpoolRecords records, Shuffle shuffle, long rows) {
+    private Segment(Arena arena, SpoolRecords records, Shuffle shuffle, int[] sorted) {
         this.arena = arena;
         this.records = records;
         this.shuffle = shuffle;
-        sorted = records.sortedByContent(rows);
+        this.sorted = sorted;
     }
 
     static Segment load(Store store, Path scratch, SpoolIndex index, int slot) {
@@ -61,12 +61,9 @@ final class Segment implements AutoCloseable {
                             transfer.position(),
                             transfer.into().asByteBuffer()));
             long expected = index.starts()[slot + 1] - index.starts()[slot];
-            Segment segment = new Segment(arena, new SpoolRecords(memory), index.shuffle(), expected);
-            if (segment.sorted.length != expected) {
-                throw new IllegalStateException(
-                        "A spooled segment has %d rows instead of %d".formatted(segment.sorted.length, expected));
-            }
-            return segment;
+            var records = new SpoolRecords(memory);
+            return new Segment(
+                    arena, records, index.shuffle(), records.sortedByContent(expected, index.payloadOrder()));
         } catch (RuntimeException e) {
             arena.close();
             throw e;

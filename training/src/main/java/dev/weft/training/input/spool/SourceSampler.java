@@ -8,7 +8,6 @@ import dev.weft.training.input.order.RepeatedRows;
 import dev.weft.training.input.order.SegmentRange;
 import dev.weft.training.input.order.Shuffle;
 import dev.weft.training.input.scan.DrawResult;
-import dev.weft.training.input.scan.ExampleReader;
 import dev.weft.training.input.scan.ScanResult;
 import dev.weft.training.input.scan.SourceEngine;
 import dev.weft.training.input.scan.SourceScan;
@@ -69,7 +68,7 @@ final class SourceSampler {
     }
 
     private Shuffle shuffle() {
-        return Shuffle.of(spec.seed(), rows, ExampleReader.bytes(spec.encoding()));
+        return Shuffle.of(spec.seed(), rows, spec.encoding());
     }
 
     private SourceScan.Draw plan(long first, long iterations) {
@@ -90,7 +89,7 @@ final class SourceSampler {
                 SegmentRange.around(shuffle, rows, from, to, margin),
                 repeats.orElse(RepeatedRows.NONE),
                 repeats.isPresent() ? 0 : RepeatFinder.rate(shuffle),
-                Shuffle.rowsMaxAlike(rows, ExampleReader.bytes(spec.encoding())));
+                Shuffle.rowsMaxAlike(rows, spec.encoding()));
     }
 
     private Optional<SpoolIndex> attempt(SourceScan.Draw draw, long first, Lease lease) {
@@ -111,13 +110,14 @@ final class SourceSampler {
             }
             long[] starts = totals.starts();
             boolean covered = starts[0] <= shape.start(first) && shape.start(first + 1) <= starts[starts.length - 1];
-            if (!covered && !draw.shuffle().singleSegment()) {
+            if (!covered && !draw.window().servesEveryPass(draw.shuffle())) {
                 LOG.info("Sampling again: iteration %d was not where it was expected", first);
                 marginFactor *= guessed ? 1 : 8;
                 return Optional.empty();
             }
             return Optional.of(new SpoolIndex(
                     SpoolIndex.FORMAT,
+                    payload,
                     shape,
                     draw.shuffle(),
                     draw.window(),

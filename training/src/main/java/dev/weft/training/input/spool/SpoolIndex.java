@@ -8,7 +8,13 @@ import dev.weft.store.Manifest;
 import dev.weft.store.Store;
 import dev.weft.training.input.order.SegmentRange;
 import dev.weft.training.input.order.Shuffle;
+import dev.weft.training.input.scan.ByteCursor;
+import dev.weft.training.input.scan.ByteSink;
+import dev.weft.training.input.scan.SourceScan;
 import dev.weft.training.input.scan.SpoolPiece;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -19,13 +25,14 @@ import java.util.List;
  */
 record SpoolIndex(
         int format,
+        SourceScan.Payload payload,
         BatchShape shape,
         Shuffle shuffle,
         SegmentRange window,
         long rows,
         long[] starts,
         List<SpoolPiece> pieces) {
-    static final int FORMAT = 1;
+    static final int FORMAT = 2;
 
     /**
      * A segment in one pass.
@@ -50,26 +57,29 @@ record SpoolIndex(
         return store.writeManifest(lease, CopyPlacement.table(), manifest).ref();
     }
 
+    /** The size of one copy of the spool. */
+    long bytes() {
+        return pieces.stream().mapToLong(piece -> piece.file().size()).sum();
+    }
+
     long firstIteration() {
         return Math.ceilDiv(starts[0], shape.batchSize()) + 1;
     }
 
-    /** A single segment serves every pass. Half the range leaves callers room to add to it. */
+    /** For a spool that serves every pass, half the range leaves callers room to add to it. */
     long lastIteration() {
-        return shuffle.singleSegment() ? Long.MAX_VALUE / 2 : starts[window.size()] / shape.batchSize();
+        return window.servesEveryPass(shuffle) ? Long.MAX_VALUE / 2 : starts[window.size()] / shape.batchSize();
     }
 
     Stretch stretchAt(long position) {
-        if (shuffle.singleSegment()) {
-            long pass = position / rows;
-            return new Stretch(0, pass, 0, pass * rows, (pass + 1) * rows);
-        }
+        long passesBefore = window.servesEveryPass(shuffle) ? position / rows : 0;
+        long shift = passesBefore * rows;
         // The last slot that starts at or before the position, which cannot be an empty one.
         int low = 0;
         int high = window.size();
         while (high - low > 1) {
             int middle = (low + high) >>> 1;
-            if (starts[middle] <= position) {
+            if (starts[middle] <= position - shift) {
                 low = middle;
             } else {
                 high = middle;
@@ -77,6 +87,29 @@ record SpoolIndex(
         }
         long number = window.first() + low;
         return new Stretch(
-                low, number / shuffle.segments(), (int) (number % shuffle.segments()), starts[low], starts[low + 1]);
+                low,
+                passesBefore + number / shuffle.segments(),
+                (int) (number % shuffle.segments()),
+                shift + starts[low],
+                shift + starts[low + 1]);
+    }
+
+    /** Examples are compared as their inputs and then their label, in floats, which is how the first spools held them. */
+    Comparator<MemorySegment> payloadOrder() {
+        Comparator<MemorySegment> byBytes = Comparator.comparing(MemorySegment::asByteBuffer);
+        return payload == SourceScan.Payload.ID
+                ? byBytes
+                : Comparator.comparing(this::dense).thenComparing(byBytes);
+    }
+
+    private ByteBuffer dense(MemorySegment example) {
+        var cursor = new ByteCursor(example, 0);
+        float label = shape.examples().readLabel(cursor);
+        float[] inputs = new float[shape.examples().width()];
+        shape.examples().readFeatures(cursor, inputs);
+        var bytes = new ByteSink();
+        bytes.putFloats(inputs);
+        bytes.putFloat(label);
+        return bytes.contents();
     }
 }

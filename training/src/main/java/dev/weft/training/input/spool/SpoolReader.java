@@ -68,18 +68,9 @@ final class SpoolReader implements BatchReader {
             throw new IllegalArgumentException("%s does not fit %d x %d".formatted(rect, into.rows(), into.cols()));
         }
         Known known = require(iteration);
-        BatchShape shape = known.index().get().shape();
-        visit(
-                known,
-                iteration,
-                rect.rows(),
-                (row, records, record) -> shape.copy(
-                        records.memory(),
-                        SpoolRecords.payloadOffset(record),
-                        part,
-                        rect.cols(),
-                        into,
-                        row - rect.rows().from()));
+        BatchShape.RowFiller filler = known.index().get().shape().filler(part, rect.cols(), into);
+        int first = rect.rows().from();
+        visit(known, iteration, rect.rows(), (row, records, record) -> filler.fill(row - first, records.open(record)));
         if (current.getAndSet(iteration) != iteration) {
             Thread.startVirtualThread(() -> advanceTo(known.index().get(), iteration));
         }

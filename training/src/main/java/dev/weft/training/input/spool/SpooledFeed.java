@@ -2,9 +2,10 @@ package dev.weft.training.input.spool;
 
 import dev.weft.store.OpenLease;
 import dev.weft.store.Store;
+import dev.weft.training.encoding.Feature;
 import dev.weft.training.input.Feed;
 import dev.weft.training.input.Spool;
-import dev.weft.training.input.scan.ExampleReader;
+import dev.weft.training.input.scan.SpoolPiece;
 import dev.weft.training.source.FeedSpec;
 import io.airlift.log.Logger;
 import java.util.Comparator;
@@ -12,23 +13,23 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 
 /** Gives each spool a lease of its own. No catalog entry names a spool, so ending the lease frees it. */
 final class SpooledFeed implements Feed {
     private static final Logger LOG = Logger.get(SpooledFeed.class);
 
-    /**
-     * A spool holds at most this share of a large source. Spooling a row costs several times as much as passing it by, so
-     * a larger share would delay the first batch by more than it saves in later scans.
-     */
+    /** A spool may always hold this share of its source, which bounds the number of scans in a pass. */
     private static final int SHARE_OF_SOURCE = 16;
 
     private static final long BYTES_ALWAYS_ALLOWED = 2L << 30;
+    private static final long BYTES_ALLOWED_PER_NODE = 1L << 30;
 
-    /** Nothing is computed until the first spool is there, so it is at most this fraction of a full one. */
+    /** The first spool of a source of vectors is at most this fraction of a full one. */
     private static final int FIRST_FRACTION = 4;
 
+    private final IntSupplier nodes;
     private final Store store;
     private final FeedSpec spec;
     private final SourceSampler sampler;
@@ -36,7 +37,8 @@ final class SpooledFeed implements Feed {
     private boolean closed;
     private boolean sampledBefore;
 
-    SpooledFeed(Store store, FeedSpec spec, SourceSampler sampler) {
+    SpooledFeed(Store store, FeedSpec spec, SourceSampler sampler, IntSupplier nodes) {
+        this.nodes = nodes;
         this.store = store;
         this.spec = spec;
         this.sampler = sampler;
@@ -63,9 +65,10 @@ final class SpooledFeed implements Feed {
             keep(spool, lease);
             sampledBefore = true;
             LOG.info(
-                    "Spooled %d of %d rows on %d nodes in %d ms",
+                    "Spooled %d of %d rows, as %d bytes on %d nodes, in %d ms",
                     index.starts()[index.window().size()] - index.starts()[0],
                     index.rows(),
+                    index.bytes(),
                     index.pieces().size(),
                     (System.nanoTime() - started) / 1_000_000);
             return spool;
@@ -75,10 +78,23 @@ final class SpooledFeed implements Feed {
         }
     }
 
+    /**
+     * A source of plain columns is read, joined and hashed in full by every scan, and spooling a row adds little to that. So
+     * it is drawn for as much of the run as the disks allow. A vector is read only if it is drawn, and then at many times the
+     * cost of passing it by. Nothing is computed until the first spool is there, so few of those are drawn at first.
+     */
     private long iterations(long from, long until) {
-        long rowsMax =
-                Math.max(sampler.rows() / SHARE_OF_SOURCE, BYTES_ALWAYS_ALLOWED / ExampleReader.bytes(spec.encoding()));
-        if (!sampledBefore) {
+        int exampleBytes = spec.encoding().typicalExampleBytes();
+        int vectorBytes = spec.encoding().features().stream()
+                .filter(Feature.Vector.class::isInstance)
+                .mapToInt(vector -> vector.spooledBytes(0))
+                .sum();
+        boolean mostlyVectors = 2L * vectorBytes > exampleBytes;
+        long bytesAllowed =
+                Math.max(BYTES_ALWAYS_ALLOWED, mostlyVectors ? 0 : nodes.getAsInt() * BYTES_ALLOWED_PER_NODE);
+        long rowsMax = Math.max(
+                sampler.rows() / SHARE_OF_SOURCE, bytesAllowed / (exampleBytes + SpoolPiece.USUAL_HEADER_BYTES));
+        if (mostlyVectors && !sampledBefore) {
             rowsMax /= FIRST_FRACTION;
         }
         return Math.max(1, Math.min(until - from + 1, rowsMax / spec.batchSize()));

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.Json;
 import dev.weft.language.Operator.BatchPart;
 import dev.weft.store.Store;
 import dev.weft.store.node.StoreNode;
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Rect;
 import dev.weft.testkit.MemoryCluster;
+import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.EncodingOptions;
 import dev.weft.training.input.BatchReader;
 import dev.weft.training.input.Feed;
@@ -68,6 +70,24 @@ final class ClusterFeedsTest {
                     .orElseThrow();
             assertThat(mean / LARGE).isBetween(0.475, 0.525);
         }
+    }
+
+    @Test
+    void aRunOfManyPassesScansOnce() {
+        start(LARGE, row -> row);
+        int[] values = read(2 * PASS - 10, 3 * PASS, 3 * PASS);
+        assertThat(table.scans).isEqualTo(1);
+        int[] fromAWindow = read(3 * PASS - 1, 4, 4);
+        assertThat(fromAWindow).isEqualTo(Arrays.copyOfRange(values, (PASS + 9) * BATCH, (PASS + 13) * BATCH));
+    }
+
+    /** The expected value is what 93ebad7 gave, where rows changed segments from pass to pass. */
+    @Test
+    void aModelFromBeforeSparseSpoolsKeepsItsBatches() {
+        start(LARGE, row -> row);
+        String stored = Json.write(spec.encoding()).replaceFirst(",\\s*\"exampleBytes\":\\s*\\d+", "");
+        spec = new FeedSpec(spec.source(), Json.read(stored, Encoding.class), spec.seed(), BATCH);
+        assertThat(Arrays.hashCode(read(PASS - 2, 6, 6))).isEqualTo(1502491077);
     }
 
     @Test

@@ -8,29 +8,42 @@ import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Span;
 import dev.weft.training.input.order.SegmentRange;
 import dev.weft.training.input.order.Shuffle;
+import dev.weft.training.input.scan.ByteSink;
+import dev.weft.training.input.scan.ExampleFormat;
+import dev.weft.training.input.scan.SourceScan;
 import dev.weft.training.input.scan.SpoolPiece;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The store's checksums stand before these readers, so any exception will do, but no hang and no great allocation. */
 final class SpoolFuzzTest {
     private static final int ROWS = 5;
-    private static final BatchShape SHAPE = new BatchShape(2, 3, List.of(1.0, 2.0));
+    private static final BatchShape SHAPE = new BatchShape(
+            2,
+            new ExampleFormat(
+                    true,
+                    List.of(
+                            new ExampleFormat.Field(ExampleFormat.Form.FLOATS, 2, Optional.empty()),
+                            new ExampleFormat.Field(ExampleFormat.Form.ONE_HOT, 3, Optional.empty()),
+                            new ExampleFormat.Field(ExampleFormat.Form.SPARSE, 9, Optional.empty()))),
+            List.of(1.0, 2.0));
 
     @Test
     void records() throws Exception {
-        Matrix into = Matrix.zeros(1, SHAPE.featureWidth());
+        Matrix into = Matrix.zeros(1, SHAPE.examples().width());
         Fuzzer.of("spooled records", List.of(sound().array()))
                 .refusingWith(List.of(RuntimeException.class))
                 .run(input -> {
                     SpoolRecords records = new SpoolRecords(MemorySegment.ofArray(input));
-                    for (int record : records.sortedByContent(ROWS)) {
+                    for (int record :
+                            records.sortedByContent(ROWS, Comparator.comparing(MemorySegment::asByteBuffer))) {
                         copy(records, record, into);
                     }
                 });
@@ -44,13 +57,14 @@ final class SpoolFuzzTest {
                     new long[] {0, stored.file().size(), stored.file().size()});
             var sound = new SpoolIndex(
                     SpoolIndex.FORMAT,
+                    SourceScan.Payload.EXAMPLE,
                     SHAPE,
-                    new Shuffle(7, 1, 64),
+                    new Shuffle(7, 1, 64, false),
                     new SegmentRange(0, 2),
                     ROWS,
                     new long[] {0, ROWS, ROWS},
                     List.of(piece));
-            Matrix into = Matrix.zeros(1, SHAPE.featureWidth());
+            Matrix into = Matrix.zeros(1, SHAPE.examples().width());
             Fuzzer.of("spool indexes", List.of(Json.toBytes(sound)))
                     .refusingWith(List.of(RuntimeException.class))
                     .run(input -> {
@@ -70,17 +84,21 @@ final class SpoolFuzzTest {
 
     private static void copy(SpoolRecords records, int record, Matrix into) {
         for (BatchPart part : BatchPart.values()) {
-            SHAPE.copy(records.memory(), SpoolRecords.payloadOffset(record), part, Span.of(into.cols()), into, 0);
+            SHAPE.filler(part, Span.of(into.cols()), into).fill(0, records.open(record));
         }
     }
 
     /** Three single rows, and one that is there twice. */
     private static ByteBuffer sound() {
-        ByteBuffer bytes = ByteBuffer.allocate(4 * 32).order(ByteOrder.LITTLE_ENDIAN);
+        var records = new ByteSink();
         for (int record = 0; record < 4; record++) {
-            bytes.putLong(record).putInt(record == 3 ? 2 : 0).putInt(16);
-            bytes.putFloat(0.5f).putFloat(-1).putFloat(record).putFloat(record % 2);
+            var example = new ByteSink();
+            example.putVarint(record % 2);
+            example.putFloats(new float[] {0.5f, record});
+            List.of(record % 3, 2, 2, 7).forEach(example::putVarint);
+            example.putFloat(-1);
+            SpoolPiece.writeRecord(record, record == 3 ? 2 : 0, example, records);
         }
-        return bytes.flip();
+        return ByteBuffer.allocate(records.size()).put(records.contents()).flip();
     }
 }

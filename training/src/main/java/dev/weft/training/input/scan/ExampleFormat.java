@@ -1,0 +1,106 @@
+package dev.weft.training.input.scan;
+
+import dev.weft.training.encoding.Encoding;
+import dev.weft.training.encoding.Feature;
+import dev.weft.training.encoding.PredictionTarget;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * How an example lies in a spool: its label, and then its features, each in a form about as small as the column's own value.
+ * It is all that a reader has to know of an encoding. {@link ExampleWriter} writes what this reads.
+ *
+ * @param classified whether the label is the number of a class, as a varint, rather than a float
+ */
+public record ExampleFormat(boolean classified, List<Field> fields) {
+    public enum Form {
+        /** A float for each input. Neighbouring features of this form make one field. */
+        FLOATS,
+        /** The position of the one input that is 1, as a varint. */
+        ONE_HOT,
+        /**
+         * The number of entries, and for each a varint and perhaps a float. The varint is twice the distance from the entry before,
+         * plus one if a weight follows. Otherwise the weight is 1.
+         */
+        SPARSE,
+        /** The days since 1970 as a double, from which the reader computes the sines and cosines. */
+        MOMENT
+    }
+
+    /** @param moment present for that form alone */
+    public record Field(Form form, int width, Optional<Feature.Moment> moment) {}
+
+    public static ExampleFormat of(Encoding encoding) {
+        List<Field> fields = new ArrayList<>();
+        for (Feature feature : encoding.features()) {
+            Form form = formOf(feature);
+            boolean joins =
+                    form == Form.FLOATS && !fields.isEmpty() && fields.getLast().form() == Form.FLOATS;
+            int width = feature.width() + (joins ? fields.removeLast().width() : 0);
+            fields.add(new Field(
+                    form, width, feature instanceof Feature.Moment moment ? Optional.of(moment) : Optional.empty()));
+        }
+        return new ExampleFormat(encoding.target().orElse(null) instanceof PredictionTarget.Classes, fields);
+    }
+
+    private static Form formOf(Feature feature) {
+        return switch (feature) {
+            case Feature.Category _ -> Form.ONE_HOT;
+            case Feature.Bag _ -> Form.SPARSE;
+            case Feature.Moment _ -> Form.MOMENT;
+            default -> Form.FLOATS;
+        };
+    }
+
+    public int width() {
+        return fields.stream().mapToInt(Field::width).sum();
+    }
+
+    public float readLabel(ByteCursor example) {
+        return classified ? example.getVarint() : example.getFloat();
+    }
+
+    /** Reads on from the label, and overwrites all of the array, which has an element for each input. */
+    public void readFeatures(ByteCursor example, float[] into) {
+        int offset = 0;
+        for (Field field : fields) {
+            switch (field.form()) {
+                case FLOATS -> example.getFloats(into, offset, field.width());
+                case ONE_HOT -> {
+                    Arrays.fill(into, offset, offset + field.width(), 0);
+                    into[offset + example.getVarint()] = 1;
+                }
+                case SPARSE -> {
+                    Arrays.fill(into, offset, offset + field.width(), 0);
+                    int position = offset;
+                    for (int entries = example.getVarint(); entries > 0; entries--) {
+                        int entry = example.getVarint();
+                        position += entry >>> 1;
+                        into[position] = (entry & 1) == 0 ? 1 : example.getFloat();
+                    }
+                }
+                case MOMENT ->
+                    field.moment().orElseThrow().expand(Double.longBitsToDouble(example.getLong()), into, offset);
+            }
+            offset += field.width();
+        }
+    }
+
+    /** Moves on from the label to the end of the features. */
+    public void skipFeatures(ByteCursor example) {
+        for (Field field : fields) {
+            switch (field.form()) {
+                case FLOATS -> example.skip((long) field.width() * Float.BYTES);
+                case ONE_HOT -> example.getVarint();
+                case SPARSE -> {
+                    for (int entries = example.getVarint(); entries > 0; entries--) {
+                        example.skip((example.getVarint() & 1) * Float.BYTES);
+                    }
+                }
+                case MOMENT -> example.skip(Double.BYTES);
+            }
+        }
+    }
+}

@@ -1,0 +1,79 @@
+package dev.weft.training.input.scan;
+
+import dev.weft.training.encoding.BagCounter;
+import dev.weft.training.encoding.Cells;
+import dev.weft.training.encoding.Encoding;
+import dev.weft.training.encoding.Feature;
+import dev.weft.training.encoding.FeatureEncoder;
+import dev.weft.training.encoding.RowPage;
+import dev.weft.training.encoding.SourceColumn;
+import java.util.Arrays;
+import java.util.List;
+
+/** Writes rows in the {@link ExampleFormat} of an encoding. For one thread. */
+final class ExampleWriter {
+    private interface FieldWriter {
+        void write(Cells cells, int row, ByteSink out);
+    }
+
+    private final boolean classified;
+    private final int[] positions;
+    private final FieldWriter[] writers;
+
+    ExampleWriter(Encoding encoding, List<SourceColumn> columns) {
+        FeatureEncoder.check(encoding, columns);
+        classified = ExampleFormat.of(encoding).classified();
+        positions = encoding.features().stream()
+                .mapToInt(feature -> SourceColumn.positionOf(feature.column(), columns))
+                .toArray();
+        writers = encoding.features().stream().map(ExampleWriter::writer).toArray(FieldWriter[]::new);
+    }
+
+    void write(RowPage page, int row, double label, ByteSink out) {
+        if (classified) {
+            out.putVarint((int) label);
+        } else {
+            out.putFloat((float) label);
+        }
+        for (int feature = 0; feature < writers.length; feature++) {
+            writers[feature].write(page.column(positions[feature]), row, out);
+        }
+    }
+
+    private static FieldWriter writer(Feature feature) {
+        return switch (feature) {
+            case Feature.Numeric numeric ->
+                (cells, row, out) -> out.putFloat(numeric.scaling().apply(cells.numberOrNaN(row)));
+            case Feature.Moment _ -> (cells, row, out) -> out.putLong(Double.doubleToLongBits(cells.numberOrNaN(row)));
+            case Feature.Category category -> {
+                FeatureEncoder.CategoryLookup lookup = FeatureEncoder.lookup(category);
+                yield (cells, row, out) -> out.putVarint(lookup.position(cells, row));
+            }
+            case Feature.Bag bag -> {
+                var counter = new BagCounter(bag);
+                yield (cells, row, out) -> writeBag(counter, counter.count(cells, row), out);
+            }
+            default -> {
+                FeatureEncoder.Writer dense = FeatureEncoder.writer(feature);
+                float[] inputs = new float[feature.width()];
+                yield (cells, row, out) -> {
+                    Arrays.fill(inputs, 0);
+                    dense.write(cells, row, inputs, 0);
+                    out.putFloats(inputs);
+                };
+            }
+        };
+    }
+
+    private static void writeBag(BagCounter bag, int entries, ByteSink out) {
+        out.putVarint(entries);
+        for (int entry = 0; entry < entries; entry++) {
+            int distance = bag.position(entry) - (entry == 0 ? 0 : bag.position(entry - 1));
+            boolean weighted = bag.weight(entry) != 1;
+            out.putVarint(2 * distance + (weighted ? 1 : 0));
+            if (weighted) {
+                out.putFloat(bag.weight(entry));
+            }
+        }
+    }
+}
