@@ -22,10 +22,16 @@ public final class FrozenVersion implements AutoCloseable {
 
     private final long number;
     private final List<Source> tiles;
+    private final List<FrozenRows> rows;
     private final Runnable release;
     private final AtomicBoolean closed = new AtomicBoolean();
 
     public FrozenVersion(long number, List<Source> tiles, Runnable release) {
+        this(number, tiles, List.of(), release);
+    }
+
+    public FrozenVersion(long number, List<Source> tiles, List<FrozenRows> rows, Runnable release) {
+        this.rows = rows;
         this.number = number;
         this.tiles = tiles;
         this.release = release;
@@ -36,7 +42,12 @@ public final class FrozenVersion implements AutoCloseable {
     }
 
     public boolean isEmpty() {
-        return tiles.isEmpty();
+        return tiles.isEmpty() && rows.isEmpty();
+    }
+
+    /** One for each keyed table. */
+    public List<FrozenRows> rows() {
+        return rows;
     }
 
     public void forEachTile(Consumer<Tile> reader) {

@@ -1,10 +1,14 @@
 package dev.weft.executor;
 
+import dev.weft.language.KeyedTable;
 import dev.weft.language.Operator;
 import dev.weft.language.Slot;
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Rect;
+import dev.weft.tensor.Span;
+import dev.weft.tensor.sparse.SparseRows;
 import java.util.OptionalDouble;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 
 /** What a run needs from the world. Reads may block, and are interrupted when the run is closed. */
@@ -18,6 +22,20 @@ public interface RunCallbacks {
     void readState(Slot slot, Rect rect, Matrix into);
 
     void readBatch(long iteration, Operator.BatchPart part, Rect rect, Matrix into);
+
+    /** Reads some examples' rows of a sparse input. Only a program that has keyed tables asks. */
+    default SparseRows readKeys(long iteration, int input, Span rows) {
+        throw new UnsupportedOperationException("This run has no sparse inputs");
+    }
+
+    /**
+     * Reads the stored rows of some buckets of a keyed table, in the version that the run starts from.
+     *
+     * @param consumer is given each key once, with its row of all slots side by side
+     */
+    default void readRows(KeyedTable table, Span buckets, ObjLongConsumer<Matrix> consumer) {
+        throw new UnsupportedOperationException("This run has no keyed tables");
+    }
 
     /**
      * Hands over this node's tiles, perhaps none, of a version that was asked for. It must return at once, and close

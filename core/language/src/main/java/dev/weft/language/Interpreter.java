@@ -2,10 +2,13 @@ package dev.weft.language;
 
 import dev.weft.language.Operator.BatchPart;
 import dev.weft.tensor.Matrix;
+import dev.weft.tensor.Rect;
+import dev.weft.tensor.Span;
 import dev.weft.tensor.elementwise.Elementwise;
 import dev.weft.tensor.fold.Folds;
 import dev.weft.tensor.product.Products;
 import dev.weft.tensor.product.Transposes;
+import dev.weft.tensor.sparse.SparseRows;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -17,23 +20,38 @@ import java.util.function.IntFunction;
  * Evaluates operators on whole matrices, in one thread. It defines the bits that every layout must reproduce.
  *
  * @param slots the previous version
+ * @param keys the sparse inputs of the batch, counted from 0
  */
-public record Interpreter(Function<Slot, Matrix> slots, Function<BatchPart, Matrix> batch) {
+public record Interpreter(
+        Function<Slot, Matrix> slots,
+        Function<BatchPart, Matrix> batch,
+        KeyedState keyed,
+        IntFunction<SparseRows> keys) {
+    /** For a program without sparse inputs. */
+    public Interpreter(Function<Slot, Matrix> slots, Function<BatchPart, Matrix> batch) {
+        this(slots, batch, new KeyedState(List.of()), _ -> null);
+    }
+
     /** Its matrices may be the very ones that were given, since nothing is ever changed in place. */
     public record Outcome(SequencedMap<Slot, Matrix> state, Optional<Matrix> result) {}
 
     public static Outcome run(
             Step step, long iteration, Function<Slot, Matrix> slots, Function<BatchPart, Matrix> batch) {
-        Interpreter interpreter = new Interpreter(slots, batch);
+        return new Interpreter(slots, batch).run(step, iteration);
+    }
+
+    /** The keyed tables are not in the outcome, but are updated where they are. */
+    public Outcome run(Step step, long iteration) {
         List<Operator> operators = step.operators();
         int[] lastUses = lastUses(step);
         Matrix[] values = new Matrix[operators.size()];
         for (int id = 0; id < values.length; id++) {
-            values[id] = interpreter.evaluate(operators.get(id), iteration, input -> values[input]);
+            values[id] = evaluate(operators.get(id), iteration, input -> values[input]);
             for (int input : operators.get(id).inputs()) {
                 values[input] = lastUses[input] == id ? null : values[input];
             }
         }
+        step.updates().forEach(update -> keyed.update(update, iteration, keys, id -> values[id]));
         SequencedMap<Slot, Matrix> state = new LinkedHashMap<>();
         step.state().forEach((slot, id) -> state.put(slot, values[id]));
         return new Outcome(
@@ -43,7 +61,18 @@ public record Interpreter(Function<Slot, Matrix> slots, Function<BatchPart, Matr
     public Matrix evaluate(Operator operator, long iteration, IntFunction<Matrix> values) {
         return switch (operator) {
             case Operator.Read(var shape, var slot) -> given(slot, shape, slots.apply(slot));
-            case Operator.Batch(var shape, var part) -> given(part, shape, batch.apply(part));
+            case Operator.Batch(var shape, var part, int first) -> {
+                Matrix whole = batch.apply(part);
+                yield given(
+                        part,
+                        shape,
+                        whole == null
+                                ? null
+                                : whole.window(new Rect(
+                                        Span.of(whole.rows()),
+                                        Span.of(shape.cols()).shift(first))));
+            }
+            case Operator.Lookup lookup -> keyed.lookUp(lookup, keys.apply(lookup.input()));
             case Operator.Product(var shape, int left, boolean transposeLeft, int right, boolean transposeRight) -> {
                 Matrix out = allocate(shape);
                 Products.multiply(values.apply(left), transposeLeft, values.apply(right), transposeRight, out, false);
@@ -94,6 +123,9 @@ public record Interpreter(Function<Slot, Matrix> slots, Function<BatchPart, Matr
         }
         step.state().values().forEach(id -> lastUses[id] = Integer.MAX_VALUE);
         step.result().ifPresent(id -> lastUses[id] = Integer.MAX_VALUE);
+        step.updates()
+                .forEach(update ->
+                        update.operands().forEach(operand -> lastUses[operand.operator()] = Integer.MAX_VALUE));
         return lastUses;
     }
 }

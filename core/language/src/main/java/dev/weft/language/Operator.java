@@ -16,8 +16,20 @@ public sealed interface Operator {
     /** What an earlier step or frame left in a slot. */
     record Read(Shape shape, Slot slot) implements Operator {}
 
-    /** A part of this iteration's batch. */
-    record Batch(Shape shape, BatchPart part) implements Operator {}
+    /**
+     * Columns of a part of this iteration's batch.
+     *
+     * @param firstColumn where they begin in the part, which is 0 unless they are a named group of the features
+     */
+    record Batch(Shape shape, BatchPart part, int firstColumn) implements Operator {}
+
+    /**
+     * The product of a sparse input of the batch with a slot of a {@link KeyedTable}, as the previous version has it.
+     * Each element is one chain of fused multiply-adds over the example's keys, ascending, from +0.
+     *
+     * @param input counts the sparse inputs from 0
+     */
+    record Lookup(Shape shape, int input, Slot slot) implements Operator {}
 
     /**
      * A join on the inner block index and the sum of the blocks' products. Each element is one chain of fused
@@ -49,7 +61,7 @@ public sealed interface Operator {
 
     default List<Integer> inputs() {
         return switch (this) {
-            case Read _, Batch _ -> List.of();
+            case Read _, Batch _, Lookup _ -> List.of();
             case Product product -> List.of(product.left(), product.right());
             case Apply apply -> apply.inputs();
             case Reduce reduce -> List.of(reduce.input());

@@ -56,7 +56,7 @@ public final class OperatorGraph {
     /** The same work on other inputs. */
     public static Operator rewired(Operator operator, IntUnaryOperator ids) {
         return switch (operator) {
-            case Operator.Read _, Operator.Batch _ -> operator;
+            case Operator.Read _, Operator.Batch _, Operator.Lookup _ -> operator;
             case Operator.Product(var shape, int left, boolean transposeLeft, int right, boolean transposeRight) ->
                 new Operator.Product(shape, ids.applyAsInt(left), transposeLeft, ids.applyAsInt(right), transposeRight);
             case Operator.Apply(var shape, var formula, var inputs, var parameters) ->

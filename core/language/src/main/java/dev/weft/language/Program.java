@@ -1,5 +1,6 @@
 package dev.weft.language;
 
+import java.util.List;
 import java.util.Optional;
 
 /** A recursive program, bound and shape-checked. */
@@ -12,6 +13,11 @@ public interface Program {
 
     /** {@code PREDICT} for a number of rows at a version, with dropout off. It is evaluated as iteration version + 1. */
     Optional<Step> scoring(long version, int rows);
+
+    /** The state that has a row for each key. It is the same in all iterations. */
+    default List<KeyedTable> keyedTables() {
+        return List.of();
+    }
 
     /** Roughly what it holds on the heap. */
     long heapBytes();

@@ -8,8 +8,14 @@ import java.util.Map;
  *
  * @param labelWidth the number of classes, 1 for a regression, 0 for a model without a label
  * @param constants numbers that the text reads by their lower-case names, such as {@code learning_rate}
+ * @param inputs the tables of the batch beside {@code features}, which has {@code featureWidth} columns
  */
-public record Signature(int batchSize, int featureWidth, int labelWidth, long seed, Map<String, Double> constants) {
+public record Signature(
+        int batchSize, int featureWidth, int labelWidth, long seed, Map<String, Double> constants, ExtraInputs inputs) {
+    public Signature(int batchSize, int featureWidth, int labelWidth, long seed, Map<String, Double> constants) {
+        this(batchSize, featureWidth, labelWidth, seed, constants, ExtraInputs.NONE);
+    }
+
     public Signature {
         if (batchSize < 1 || featureWidth < 0 || labelWidth < 0) {
             throw new IllegalArgumentException("bad sizes: " + batchSize + ", " + featureWidth + ", " + labelWidth);

@@ -119,6 +119,9 @@ record LayoutCandidates(
         for (int nodes = 1; nodes < all; nodes *= 2) {
             counts.add(nodes);
         }
+        // Keyed tables that outgrow the nodes' memory go to their disks, which any number of idle nodes is better than.
+        counts.removeIf(
+                nodes -> Machine.keyedBytesMax(budgetOf(fastestFirst.subList(0, nodes))) < workload.keyedBytes());
         counts.add(all);
         return counts;
     }

@@ -144,6 +144,7 @@ final class ForwardPass {
         Matrix out = values[position];
         switch (operators.get(position)) {
             case Operator.Batch _ -> features.accept(out);
+            case Operator.Lookup _ -> throw new IllegalStateException("No model has sparse inputs");
             case Operator.Read read -> weights.read(read.slot(), out);
             case Operator.Transpose transpose -> Transposes.copy(values[transpose.input()], out);
             case Operator.Product product ->

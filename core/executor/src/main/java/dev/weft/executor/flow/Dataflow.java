@@ -222,6 +222,7 @@ public final class Dataflow {
     private long rank(Task task, Span rows, int index) {
         long urgency = switch (task.work()) {
             case Work.Send _, Work.Receive _, Work.Import _, Work.Export _, Work.Keep _, Work.ReportLoss _ -> 0;
+            case Work.RequestVectors _, Work.LookUp _, Work.Scatter _ -> 0;
             default -> task.pace() == Granularity.GROUP ? 2 : 1;
         };
         long row = urgency == 2 && layout.replicas() > 1 ? 0 : rows.from();

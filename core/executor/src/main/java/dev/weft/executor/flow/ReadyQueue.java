@@ -246,7 +246,10 @@ public final class ReadyQueue {
     }
 
     private void enqueue(ReadyOperation readyOperation) {
-        Queue queue = readyOperation.work() instanceof Work.Fetch ? feeding : computing;
+        Queue queue =
+                readyOperation.work() instanceof Work.Fetch || readyOperation.work() instanceof Work.RequestVectors
+                        ? feeding
+                        : computing;
         queue.firings().add(readyOperation);
         queue.changed().signal();
     }

@@ -39,6 +39,7 @@ public final class MemoryPool {
     private final Set<Block> spillable = new HashSet<>();
     private final AtomicInteger users = new AtomicInteger(1);
     private final ScratchFile scratch;
+    private final OverflowFile overflow;
     /** Held while a block goes to disk or comes back, and taken before a block's lock or the pool's. */
     private final Object disk = new Object();
 
@@ -152,6 +153,7 @@ public final class MemoryPool {
     public MemoryPool(long bytes, Path scratchDirectory) {
         memory = MemoryMapping.map(bytes);
         scratch = new ScratchFile(scratchDirectory);
+        overflow = new OverflowFile(scratchDirectory);
         free.add(0, bytes / Matrix.ALIGNMENT * Matrix.ALIGNMENT);
     }
 
@@ -205,7 +207,12 @@ public final class MemoryPool {
         if (users.decrementAndGet() == 0) {
             MemoryMapping.unmap(memory);
             scratch.close();
+            overflow.close();
         }
+    }
+
+    OverflowFile overflow() {
+        return overflow;
     }
 
     private long makeRoom(long length) {

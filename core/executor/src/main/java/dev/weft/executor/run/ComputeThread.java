@@ -6,6 +6,7 @@ import dev.weft.executor.flow.Dataflow.Access;
 import dev.weft.executor.flow.FrameExecution;
 import dev.weft.executor.flow.ReadyOperation;
 import dev.weft.executor.flow.ReadyQueue;
+import dev.weft.executor.keyed.KeyExchange;
 import dev.weft.executor.memory.MemoryPool;
 import dev.weft.executor.memory.PinnedBlocks;
 import dev.weft.language.Operator;
@@ -31,6 +32,7 @@ final class ComputeThread {
     private final ReadyQueue readyQueue;
     private final MemoryPool pool;
     private final RunLinks links;
+    private final KeyExchange keys;
     private final RunCallbacks runCallbacks;
     private final RunMeter meter;
     private final MatrixCodec.Effort effort;
@@ -41,12 +43,14 @@ final class ComputeThread {
             ReadyQueue readyQueue,
             MemoryPool pool,
             RunLinks links,
+            KeyExchange keys,
             RunCallbacks runCallbacks,
             RunMeter meter,
             MatrixCodec.Effort effort) {
         this.readyQueue = readyQueue;
         this.pool = pool;
         this.links = links;
+        this.keys = keys;
         this.runCallbacks = runCallbacks;
         this.meter = meter;
         this.effort = effort;
@@ -57,6 +61,16 @@ final class ComputeThread {
         while (true) {
             ReadyOperation readyOperation = readyQueue.take(lane);
             stopwatch.begin();
+            if (readyOperation.work() instanceof Work.RequestVectors(var lookup)) {
+                // The thread goes on, and whoever brings the last answer ends the operation.
+                keys.request(
+                        readyOperation.iteration(),
+                        lookup,
+                        readyOperation.operation().accesses().getFirst().rect().rows(),
+                        () -> readyQueue.done(readyOperation));
+                stopwatch.end(readyOperation);
+                continue;
+            }
             pool.patiently(() -> attempt(readyOperation));
             stopwatch.end(readyOperation);
             readyQueue.done(readyOperation);
@@ -118,9 +132,17 @@ final class ComputeThread {
             }
             case Work.Transpose _ -> Transposes.copy(read(frameExecution, first), write(frameExecution, last));
             case Work.Copy _ -> read(frameExecution, first).copyTo(write(frameExecution, last));
-            case Work.Await _ -> {}
-            case Work.Fetch(var part) ->
-                runCallbacks.readBatch(readyOperation.iteration(), part, last.rect(), write(frameExecution, last));
+            case Work.Await _, Work.RequestVectors _ -> {}
+            case Work.LookUp(var lookup) ->
+                keys.lookUp(readyOperation.iteration(), lookup, last.rect().rows(), write(frameExecution, last));
+            case Work.Scatter scatter ->
+                keys.scatter(readyOperation.iteration(), scatter, first.rect().rows(), read(frameExecution, first));
+            case Work.Fetch(var part, int firstColumn) ->
+                runCallbacks.readBatch(
+                        readyOperation.iteration(),
+                        part,
+                        new Rect(last.rect().rows(), last.rect().cols().shift(firstColumn)),
+                        write(frameExecution, last));
             case Work.Send send -> send(readyOperation, send);
             case Work.Receive _ -> {
                 pinnedBlocks.add(readyOperation.message().block(), false);

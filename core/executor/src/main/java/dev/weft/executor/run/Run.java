@@ -11,10 +11,12 @@ import dev.weft.executor.RunProfile;
 import dev.weft.executor.RunSpec;
 import dev.weft.executor.TraceEvent;
 import dev.weft.executor.WorkCounters;
+import dev.weft.executor.flow.BlockMessage;
 import dev.weft.executor.flow.Dataflow;
 import dev.weft.executor.flow.FrameExecution;
 import dev.weft.executor.flow.ReadyQueue;
 import dev.weft.executor.flow.SlotTiles;
+import dev.weft.executor.keyed.KeyExchange;
 import dev.weft.executor.memory.MemoryPool;
 import dev.weft.executor.memory.PinnedBlocks;
 import dev.weft.executor.memory.PooledMatrix;
@@ -32,6 +34,7 @@ import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.IntStream;
 
 /**
  * This node's part in one attempt of a job. It holds nothing that cannot be recomputed, so it never repairs anything:
@@ -44,6 +47,7 @@ public final class Run implements BlockExecutor.Running, AutoCloseable {
     private final RunThreads threads;
     private final ReadyQueue readyQueue;
     private final RunLinks links;
+    private final KeyExchange keys;
     private final RunMeter meter = new RunMeter();
     private final BlockingQueue<ReadyQueue.Finished> reports = new LinkedBlockingQueue<>();
 
@@ -59,7 +63,10 @@ public final class Run implements BlockExecutor.Running, AutoCloseable {
         this.threads = new RunThreads(pool, runCallbacks::failed);
         this.readyQueue =
                 new ReadyQueue(spec.fromVersion() + 1, spec.layout().thrift().waitsForSaves() ? 0 : 1, reports::add);
-        this.links = new RunLinks(spec, handshake, pool, threads, meter, readyQueue::deliver);
+        this.keys = new KeyExchange(spec, runCallbacks, pool, this::sendAboutKeys);
+        this.links = new RunLinks(spec, handshake, pool, threads, meter, this::deliver);
+        IntStream.range(0, keys.tableCount())
+                .forEach(table -> threads.start("keys-" + table, -1, () -> serveKeys(table)));
         threads.start("plan", -1, this::plan);
         threads.start("report", -1, this::report);
         threads.start("feed", -1, () -> worker().work(ReadyQueue.Lane.FEED));
@@ -116,9 +123,35 @@ public final class Run implements BlockExecutor.Running, AutoCloseable {
         return links.accept(channel, peer);
     }
 
+    private void deliver(BlockMessage message) {
+        if (message.transfer() == KeyExchange.TRANSFER) {
+            keys.receive(message);
+        } else {
+            readyQueue.deliver(message);
+        }
+    }
+
+    private void sendAboutKeys(long iteration, MemoryPool.Block block, int length, int node) {
+        int checksum = LinkProtocol.checksum(block.memory().asSlice(0, length));
+        BlockMessage message = new BlockMessage(iteration, KeyExchange.TRANSFER, 0, block, length, checksum);
+        message.maySpill();
+        links.send(message, List.of(node));
+    }
+
+    private void serveKeys(int table) throws InterruptedException {
+        RunMeter.Share share = meter.servingKeys();
+        keys.serve(table, () -> share.add(0));
+    }
+
     private ComputeThread worker() {
         return new ComputeThread(
-                readyQueue, pool, links, runCallbacks, meter, spec.layout().wire());
+                readyQueue,
+                pool,
+                links,
+                keys,
+                runCallbacks,
+                meter,
+                spec.layout().wire());
     }
 
     /** Stays a frame ahead of the workers, as far as the layout is known. */
@@ -171,20 +204,22 @@ public final class Run implements BlockExecutor.Running, AutoCloseable {
     private void report() throws InterruptedException {
         while (true) {
             ReadyQueue.Finished finished = reports.take();
+            KeyExchange.FrozenTables rows = keys.finish(finished.iteration(), finished.tiles() != null);
             meter.countIteration();
             profile = meter.profile(spec.threads(), pool.highWater(), pool.spills());
             if (finished.tiles() != null) {
-                runCallbacks.keep(freeze(finished.iteration(), finished.tiles()));
+                runCallbacks.keep(freeze(finished.iteration(), finished.tiles(), rows));
             }
             runCallbacks.finished(finished.iteration(), finished.loss());
         }
     }
 
-    private FrozenVersion freeze(long version, List<ReadyQueue.Kept> kept) {
+    private FrozenVersion freeze(long version, List<ReadyQueue.Kept> kept, KeyExchange.FrozenTables rows) {
         pool.enter();
         long frozenAt = System.nanoTime();
         List<FrozenVersion.Source> tiles = kept.stream().map(this::source).toList();
-        return new FrozenVersion(version, tiles, () -> {
+        return new FrozenVersion(version, tiles, rows.rows(), () -> {
+            rows.release().run();
             kept.forEach(tile -> tile.held().release());
             readyQueue.saved(version);
             meter.add(Activity.COMMIT, System.nanoTime() - frozenAt);

@@ -116,6 +116,10 @@ final class RunMeter {
         return new Share(Activity.SENDING, bytes -> bytesSentTo.merge(peer, bytes, Long::sum));
     }
 
+    Share servingKeys() {
+        return new Share(Activity.ELEMENTWISE, _ -> {});
+    }
+
     Share receiving() {
         return new Share(Activity.RECEIVING, bytes -> bytesReceived += bytes);
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.weft.executor.Retiling;
+import dev.weft.language.ExtraInputs;
 import dev.weft.language.Program;
 import dev.weft.language.Signature;
 import dev.weft.language.compile.ProgramCompiler;
@@ -22,16 +23,20 @@ import dev.weft.planner.layout.MemoryPolicy;
 import dev.weft.planner.layout.TileRebalancer;
 import dev.weft.tensor.wire.MatrixCodec;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** However a program is laid out, every version and every loss has the bits that the reference interpreter gives. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -93,6 +98,58 @@ final class ExecutorTest {
     void anyProgramOnAnyLayoutGivesTheReferenceBits(int seed) throws IOException {
         Random random = new Random(seed * 15_485_863L);
         check(new RandomProgram(random).bind(), random);
+    }
+
+    /** Two inputs share a table that starts at random, a named group is dense, and each vector has a rate of its own. */
+    @ParameterizedTest(name = "seed {0}")
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9})
+    void keyedTablesOnAnyLayoutGiveTheReferenceBits(int seed) throws IOException {
+        Random random = new Random(seed * 32_452_843L);
+        check(keyedProgram(pick(random, 1, 5, 32, 40), pick(random, 1, 64, 300, 700)), random);
+    }
+
+    @Test
+    void keyedTablesThatOutgrowTheirMemoryGoOnInAFile(@TempDir Path scratch) throws IOException {
+        Program program = keyedProgram(1000, 32);
+        Rehearsal rehearsal = new Rehearsal(program, 100);
+        long budget = 8 << 20;
+        assertThat(rehearsal.expected(99).fingerprints().get("100 keys of [squares, v]") * 4000)
+                .isGreaterThan(budget);
+        assertThat(rehearsal.run(anyLayout(program, new Random(0), 1, 16), -1, 1, _ -> budget, scratch))
+                .isEqualTo(rehearsal.expected(-1));
+    }
+
+    private static Program keyedProgram(int width, int batch) {
+        String text = """
+            v[0] AS (SELECT r, c, m FROM TABLE(random_blocks(key_space, %1$d, stream => 1, scale => 0.1))),
+            squares[0] AS (SELECT r, c, m FROM TABLE(zero_blocks(key_space, 1))),
+            u[0] AS (SELECT r, c, m FROM TABLE(zero_blocks(key_space, %1$d))),
+            w[0] AS (SELECT r, c, m FROM TABLE(random_blocks(size_width, %1$d, stream => 2, scale => 0.1))),
+            f[i:1...][k:1...2] AS (SELECT x.r, v.c, sum(matmul(x.m, v.m)) AS m
+                                   FROM keys[i][k] x JOIN v[i-1] v ON x.c = v.r GROUP BY x.r, v.c),
+            f[i:1...][3] AS (SELECT x.r, u.c, sum(matmul(x.m, u.m)) AS m
+                             FROM terms[i] x JOIN u[i-1] u ON x.c = u.r GROUP BY x.r, u.c),
+            f[i:1...][4] AS (SELECT x.r, w.c, sum(matmul(x.m, w.m)) AS m
+                             FROM size[i] x JOIN w[i-1] w ON x.c = w.r GROUP BY x.r, w.c),
+            e[i:1...] AS (SELECT r, c, tanh(sum(m)) AS m FROM f[i][k:1...4] GROUP BY r, c),
+            cost[i:1...] AS (SELECT sum(total(m * m)) / batch_size FROM e[i]),
+            g[i:1...][k:1...2] AS (SELECT x.c AS r, e.c, sum(matmul(transpose(x.m), e.m)) AS m
+                                   FROM keys[i][k] x JOIN e[i] e ON x.r = e.r GROUP BY x.c, e.c),
+            shared[i:1...] AS (SELECT r, c, sum(m) AS m FROM g[i][k:1...2] GROUP BY r, c),
+            squares[i:1...] AS (SELECT r, s.c, s.m + t.m AS m FROM squares[i-1] s
+                                JOIN (SELECT r, sum(row_sums(m * m)) AS m FROM shared[i] GROUP BY r) t USING (r)),
+            v[i:1...] AS (SELECT v.r, v.c, v.m - 0.1 * g.m / sqrt(s.m + 1e-6) AS m
+                          FROM v[i-1] v JOIN shared[i] g ON v.r = g.r AND v.c = g.c JOIN squares[i] s ON v.r = s.r),
+            u[i:1...] AS (SELECT u.r, u.c, u.m - g.m / (i + 1 + t.m) AS m
+                          FROM u[i-1] u JOIN g[i][2] g ON u.r = g.r AND u.c = g.c CROSS JOIN cost[i] t),
+            dw[i:1...] AS (SELECT x.c AS r, e.c, sum(matmul(transpose(x.m), e.m)) AS m
+                           FROM size[i] x JOIN e[i] e ON x.r = e.r GROUP BY x.c, e.c),
+            w[i:1...] AS (SELECT r, c, w.m - 0.001 * d.m AS m FROM w[i-1] w JOIN dw[i] d USING (r, c))
+            LOSS cost[i]""".formatted(width);
+        var inputs = new ExtraInputs(
+                List.of(new ExtraInputs.Keys(Optional.empty(), 100), new ExtraInputs.Keys(Optional.of("terms"), 100)),
+                List.of(new ExtraInputs.Group("size", 2, 3)));
+        return ProgramCompiler.bind(text, new Signature(batch, 2, 0, 7, Map.of(), inputs));
     }
 
     @Test

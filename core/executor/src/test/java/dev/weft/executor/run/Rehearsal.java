@@ -8,15 +8,19 @@ import dev.weft.executor.RunCallbacks;
 import dev.weft.executor.RunProfile;
 import dev.weft.executor.RunSpec;
 import dev.weft.language.Interpreter;
+import dev.weft.language.KeyedTable;
 import dev.weft.language.Operator;
 import dev.weft.language.Operator.BatchPart;
 import dev.weft.language.Program;
 import dev.weft.language.Slot;
 import dev.weft.language.Step;
+import dev.weft.planner.layout.ArithmeticProfile;
 import dev.weft.planner.layout.Layout;
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Rect;
+import dev.weft.tensor.Span;
 import dev.weft.tensor.fold.Fingerprint;
+import dev.weft.tensor.sparse.SparseRows;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -24,14 +28,17 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntToLongFunction;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.LongStream;
 
 /** Runs a program on executors that talk over real sockets, and in the reference interpreter, on the same batches. */
@@ -46,15 +53,26 @@ final class Rehearsal {
     private final Program program;
     private final List<Map<Slot, Matrix>> versions = new ArrayList<>();
     private final Map<Long, Double> losses = new TreeMap<>();
+    private final KeyedRehearsal keyed;
     private List<RunProfile> profiles;
 
     Rehearsal(Program program, int lastVersion) {
         this.program = program;
+        this.keyed = new KeyedRehearsal(program);
         Map<Slot, Matrix> state = Map.of();
         for (long iteration = 0; iteration <= lastVersion; iteration++) {
             long now = iteration;
             Step step = program.step(now);
-            var outcome = Interpreter.run(step, now, state::get, part -> batch(step, now, part));
+            var outcome = new Interpreter(
+                            state::get,
+                            part -> batch(step, now, part),
+                            keyed.state(),
+                            input -> KeyedRehearsal.keys(
+                                    now,
+                                    input,
+                                    Span.of(ArithmeticProfile.of(program).batchRows())))
+                    .run(step, now);
+            keyed.addVersion();
             outcome.result().ifPresent(loss -> losses.put(now, (double) loss.get(0, 0)));
             state = outcome.state();
             versions.add(state);
@@ -67,6 +85,7 @@ final class Rehearsal {
             for (var slot : versions.get((int) version).entrySet()) {
                 outcome.fingerprints().put(version + " " + slot.getKey(), Fingerprint.of(slot.getValue(), 0, 0, 0));
             }
+            keyed.addExpected(version, outcome.fingerprints());
             if (losses.containsKey(version)) {
                 outcome.losses().put(version, losses.get(version));
             }
@@ -108,6 +127,7 @@ final class Rehearsal {
                     "n" + node, loopback.getHostAddress(), executors.getLast().port()));
         }
         Recorder recorder = new Recorder(layout, fromVersion, last);
+        keyed.beginRun();
         String id = UUID.randomUUID().toString();
         try {
             List<Run> runs = new ArrayList<>();
@@ -132,10 +152,12 @@ final class Rehearsal {
     private static Matrix batch(Step step, long iteration, BatchPart part) {
         Rect whole = step.operators().stream()
                 .filter(operator -> operator instanceof Operator.Batch batch && batch.part() == part)
-                .findFirst()
-                .orElseThrow()
-                .shape()
-                .whole();
+                .map(Operator.Batch.class::cast)
+                .map(batch -> Rect.of(
+                        batch.shape().rows(),
+                        batch.firstColumn() + batch.shape().cols()))
+                .reduce(Rect::hull)
+                .orElseThrow();
         Matrix batch = Matrix.zeros(whole.rows().length(), whole.cols().length());
         SplittableRandom random = new SplittableRandom(iteration * 8 + part.ordinal());
         for (int row = 0; row < batch.rows(); row++) {
@@ -153,6 +175,7 @@ final class Rehearsal {
         final Outcome outcome = new Outcome(new ConcurrentSkipListMap<>(), new ConcurrentSkipListMap<>());
         final CompletableFuture<Void> done = new CompletableFuture<>();
         private final AtomicInteger running;
+        private final Map<Span, FrozenVersion> beingSaved = new ConcurrentHashMap<>();
         private final int block;
         private final long fromVersion;
         private final long last;
@@ -175,8 +198,30 @@ final class Rehearsal {
         }
 
         @Override
+        public SparseRows readKeys(long iteration, int input, Span rows) {
+            return KeyedRehearsal.keys(iteration, input, rows);
+        }
+
+        @Override
+        public void readRows(KeyedTable table, Span buckets, ObjLongConsumer<Matrix> consumer) {
+            keyed.read(fromVersion, table, buckets, consumer);
+        }
+
+        /** Keyed rows are updated in place, so they are read only when the next iteration has had its chance to spoil them. */
+        @Override
         public void keep(FrozenVersion version) {
+            if (!version.rows().isEmpty()) {
+                Optional.ofNullable(beingSaved.put(version.rows().getFirst().buckets(), version))
+                        .ifPresent(this::save);
+            }
+            if (version.rows().isEmpty() || version.number() == last) {
+                save(version);
+            }
+        }
+
+        private void save(FrozenVersion version) {
             try (version) {
+                version.rows().forEach(rows -> keyed.addFound(version.number(), rows, outcome.fingerprints()));
                 version.forEachTile(tile -> {
                     int row = tile.rect().rows().from();
                     int col = tile.rect().cols().from();

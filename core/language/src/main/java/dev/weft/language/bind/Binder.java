@@ -1,6 +1,5 @@
 package dev.weft.language.bind;
 
-import dev.weft.language.Operator.BatchPart;
 import dev.weft.language.Signature;
 import dev.weft.language.syntax.IndexBracket;
 import dev.weft.language.syntax.IndexedName;
@@ -24,40 +23,34 @@ import java.util.Set;
 public final class Binder {
     private static final int INDICES_MAX = 8;
     private static final List<String> COLUMNS = List.of("r", "c", "m");
-    private static final Map<String, BatchPart> BATCH_TABLES =
-            Map.of("features", BatchPart.FEATURES, "labels", BatchPart.LABELS, "class_weights", BatchPart.WEIGHTS);
 
     private final VisibleNames constants;
+    private final Set<String> batchTables;
     private final Map<String, Integer> arities = new HashMap<>();
 
     private Binder(Signature signature) {
         constants = VisibleNames.of(signature);
+        arities.putAll(BatchTables.arities(signature));
+        batchTables = Set.copyOf(arities.keySet());
     }
 
     /** A template for each definition, in order, then those for LOSS and PREDICT and for the tables of the batch. */
     public static List<Template> bind(ProgramText text, Signature signature) {
         Binder binder = new Binder(signature);
-        BATCH_TABLES.keySet().forEach(family -> binder.arities.put(family, 1));
+
         text.definitions().forEach(definition -> binder.declare(definition.head()));
 
         List<Template> templates = new ArrayList<>();
         text.definitions().forEach(definition -> templates.add(binder.define(definition)));
         text.loss().ifPresent(reference -> templates.add(binder.clause(Template.LOSS, reference, text)));
         text.predict().ifPresent(reference -> templates.add(binder.clause(Template.PREDICT, reference, text)));
-        TextPosition nowhere = new TextPosition(1, 1);
-        BATCH_TABLES.forEach((family, part) -> {
-            if (part == BatchPart.FEATURES ? signature.featureWidth() > 0 : signature.labelWidth() > 0) {
-                BlockQuery query = BlockQuery.of(nowhere, new FromItem.Batch(part));
-                templates.add(
-                        new Template(nowhere, family, 1, Template.ENDLESS, List.of(), 0, true, query, COLUMNS, 0));
-            }
-        });
+        templates.addAll(BatchTables.templates(signature));
         return List.copyOf(templates);
     }
 
     private void declare(IndexedName head) {
         int arity = head.brackets().size();
-        if (BATCH_TABLES.containsKey(head.family())) {
+        if (batchTables.contains(head.family())) {
             throw head.position().error(head.family() + " comes from the batch and cannot be defined");
         }
         if (arity > INDICES_MAX) {

@@ -1,5 +1,6 @@
 package dev.weft.language.bind;
 
+import dev.weft.language.Shape;
 import dev.weft.language.Signature;
 import dev.weft.language.bind.BoundExpression.Numeric;
 import dev.weft.language.bind.BoundExpression.Type;
@@ -25,6 +26,13 @@ record VisibleNames(Map<String, Numeric> numbers) {
         numbers.put("batch_size", constant(signature.batchSize(), Type.INTEGER));
         numbers.put("feature_width", constant(signature.featureWidth(), Type.INTEGER));
         numbers.put("label_width", constant(signature.labelWidth(), Type.INTEGER));
+        signature
+                .inputs()
+                .groups()
+                .forEach(group -> numbers.put(group.name() + "_width", constant(group.width(), Type.INTEGER)));
+        if (!signature.inputs().keys().isEmpty()) {
+            numbers.put("key_space", constant(Shape.KEY_SPACE, Type.INTEGER));
+        }
         return new VisibleNames(numbers);
     }
 

@@ -1,6 +1,7 @@
 package dev.weft.language.template;
 
 import dev.weft.language.Operator.BatchPart;
+import dev.weft.language.Shape;
 import dev.weft.language.syntax.TextPosition;
 import dev.weft.tensor.Formula.Distribution;
 import java.util.List;
@@ -12,7 +13,11 @@ public sealed interface FromItem {
     record Reference(TextPosition position, String family, When when, List<IndexExpression> indices)
             implements FromItem {}
 
-    record Batch(BatchPart part) implements FromItem {}
+    /**
+     * Columns of a part of the batch. A sparse input has {@link Shape#KEY_SPACE} of them, and its number in place of the
+     * first.
+     */
+    record Batch(BatchPart part, int firstColumn, int width) implements FromItem {}
 
     /** A matrix whose elements are {@code scale} times a random number, or else just {@code scale}. */
     record Generated(

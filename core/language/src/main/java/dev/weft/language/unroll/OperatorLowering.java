@@ -60,7 +60,11 @@ final class OperatorLowering {
     /** Whatever it reads in its iteration must have been lowered already. */
     void lower(TemplateInstance instance) {
         Template template = instance.template();
+        int before = matrixGraphBuilder.graph().size();
         Table table = TemplateInstance.located(template, () -> query(template.query(), instance));
+        KeyedLowering.misuse(matrixGraphBuilder.graph(), before).ifPresent(problem -> {
+            throw error(template.position(), instance, problem);
+        });
         values.put(instance.member(), table.values().getFirst());
     }
 
@@ -134,14 +138,8 @@ final class OperatorLowering {
                                 ? values.get(target.member())
                                 : matrixGraphBuilder.add(past.apply(target)));
             }
-            case FromItem.Batch(var part) -> {
-                int cols = switch (part) {
-                    case FEATURES -> mode.signature().featureWidth();
-                    case LABELS -> mode.signature().labelWidth();
-                    case WEIGHTS -> 1;
-                };
-                yield Table.of(matrixGraphBuilder.add(new Operator.Batch(new Shape(mode.rows(), cols, true), part)));
-            }
+            case FromItem.Batch(var part, int first, int width) ->
+                Table.of(matrixGraphBuilder.add(new Operator.Batch(new Shape(mode.rows(), width, true), part, first)));
             case FromItem.Generated generated ->
                 Table.of(terms(instance, List.of(), List.of()).generate(generated));
             case FromItem.Subquery(var query) -> query(query, instance);

@@ -1,6 +1,7 @@
 package dev.weft.language.unroll;
 
 import dev.weft.language.Slot;
+import dev.weft.language.syntax.TextPosition;
 import dev.weft.language.template.IndexExpression;
 import dev.weft.language.template.Template;
 import dev.weft.language.template.Template.Pattern;
@@ -26,6 +27,16 @@ final class TemplateIndex {
 
     List<Template> templates() {
         return templates;
+    }
+
+    /** Where a family is first defined for an iteration, or else at all. */
+    TextPosition positionOf(String family, long iteration) {
+        List<Template> all = byFamily.get(family);
+        return all.stream()
+                .filter(template -> template.covers(iteration))
+                .findFirst()
+                .orElse(all.getFirst())
+                .position();
     }
 
     boolean has(String family) {

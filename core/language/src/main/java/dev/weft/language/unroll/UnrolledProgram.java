@@ -1,5 +1,6 @@
 package dev.weft.language.unroll;
 
+import dev.weft.language.KeyedTable;
 import dev.weft.language.Operator;
 import dev.weft.language.OperatorGraph;
 import dev.weft.language.Program;
@@ -26,6 +27,7 @@ import java.util.OptionalInt;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** A program whose every era is unrolled and checked when it is made, so that no step can fail later. */
@@ -39,6 +41,7 @@ public final class UnrolledProgram implements Program {
     private final TemplateIndex templateIndex;
     private final IterationRanges iterationRanges;
     private final long heapBytes;
+    private final KeyedLowering keyedLowering;
     private final Map<IterationRange, OperatorLowering> training = new HashMap<>();
     private final Map<Long, Step> steps = new HashMap<>();
     private final Map<Step, Step> distinctSteps = new HashMap<>();
@@ -54,6 +57,7 @@ public final class UnrolledProgram implements Program {
             iterationRange.instances().forEach(lowering::lower);
             training.put(iterationRange, lowering);
         }
+        keyedLowering = lowerKeys();
         for (IterationRange iterationRange : iterationRanges.eras()) {
             iterationRange.past().forEach((target, position) -> requireSteadyShape(iterationRange, target, position));
             if (iterationRange.first() > 0) {
@@ -64,6 +68,11 @@ public final class UnrolledProgram implements Program {
             }
         }
         heapBytes = budget.heapBytes();
+    }
+
+    @Override
+    public List<KeyedTable> keyedTables() {
+        return keyedLowering.tables();
     }
 
     @Override
@@ -78,7 +87,7 @@ public final class UnrolledProgram implements Program {
         }
         return steps.computeIfAbsent(
                 iterationRanges.representative(iteration),
-                first -> distinctSteps.computeIfAbsent(build(first), step -> step));
+                first -> distinctSteps.computeIfAbsent(keyedLowering.split(build(first)), step -> step));
     }
 
     @Override
@@ -120,6 +129,19 @@ public final class UnrolledProgram implements Program {
     public record Table(
             TableVersionRef member, Template template, Map<TextPosition, SequencedSet<TableVersionRef>> reads) {}
 
+    private KeyedLowering lowerKeys() {
+        SortedMap<Long, Step> whole =
+                new TreeMap<>(Map.of(0L, new Step(List.of(), new LinkedHashMap<>(), OptionalInt.empty())));
+        for (IterationRange range :
+                signature.inputs().keys().isEmpty() ? List.<IterationRange>of() : iterationRanges.eras()) {
+            whole.put(range.first(), build(range.first()));
+            if (range.last() != Template.ENDLESS) {
+                whole.put(range.last(), build(range.last()));
+            }
+        }
+        return new KeyedLowering(whole, signature.inputs(), templateIndex::positionOf);
+    }
+
     private Step build(long iteration) {
         OperatorLowering lowering = training.get(iterationRanges.eraOf(iteration));
         MatrixGraphBuilder matrixGraphBuilder = lowering.matrices();
@@ -156,7 +178,11 @@ public final class UnrolledProgram implements Program {
         instances.stream()
                 .filter(instance -> needed.contains(instance.member()))
                 .forEach(lowering::lower);
-        return extract(lowering.matrices(), new LinkedHashMap<>(), Optional.of(lowering.valueOf(PREDICT)));
+        Step step = extract(lowering.matrices(), new LinkedHashMap<>(), Optional.of(lowering.valueOf(PREDICT)));
+        if (KeyedLowering.spansKeys(step.operators().get(step.result().orElseThrow()))) {
+            throw clause(PREDICT).orElseThrow().error("it has an axis over all keys");
+        }
+        return keyedLowering.split(step);
     }
 
     private static Step extract(
@@ -224,7 +250,7 @@ public final class UnrolledProgram implements Program {
             throw position.error("PREDICT must have a row for each row of the features");
         }
         for (Operator operator : operators) {
-            if (operator instanceof Operator.Batch(var _, var part) && part != Operator.BatchPart.FEATURES) {
+            if (operator instanceof Operator.Batch batch && batch.part() != Operator.BatchPart.FEATURES) {
                 throw position.error("PREDICT must not depend on the labels");
             }
             if (mixesExamples(operator, operators)) {

@@ -91,6 +91,9 @@ public final class Estimator {
         blockOperations += slices;
         tally.flops +=
                 task.work() instanceof Work.Multiply || task.work() instanceof Work.MultiplyUnpacked ? task.flops() : 0;
+        if (task.work() instanceof Work.LookUp || task.work() instanceof Work.Scatter) {
+            chargeOwners(task);
+        }
         double seconds = seconds(task, slices, machine);
         switch (task.work()) {
             case Work.Send send -> {
@@ -117,6 +120,27 @@ public final class Estimator {
         }
     }
 
+    /** Every node owns an equal share of the keys, and exchanges their rows with the task's node. */
+    private void chargeOwners(Task task) {
+        boolean looksUp = task.work() instanceof Work.LookUp;
+        double bytes = KeyCosts.bytes(task) / tallies.size();
+        double hop = bytes * costs.flopsPerByte() + KeyCosts.messages(task) * costs.flopsPerMessage();
+        for (int owner = 0; owner < tallies.size(); owner++) {
+            tallies.get(owner).arithmetic += KeyCosts.flopsAtTheOwners(task)
+                    / tallies.size()
+                    / machines.get(owner).flops();
+            if (owner != task.node()) {
+                int from = looksUp ? owner : task.node();
+                int to = looksUp ? task.node() : owner;
+                tallies.get(from).sent += bytes;
+                tallies.get(from).network += hop / 2 / machines.get(from).flops();
+                tallies.get(to).received += bytes;
+                tallies.get(to).network += hop / 2 / machines.get(to).flops();
+                tallies.get(to).senders.set(from);
+            }
+        }
+    }
+
     /** Of one core. */
     static double seconds(Task task, int slices, Machine machine) {
         return (flops(task, slices) + FLOPS_PER_TASK * slices) / machine.flops();
@@ -133,6 +157,8 @@ public final class Estimator {
                 FLOPS_PER_ELEMENT_TOUCHED * (written + read(task));
             case Work.Send _ -> FLOPS_PER_ELEMENT_ENCODED * read(task);
             case Work.Receive _ -> FLOPS_PER_ELEMENT_ENCODED * written;
+            case Work.LookUp _, Work.Scatter _ -> KeyCosts.flopsAtTheBatch(task);
+            case Work.RequestVectors _ -> 0;
             case Work.Import _, Work.Export _, Work.Keep _, Work.ReportLoss _, Work.Await _ -> 0;
         };
     }

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 public final class MemoryModel {
     private final List<MemoryTimeline> nodes;
     private final int batchRows;
+    private final long keyedBytes;
 
     /** @param iteration the schedule of one whole iteration, with the tasks of all nodes */
     public MemoryModel(Schedule iteration, int nodeCount, int batchRows) {
@@ -21,6 +22,7 @@ public final class MemoryModel {
         iteration.tasks().forEach(task -> tasks.get(task.node()).add(task));
         this.nodes = tasks.stream().map(MemoryTimeline::new).toList();
         this.batchRows = batchRows;
+        this.keyedBytes = KeyCosts.tableBytes(iteration.frame());
     }
 
     /**
@@ -32,12 +34,14 @@ public final class MemoryModel {
         List<NodeLoad> loads = new ArrayList<>();
         List<MemorySaving> reliefs = new ArrayList<>();
         for (int node = 0; node < nodes.size(); node++) {
-            Machine machine = offered.get(layout.machines().get(node));
+            Machine whole = offered.get(layout.machines().get(node));
+            long keyed = Math.min(keyedBytes / nodes.size(), Machine.keyedBytesMax(whole.memoryBytes()));
+            Machine machine = new Machine(whole.flops(), whole.cores(), whole.memoryBytes() - keyed);
             SpillPlanner spillPlanner = new SpillPlanner(nodes.get(node), layout, machine, node, allowed);
             double seconds = spillPlanner.reliefs().stream()
                     .mapToDouble(MemorySaving::seconds)
                     .sum();
-            loads.add(time.nodes().get(node).holding(spillPlanner.peakBytes(), seconds));
+            loads.add(time.nodes().get(node).holding(spillPlanner.peakBytes() + keyed, seconds));
             reliefs.addAll(spillPlanner.reliefs());
         }
         return new Estimate(loads, time.roundTripSeconds(), time.blockOperations(), inFlight(layout), reliefs);

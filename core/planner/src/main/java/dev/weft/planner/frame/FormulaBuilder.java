@@ -21,6 +21,7 @@ final class FormulaBuilder {
     /** Whether an operator's value can differ between iterations even if its inputs do not. */
     static boolean varies(Operator operator) {
         return operator instanceof Operator.Batch
+                || operator instanceof Operator.Lookup
                 || (operator instanceof Operator.Apply apply
                         && apply.parameters().stream().anyMatch(Scalar::varies));
     }

@@ -1,5 +1,6 @@
 package dev.weft.planner.frame;
 
+import dev.weft.language.KeyedUpdate;
 import dev.weft.language.Operator;
 import dev.weft.language.Slot;
 import java.util.List;
@@ -34,4 +35,7 @@ public record Frame(
     public record State(int iteration, int operator, Slot slot) implements Result {}
 
     public record Loss(int iteration, int operator) implements Result {}
+
+    /** An operand of a keyed table's update, which goes to the nodes that own the keys. */
+    public record Scatter(int iteration, int operator, KeyedUpdate update, int operand) implements Result {}
 }

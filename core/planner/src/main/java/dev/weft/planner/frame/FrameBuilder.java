@@ -68,6 +68,8 @@ final class FrameBuilder {
                 switch (result) {
                     case Frame.State state -> new Frame.State(iteration, operator, state.slot());
                     case Frame.Loss _ -> new Frame.Loss(iteration, operator);
+                    case Frame.Scatter scatter ->
+                        new Frame.Scatter(iteration, operator, scatter.update(), scatter.operand());
                 });
     }
 

@@ -1,5 +1,6 @@
 package dev.weft.planner.frame;
 
+import dev.weft.language.KeyedUpdate;
 import dev.weft.language.Operator;
 import dev.weft.language.Slot;
 import dev.weft.language.Step;
@@ -23,6 +24,12 @@ record IterationFrames(Frame first, Frame later, Set<Slot> hoisted) {
         FrameBuilder builder = new FrameBuilder();
         step.operators().forEach(operator -> builder.add(operator, 0));
         step.result().ifPresent(loss -> builder.result(new Frame.Loss(0, loss), 0, id -> id));
+        for (KeyedUpdate update : step.updates()) {
+            for (int operand = 0; operand < update.operands().size(); operand++) {
+                builder.result(
+                        new Frame.Scatter(0, update.operands().get(operand).operator(), update, operand), 0, id -> id);
+            }
+        }
         step.state().forEach((slot, operator) -> {
             builder.result(new Frame.State(0, operator, slot), 0, id -> id);
             if (!(step.operators().get(operator) instanceof Operator.Read read

@@ -1,5 +1,6 @@
 package dev.weft.planner.layout;
 
+import dev.weft.language.KeyedTable;
 import dev.weft.language.Operator;
 import dev.weft.language.Program;
 import dev.weft.language.Shape;
@@ -19,8 +20,9 @@ import java.util.Set;
  *
  * @param heavy the state that anchors nearly all products, in order of first use
  * @param batchRows 0 if the program reads no batch
+ * @param keyedBytes what the keyed tables are expected to grow to, which is not a part of {@code stateBytes}
  */
-public record ArithmeticProfile(List<Load> heavy, double flops, long stateBytes, int batchRows) {
+public record ArithmeticProfile(List<Load> heavy, double flops, long stateBytes, int batchRows, long keyedBytes) {
     /** Light matrices go wherever their inputs are, so together they must be too little to unbalance the nodes. */
     private static final double LIGHT_SHARE_OF_ALL = 0.05;
 
@@ -59,7 +61,10 @@ public record ArithmeticProfile(List<Load> heavy, double flops, long stateBytes,
                 loads.add(new Load(slots.get(head), shape, work));
             }
         });
-        return new ArithmeticProfile(withoutLight(loads, flops), flops, stateBytes, batchRows);
+        long keyedBytes = program.keyedTables().stream()
+                .mapToLong(KeyedTable::expectedBytes)
+                .sum();
+        return new ArithmeticProfile(withoutLight(loads, flops), flops, stateBytes, batchRows, keyedBytes);
     }
 
     public long heavyBytes() {

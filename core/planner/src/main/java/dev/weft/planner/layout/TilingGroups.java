@@ -26,7 +26,11 @@ public final class TilingGroups {
                         joinIfAlike(operators, id, input);
                     }
                 }
-                case Operator.Batch _, Operator.Product _, Operator.Reduce _, Operator.Transpose _ -> {}
+                case Operator.Batch _,
+                        Operator.Lookup _,
+                        Operator.Product _,
+                        Operator.Reduce _,
+                        Operator.Transpose _ -> {}
             }
         }
         for (Map.Entry<Slot, Integer> write : writes) {

@@ -119,6 +119,7 @@ public final class OperatorPlacement {
     private void place(int id) {
         switch (operators.get(id)) {
             case Operator.Read _, Operator.Batch _ -> {}
+            case Operator.Lookup lookup -> settle(id, KeyPlacement.lookups(lookup, layout));
             case Operator.Apply apply -> placeApply(id, apply);
             case Operator.Product product -> settle(id, productBoxes(id, product));
             case Operator.Reduce reduce -> settle(id, reduceBoxes(id, reduce));
@@ -193,7 +194,7 @@ public final class OperatorPlacement {
      */
     private void moveIn(int id, Operator.Product product) {
         Shape weight = shape(product.right());
-        if (!free[product.left()]) {
+        if (!free[product.left()] && !(operators.get(product.left()) instanceof Operator.Lookup)) {
             adopt(
                     product.right(),
                     lastRows(tiles(product.left()), shape(product.left())).stream()

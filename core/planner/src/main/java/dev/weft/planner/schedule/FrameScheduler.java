@@ -8,6 +8,7 @@ import dev.weft.language.Step;
 import dev.weft.planner.frame.Frame;
 import dev.weft.planner.layout.Layout;
 import dev.weft.planner.layout.Tile;
+import dev.weft.planner.place.KeyPlacement;
 import dev.weft.planner.place.OperatorPlacement;
 import dev.weft.planner.place.SlotLocations;
 import dev.weft.planner.schedule.TaskGenerator.Outlet;
@@ -112,6 +113,13 @@ public final class FrameScheduler {
                                     slotLocations.settle(slot, shape, placement.tiles(id)));
                         case Frame.Loss(int iteration, var _) ->
                             new Outlet(new Work.ReportLoss(), id, iteration, placement.tiles(id));
+                        case Frame.Scatter(int iteration, var _, var update, int operand) ->
+                            new Outlet(
+                                    new Work.Scatter(update, operand),
+                                    id,
+                                    iteration,
+                                    KeyPlacement.scatters(
+                                            shape, update.operands().get(operand), layout));
                     });
         }
         frame.exports().forEach((slot, id) -> {

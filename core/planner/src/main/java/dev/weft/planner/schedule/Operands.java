@@ -15,7 +15,7 @@ final class Operands {
     static List<Rect> of(Operator operator, WorkBox box, List<Operator> operators) {
         Rect result = box.result();
         return switch (operator) {
-            case Operator.Read _, Operator.Batch _ -> List.of();
+            case Operator.Read _, Operator.Batch _, Operator.Lookup _ -> List.of();
             case Operator.Product product ->
                 List.of(
                         oriented(new Rect(result.rows(), box.inner()), product.transposeLeft()),

@@ -153,7 +153,7 @@ final class TaskGenerator {
         List<Span> rows = List.of(result.rows());
         List<Span> cols = List.of(result.cols());
         switch (operators.get(id)) {
-            case Operator.Read _, Operator.Batch _, Operator.Reduce _, Operator.Transpose _ -> {}
+            case Operator.Read _, Operator.Batch _, Operator.Lookup _, Operator.Reduce _, Operator.Transpose _ -> {}
             case Operator.Apply apply
             when !apply.shape().batched() ->
                 rows = Rects.pieces(
@@ -214,7 +214,11 @@ final class TaskGenerator {
         }
         Work work = switch (operator) {
             case Operator.Read(var _, Slot slot) -> new Work.Import(slot);
-            case Operator.Batch(var _, var part) -> new Work.Fetch(part);
+            case Operator.Batch(var _, var part, int firstColumn) -> new Work.Fetch(part, firstColumn);
+            case Operator.Lookup lookup -> {
+                tasks.add(new Work.RequestVectors(lookup), node, granularity, List.of(), write);
+                yield new Work.LookUp(lookup);
+            }
             case Operator.Apply apply -> new Work.Compute(apply);
             case Operator.Reduce reduce -> new Work.Aggregate(reduce, continues);
             case Operator.Transpose _ -> new Work.Transpose();

@@ -93,7 +93,7 @@ final class TaskPositions {
 
     private Granularity paceOf(Operator operator) {
         return switch (operator) {
-            case Operator.Read _, Operator.Transpose _ -> Granularity.ONCE;
+            case Operator.Read _, Operator.Transpose _, Operator.Lookup _ -> Granularity.ONCE;
             case Operator.Batch _ -> Granularity.GROUP;
             case Operator.Apply apply -> apply.shape().batched() ? Granularity.MICRO_BATCH : Granularity.ONCE;
             case Operator.Reduce reduce when !isBatched(reduce.input()) -> Granularity.ONCE;

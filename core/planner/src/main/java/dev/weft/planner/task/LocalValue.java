@@ -26,7 +26,7 @@ public final class LocalValue {
         Map<Integer, LocalValue> values = new LinkedHashMap<>();
         for (int position = 0; position < tasksOfOneNode.size(); position++) {
             Task task = tasksOfOneNode.get(position);
-            if (task.work() instanceof Work.Await) {
+            if (task.work() instanceof Work.Await || task.work() instanceof Work.RequestVectors) {
                 continue;
             }
             int written = task.write().isPresent() ? task.write().get().value() : -1;

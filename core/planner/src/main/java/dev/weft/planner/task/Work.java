@@ -1,5 +1,6 @@
 package dev.weft.planner.task;
 
+import dev.weft.language.KeyedUpdate;
 import dev.weft.language.Operator;
 import dev.weft.language.Slot;
 import java.util.List;
@@ -30,7 +31,20 @@ public sealed interface Work {
     /** Touches nothing. It keeps the next task that writes its view from starting before the view that it reads is made. */
     record Await() implements Work {}
 
-    record Fetch(Operator.BatchPart part) implements Work {}
+    /** @param firstColumn of the part, that the view's column 0 stands for */
+    record Fetch(Operator.BatchPart part, int firstColumn) implements Work {}
+
+    /**
+     * Reads the keys of its view's rows, and asks their owners for their vectors. It touches nothing, and is done only when
+     * all have answered.
+     */
+    record RequestVectors(Operator.Lookup lookup) implements Work {}
+
+    /** Fills its view from the answers to the {@link RequestVectors} before it. */
+    record LookUp(Operator.Lookup lookup) implements Work {}
+
+    /** Sums the rows that it reads by their keys, and sends the sums to the keys' owners. */
+    record Scatter(KeyedUpdate update, int operand) implements Work {}
 
     /**
      * Sends one copy, which the nodes of the route pass on among themselves. A second view that is read is a gate: the

@@ -155,6 +155,7 @@ final class FramesTest {
                     + switch (operator) {
                         case Operator.Read read -> read.slot();
                         case Operator.Batch batch -> batch.part();
+                        case Operator.Lookup lookup -> lookup.slot();
                         case Operator.Product _ -> "product " + operator.inputs();
                         case Operator.Apply apply -> describe(apply.formula()) + " " + operator.inputs();
                         case Operator.Reduce _, Operator.Transpose _ -> operator;

@@ -66,6 +66,7 @@ public final class Onnx {
                 slots.computeIfAbsent(
                         slot, _ -> graph.matrix(slot.toString(), shape.rows(), shape.cols(), weights.apply(slot)));
             case Operator.Batch _ -> features;
+            case Operator.Lookup _ -> throw new IllegalStateException("No model has sparse inputs");
             case Operator.Product product ->
                 graph.apply(
                         "Gemm",

@@ -1,0 +1,77 @@
+package dev.weft.executor.memory;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.weft.executor.ScratchException;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.UUID;
+
+/**
+ * Memory that the operating system pages to a scratch file, for what is read in small pieces and in no order. Like a
+ * {@link ScratchFile}, the file is made when it is first needed and vanishes with the process.
+ */
+final class OverflowFile implements AutoCloseable {
+    private static final int ZEROS_PER_WRITE = 1 << 16;
+
+    private final Path directory;
+    private final Map<Long, Deque<MemorySegment>> freeBySize = new HashMap<>();
+    private Arena arena;
+    private FileChannel channel;
+
+    OverflowFile(Path directory) {
+        this.directory = directory;
+    }
+
+    synchronized MemorySegment allocate(long bytes) {
+        MemorySegment reused =
+                freeBySize.computeIfAbsent(bytes, _ -> new ArrayDeque<>()).poll();
+        if (reused != null) {
+            return reused;
+        }
+        try {
+            if (channel == null) {
+                Path file = Files.createDirectories(directory).resolve("overflow-" + UUID.randomUUID());
+                channel = FileChannel.open(file, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE);
+                arena = Arena.ofShared();
+            }
+            // A full disk must show here, as an exception. A write to a mapped hole would show it as a bus error.
+            long start = channel.size();
+            ByteBuffer zeros = ByteBuffer.allocate(ZEROS_PER_WRITE);
+            for (long done = 0; done < bytes; ) {
+                done += channel.write(zeros.clear(), start + done);
+            }
+            return channel.map(FileChannel.MapMode.READ_WRITE, start, bytes, arena);
+        } catch (IOException e) {
+            throw new ScratchException(e.toString(), e);
+        }
+    }
+
+    synchronized void free(MemorySegment memory) {
+        freeBySize.get(memory.byteSize()).push(memory);
+    }
+
+    @Override
+    public synchronized void close() {
+        if (channel != null) {
+            arena.close();
+            try {
+                channel.close();
+            } catch (IOException _) {
+                // Nothing in it is wanted any more.
+            }
+        }
+    }
+}

@@ -1,0 +1,25 @@
+package dev.weft.language;
+
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The inputs of a model that are not in {@code features[i]}.
+ *
+ * @param keys the sparse inputs, which the text reads as {@code keys[i][1]}, {@code keys[i][2]} and so on
+ * @param groups dense inputs with names of their own
+ */
+public record ExtraInputs(List<Keys> keys, List<Group> groups) {
+    public static final ExtraInputs NONE = new ExtraInputs(List.of(), List.of());
+
+    /**
+     * A sparse input.
+     *
+     * @param name by which the text may also read it
+     * @param distinct about how many different keys the source has, which guides the planner and changes no bit
+     */
+    public record Keys(Optional<String> name, long distinct) {}
+
+    /** Neighbouring columns of the encoded features. The text reads the width as the name followed by {@code _width}. */
+    public record Group(String name, int firstColumn, int width) {}
+}

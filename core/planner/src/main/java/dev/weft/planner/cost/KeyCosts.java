@@ -1,0 +1,57 @@
+package dev.weft.planner.cost;
+
+import dev.weft.language.KeyedTable;
+import dev.weft.planner.frame.Frame;
+import dev.weft.planner.task.Task;
+import dev.weft.planner.task.Work;
+import dev.weft.tensor.Rect;
+import java.util.stream.Stream;
+
+/**
+ * What lookups and scattered sums cost. The planner does not see the keys, so it takes each example to have one that no
+ * other has. Times are given as the floating-point operations that a core could have done instead.
+ */
+final class KeyCosts {
+    /** Sorting it among the others, or missing the cache twice to find its row. */
+    private static final double FLOPS_PER_KEY = 10_000;
+
+    private static final double FLOPS_PER_ELEMENT = 70;
+
+    private KeyCosts() {}
+
+    static double flopsAtTheBatch(Task task) {
+        return rect(task).rows().length() * FLOPS_PER_KEY + rect(task).elements() * FLOPS_PER_ELEMENT;
+    }
+
+    /** Of all owners together. An update reads and writes all slots of its table. */
+    static double flopsAtTheOwners(Task task) {
+        int width = task.work() instanceof Work.Scatter scatter
+                ? 2 * scatter.update().table().width()
+                : rect(task).cols().length();
+        return rect(task).rows().length() * (FLOPS_PER_KEY + width * FLOPS_PER_ELEMENT);
+    }
+
+    static double bytes(Task task) {
+        return rect(task).bytes() + (double) rect(task).rows().length() * Long.BYTES;
+    }
+
+    /** With each owner. */
+    static int messages(Task task) {
+        return task.work() instanceof Work.LookUp ? 2 : 1;
+    }
+
+    /** The memory of the tables that an iteration updates, on all nodes together. */
+    static long tableBytes(Frame iteration) {
+        return iteration.results().stream()
+                .flatMap(result -> result instanceof Frame.Scatter scatter
+                        ? Stream.of(scatter.update().table())
+                        : Stream.empty())
+                .distinct()
+                .mapToLong(KeyedTable::expectedBytes)
+                .sum();
+    }
+
+    private static Rect rect(Task task) {
+        return task.views().getFirst().rect();
+    }
+}

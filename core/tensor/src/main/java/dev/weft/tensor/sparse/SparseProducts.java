@@ -1,0 +1,105 @@
+package dev.weft.tensor.sparse;
+
+import static dev.weft.tensor.raw.Raw.ALL;
+import static dev.weft.tensor.raw.Raw.FLOATS;
+import static dev.weft.tensor.raw.Raw.ORDER;
+import static dev.weft.tensor.raw.Raw.VECTOR_BYTES;
+
+import dev.weft.tensor.Matrix;
+import dev.weft.tensor.Span;
+import dev.weft.tensor.raw.Raw;
+import java.lang.ref.Reference;
+import java.util.Objects;
+import jdk.incubator.vector.FloatVector;
+
+/**
+ * Products of a sparse matrix with a dense one. As in a dense product, each element is a chain of fused multiply-adds
+ * from +0 in ascending order of the inner index, and operands of a magnitude below 2^-50 count as +0.
+ */
+public final class SparseProducts {
+    public static final float SMALLEST = 0x1p-50f;
+
+    private SparseProducts() {}
+
+    /**
+     * A lookup: each row of {@code out} becomes the weighted sum of the rows of {@code right} that its entries name.
+     *
+     * @param positions for each entry, its row in {@code right}
+     */
+    public static void multiply(SparseRows left, int[] positions, Matrix right, Matrix out) {
+        Raw.requireShape(out, left.rows(), right.cols());
+        long from = Raw.address(right);
+        long to = Raw.address(out);
+        out.clear();
+        for (int row = 0; row < out.rows(); row++) {
+            for (int entry = left.starts()[row]; entry < left.starts()[row + 1]; entry++) {
+                int source = Objects.checkIndex(positions[entry], right.rows());
+                addScaled(
+                        left.weights()[entry],
+                        from + right.byteOffset(source, 0),
+                        to + out.byteOffset(row, 0),
+                        out.cols());
+            }
+        }
+        Reference.reachabilityFence(right);
+        Reference.reachabilityFence(out);
+    }
+
+    /**
+     * A scattered sum: the transpose of some rows of {@code left}, times the same rows of {@code right}.
+     *
+     * @param positions for each entry of those rows, its row in {@code out}
+     */
+    public static void multiplyTransposed(SparseRows left, Span rows, int[] positions, Matrix right, Matrix out) {
+        Raw.requireShape(right, left.rows(), out.cols());
+        long from = Raw.address(right);
+        long to = Raw.address(out);
+        int first = left.starts()[rows.from()];
+        out.clear();
+        for (int row = rows.from(); row < rows.to(); row++) {
+            for (int entry = left.starts()[row]; entry < left.starts()[row + 1]; entry++) {
+                int target = Objects.checkIndex(positions[entry - first], out.rows());
+                addScaled(
+                        left.weights()[entry],
+                        from + right.byteOffset(row, 0),
+                        to + out.byteOffset(target, 0),
+                        out.cols());
+            }
+        }
+        Reference.reachabilityFence(right);
+        Reference.reachabilityFence(out);
+    }
+
+    /** Adds each row of {@code in}, first to last, to the row of {@code sums} that its position names. */
+    public static void addRows(Matrix in, int[] positions, Matrix sums) {
+        Raw.requireShape(in, positions.length, sums.cols());
+        long from = Raw.address(in);
+        long to = Raw.address(sums);
+        for (int row = 0; row < positions.length; row++) {
+            int target = Objects.checkIndex(positions[row], sums.rows());
+            addScaled(1, from + in.byteOffset(row, 0), to + sums.byteOffset(target, 0), sums.cols());
+        }
+        Reference.reachabilityFence(in);
+        Reference.reachabilityFence(sums);
+    }
+
+    public static float flushed(float operand) {
+        return Math.abs(operand) < SMALLEST ? 0 : operand;
+    }
+
+    private static void addScaled(float weight, long from, long to, int cols) {
+        float factor = flushed(weight);
+        long bytes = (long) cols * Float.BYTES;
+        long at = 0;
+        for (; at + VECTOR_BYTES <= bytes; at += VECTOR_BYTES) {
+            FloatVector x = FloatVector.fromMemorySegment(FLOATS, ALL, from + at, ORDER);
+            FloatVector sum = FloatVector.fromMemorySegment(FLOATS, ALL, to + at, ORDER);
+            x.blend(0f, x.abs().lt(SMALLEST))
+                    .fma(FloatVector.broadcast(FLOATS, factor), sum)
+                    .intoMemorySegment(ALL, to + at, ORDER);
+        }
+        for (; at < bytes; at += Float.BYTES) {
+            Raw.setFloat(to + at, Math.fma(flushed(Raw.getFloat(from + at)), factor, Raw.getFloat(to + at)));
+        }
+    }
+}
