@@ -87,7 +87,7 @@ public final class NodeWarmup {
     }
 
     private void warmUp(InternalNode node) {
-        String user = "warm-up-" + UUID.randomUUID();
+        String user = "rehearsal-" + UUID.randomUUID();
         nodesByUser.put(user, node);
         try {
             queries.accept(InternalQuery.of(SQL, user).with(PROPERTIES));
