@@ -1,2 +1,2 @@
-/** Jobs, the feed, the block executor, commits, recovery and scoring. */
+/** Models, their training data, the jobs that train them, their committed versions, and scoring. */
 package dev.weft.training;

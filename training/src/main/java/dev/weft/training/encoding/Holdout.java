@@ -2,7 +2,10 @@ package dev.weft.training.encoding;
 
 /** Which rows are kept from training. A row's side depends on nothing but its own hash, so it never changes. */
 public record Holdout(double share, long seed) {
-    /** Keeps the split unrelated to the order of the examples, which comes from the same seed and the same hashes. */
+    /**
+     * The salt keeps the split unrelated to the order of the examples, which comes from the same seed and the same
+     * hashes.
+     */
     private static final long SALT = 0x686F_6C64_6F75_74L;
 
     public boolean takes(long rowHash) {

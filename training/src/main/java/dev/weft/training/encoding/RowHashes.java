@@ -3,7 +3,7 @@ package dev.weft.training.encoding;
 import static dev.weft.tensor.SplitMix.STEP;
 import static dev.weft.tensor.SplitMix.mix;
 
-/** The hash of the feed. Changing it changes every model's batches. */
+/** The hash by which rows are shuffled and sampled. Changing it changes every model's batches. */
 public final class RowHashes {
     private RowHashes() {}
 

@@ -4,9 +4,12 @@ import dev.weft.language.Operator.BatchPart;
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Rect;
 
-/** A node's side of one job's feed. It is thread-safe, and holds no memory until it is asked for a batch. */
+/** Reads one job's batches on a node. It is thread-safe, and holds no memory until it is asked for a batch. */
 public interface BatchReader extends AutoCloseable {
-    /** Makes a spool's iterations readable. Cheap and idempotent; where spools overlap, the one added last is read. */
+    /**
+     * Makes a spool's iterations readable. This is cheap and may be repeated; where spools overlap, the one added last
+     * is read.
+     */
     void add(Spool spool);
 
     /** Starts to fetch an iteration's batch in the background. Reads fetch ahead by themselves. */

@@ -1,10 +1,13 @@
 package dev.weft.training.input;
 
-/** The driver's side of one job's feed. Its spools stay readable until they are released or the feed is closed. */
+/**
+ * Supplies one job's driver with spools, which hold its batches. They stay readable until they are released or the feed
+ * is closed.
+ */
 public interface Feed extends AutoCloseable {
     /**
-     * Returns a spool that covers iteration {@code from}, scanning the source unless it has one. Blocks; an interrupt
-     * cancels the scan.
+     * Returns a spool that covers iteration {@code from}, scanning the source unless it has one. It blocks, and an
+     * interrupt cancels the scan.
      *
      * @param until the last iteration that the run is expected to need, or {@link Long#MAX_VALUE} if that is not known.
      *     The spool may end before or after it. Every new spool costs a scan of the whole source, so guess high

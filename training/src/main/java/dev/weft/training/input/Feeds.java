@@ -8,19 +8,22 @@ import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.SourceQuery;
 
 /**
- * A node's entrance to the feed. A {@link FeedException} is the user's to mend; any other failure comes from the
- * cluster, and the call may be repeated.
+ * The way in which a node turns models' queries into batches. A {@link FeedException} is the user's to mend; any other
+ * failure comes from the cluster, and the call may be repeated.
  */
 public interface Feeds {
-    /** On a gateway: fixes a query at a pinned snapshot and the present time. Refuses what is not repeatable. */
+    /**
+     * Fixes a query at a pinned snapshot and the present time, and refuses one that is not repeatable. It runs on a
+     * gateway.
+     */
     FrozenQuery freeze(SourceQuery query, Snapshot snapshot);
 
-    /** On a gateway: reads the whole source once and decides how its columns become numbers. */
+    /** Reads the whole source once and decides how its columns become numbers. It runs on a gateway. */
     Encoding fit(FrozenQuery source, EncodingOptions options);
 
-    /** On the gateway that drives a job. Does no work until it is asked for a spool. */
+    /** Opens a job's feed, on the gateway that drives the job. The feed does no work until it is asked for a spool. */
     Feed open(FeedSpec spec);
 
-    /** On any node that reads batches. */
+    /** Makes a reader of batches, on any node. */
     BatchReader reader();
 }

@@ -22,7 +22,7 @@ public final class CronRunner implements AutoCloseable {
     private final TrainingService trainingService;
     private final BackgroundLoop loop;
 
-    /** Start it once the gateway can run a model's query. */
+    /** Starts the runner. The gateway must already be able to run a model's query. */
     public CronRunner(Catalog catalog, TrainingService trainingService) {
         this.catalog = catalog;
         this.trainingService = trainingService;

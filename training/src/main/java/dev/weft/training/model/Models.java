@@ -27,7 +27,7 @@ public final class Models {
                 .orElseThrow(() -> new ModelException(Reason.NOT_FOUND, "Model '%s' does not exist".formatted(name)));
     }
 
-    /** In the order of their names. */
+    /** All models, in the order of their names. */
     public static List<Model> all(Snapshot snapshot) {
         return snapshot.scan(PREFIX, Model.class);
     }

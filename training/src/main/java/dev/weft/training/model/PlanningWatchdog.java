@@ -17,7 +17,10 @@ import java.util.function.Supplier;
  */
 public final class PlanningWatchdog {
     public static final Duration STATEMENT_TIME_MAX = Duration.ofMinutes(2);
-    /** A job may be planning beside its own training, and has been accepted already. */
+    /**
+     * A job gets longer than a statement, since it may be planning beside its own training, and has been accepted
+     * already.
+     */
     public static final Duration JOB_TIME_MAX = Duration.ofMinutes(10);
 
     private static final long LOOK_EVERY_NANOS = Duration.ofMillis(2).toNanos();
@@ -27,7 +30,10 @@ public final class PlanningWatchdog {
     private static final int HARMLESS_PASSES = 1_000;
 
     private static final long CULPRIT_BYTES_MIN = Heap.BYTES / 4;
-    /** A query that is stopped at the same moment can make the planning look like the culprit. */
+    /**
+     * How often the work is tried. A query that is stopped at the same moment can make the planning look like the
+     * culprit.
+     */
     private static final int ATTEMPTS = 3;
 
     private static final class HeapFull extends RuntimeException {
@@ -40,7 +46,7 @@ public final class PlanningWatchdog {
     private final Lock looking = new ReentrantLock();
     private volatile long lastLook = System.nanoTime() - LOOK_EVERY_NANOS;
     private long spentNanos;
-    /** Threads may lose each other's counts. */
+    /** How often the work has checked in. The count is rough, since threads may lose each other's increments. */
     private long passes;
 
     private RuntimeException verdict;
@@ -51,7 +57,7 @@ public final class PlanningWatchdog {
     }
 
     /**
-     * For a client that is waiting, and that can try again by itself.
+     * Runs the work once, for a client that is waiting and can try again by itself.
      *
      * @param alsoCheck is told the time spent so far, and may stop the work by throwing
      */
@@ -64,7 +70,8 @@ public final class PlanningWatchdog {
     }
 
     /**
-     * For work that nobody would order again, and that must be safe to repeat. Inside another watch, that one counts.
+     * Runs work that nobody would order again, with several tries, so it must be safe to repeat. If it is already being
+     * watched, the outer watch counts.
      *
      * @throws ClusterException if something else has filled the heap
      */
@@ -72,7 +79,7 @@ public final class PlanningWatchdog {
         return attempt(ATTEMPTS, timeMax, work);
     }
 
-    /** The same for a node's part in an attempt, which the job repeats if it fails. */
+    /** Runs a node's planning for an attempt. It is tried once, since the job repeats an attempt that fails. */
     public static <T> T inRun(Supplier<T> work) {
         return attempt(1, JOB_TIME_MAX, work);
     }
@@ -114,7 +121,10 @@ public final class PlanningWatchdog {
         }
     }
 
-    /** A verdict stands, so that all threads of the planning stop. */
+    /**
+     * Checks the limits. Once they have been exceeded, every later check throws too, so that all threads of the
+     * planning stop.
+     */
     private void look() {
         looking.lock();
         try {

@@ -90,7 +90,7 @@ final class ForwardPass {
         return operators.get(result).shape().cols();
     }
 
-    /** The most columns that an example has on its way. */
+    /** The most columns that an example has in any operator. */
     int widthMax() {
         return operators.stream()
                 .map(Operator::shape)
@@ -100,7 +100,7 @@ final class ForwardPass {
                 .orElseThrow();
     }
 
-    /** The size of the state that it reads. */
+    /** The size of the state that the pass reads. */
     long stateBytes() {
         return operators.stream()
                 .filter(Operator.Read.class::isInstance)

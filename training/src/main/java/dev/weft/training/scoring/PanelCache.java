@@ -129,7 +129,7 @@ final class PanelCache {
         return panel;
     }
 
-    /** Another thread may have loaded the same panel meanwhile. */
+    /** Adds a panel to the cache, unless another thread has loaded the same one meanwhile. */
     private synchronized Panel keep(Key key, Panel loaded) {
         if (leastRecentFirst.putIfAbsent(key, loaded) != null) {
             free(loaded.arena, loaded.packed.data().byteSize());

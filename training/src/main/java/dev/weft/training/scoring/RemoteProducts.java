@@ -30,7 +30,10 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 
-/** Sends activations and partial sums to the nodes that store a product's tiles, and serves such visits. */
+/**
+ * Multiplies by weights that stay where they are stored. It sends activations and partial sums to the nodes that hold a
+ * product's tiles, and serves such requests from other nodes.
+ */
 final class RemoteProducts {
     private static final Logger LOG = Logger.get(RemoteProducts.class);
 
@@ -48,7 +51,11 @@ final class RemoteProducts {
         BUSY
     }
 
-    /** @param paced whether it is a client's, and so must keep to the holder's ration */
+    /**
+     * A request to multiply by one tile.
+     *
+     * @param paced whether it is a client's, and so must keep to the holder's quota of processor time
+     */
     record Visit(RightOperand factor, int rows, boolean paced) {
         int leftBytes() {
             return Math.toIntExact((long) rows * factor.inner().length() * Float.BYTES);
@@ -107,7 +114,10 @@ final class RemoteProducts {
         }
     }
 
-    /** A tile waits for the earlier ones that add to any of its columns. Those of one wave are independent. */
+    /**
+     * Groups the tiles into waves. A tile waits for the earlier ones that add to any of its columns, so the tiles of
+     * one wave are independent.
+     */
     static List<List<RightOperand>> waves(List<RightOperand> factors) {
         List<List<RightOperand>> waves = new ArrayList<>();
         for (RightOperand factor : factors) {
@@ -142,7 +152,10 @@ final class RemoteProducts {
         return new Call(visit, bytes);
     }
 
-    /** Every node tries a tile's holders in the same order, so that only one of them caches it. */
+    /**
+     * Asks a holder of the tile to multiply. Every node tries a tile's holders in the same order, so that only one of
+     * them caches it.
+     */
     private Optional<ByteBuffer> visit(Call call) {
         StoredTile tile = call.visit().factor().tile();
         long tileHash = RowHashes.combine(tile.file().id().serial(), tile.offset());
@@ -160,7 +173,7 @@ final class RemoteProducts {
         return Optional.empty();
     }
 
-    /** A busy holder is waited for: to fetch its tile instead would cost both nodes more. */
+    /** Asks one holder, and waits if it is busy, since fetching its tile instead would cost both nodes more. */
     private ByteBuffer visit(Member holder, Call call) {
         for (long pause = BACK_OFF_MIN.toNanos(); ; pause = Math.min(2 * pause, BACK_OFF_MAX.toNanos())) {
             RpcMessage<Answer> answer = ask(holder, call);
@@ -184,7 +197,10 @@ final class RemoteProducts {
         return answer.get();
     }
 
-    /** The caller's virtual thread would keep its carrier from all other calls if it did the arithmetic itself. */
+    /**
+     * Hands a request to a scoring thread. The call's virtual thread would keep its carrier from all other calls if it
+     * did the arithmetic itself.
+     */
     private RpcMessage<Answer> receive(RpcMessage<Visit> request) throws InterruptedException, ExecutionException {
         var sums = new FutureTask<>(() -> serve(request.value(), request.data()));
         try {

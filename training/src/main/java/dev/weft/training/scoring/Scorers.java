@@ -46,12 +46,15 @@ public final class Scorers implements AutoCloseable {
                 "score-eviction", () -> Duration.ofMinutes(1), () -> panelCache.evict(KEPT_WHEN_IDLE, 0));
     }
 
-    /** From now on, holds {@link #pacedThreads} to the ration, and what those of other nodes ask of this one. */
+    /**
+     * From now on, holds {@link #pacedThreads} to the quota, and also the work that other nodes' paced threads ask of
+     * this one.
+     */
     public void limitBy(CpuQuota cpuQuota) {
         scoringThreads.limitBy(cpuQuota);
     }
 
-    /** Cached. It reads the version's manifest, but no weights. */
+    /** The scorer of a version, which is cached. Making one reads the version's manifest, but no weights. */
     public Scorer of(Subject subject) {
         try {
             return scorers.getUnchecked(subject);
@@ -61,12 +64,12 @@ public final class Scorers implements AutoCloseable {
         }
     }
 
-    /** For the system's own scoring, and for what is {@link Scorer#isBrief brief}. */
+    /** The threads for the system's own scoring, and for what is {@link Scorer#isBrief brief}. */
     public ExecutorService threads() {
         return scoringThreads.prompt;
     }
 
-    /** For the rest of clients' scoring. */
+    /** The threads for the rest of clients' scoring. */
     public Executor pacedThreads() {
         return scoringThreads.paced;
     }

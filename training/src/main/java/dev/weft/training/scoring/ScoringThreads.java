@@ -11,12 +11,15 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The threads that score. Their number is what bounds the memory that activations take. Work that waits for the ration
- * has its own, so that it holds up neither a job's held-out loss nor a client's few rows; and so has the work that is
- * done for other nodes, whose threads wait for it.
+ * The threads that score. Their number is what bounds the memory that activations take. Work that waits for the quota
+ * of processor time has threads of its own, so that it holds up neither a job's held-out loss nor a client's few rows;
+ * and so has the work that is done for other nodes, whose threads wait for it.
  */
 final class ScoringThreads implements AutoCloseable {
-    /** Each holds its activations on the heap, and there may be hundreds of nodes that send them. */
+    /**
+     * How many requests from other nodes may wait. Each holds its activations on the heap, and there may be hundreds of
+     * nodes that send them.
+     */
     private static final int PACED_VISITS_WAITING_MAX = 8;
 
     private final List<ExecutorService> all = new ArrayList<>();
@@ -26,7 +29,7 @@ final class ScoringThreads implements AutoCloseable {
     final Executor paced;
     final Executor promptVisits;
 
-    /** Rejects work when too much is waiting. */
+    /** Runs other nodes' paced requests, and rejects them when too many are waiting. */
     final Executor pacedVisits;
 
     ScoringThreads(int threads) {
@@ -40,7 +43,7 @@ final class ScoringThreads implements AutoCloseable {
         this.cpuQuota = cpuQuota;
     }
 
-    /** A node that is still starting has no ration, and does not train. */
+    /** Makes a pool keep to the quota. A node that is still starting has no quota, and does not train. */
     private Executor pacing(Executor pool) {
         return work -> pool.execute(cpuQuota == null ? work : () -> ScoringThrottle.run(cpuQuota, work));
     }

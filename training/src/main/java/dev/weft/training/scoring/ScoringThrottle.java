@@ -15,7 +15,7 @@ final class ScoringThrottle {
     private static final ScopedValue<ScoringThrottle> CURRENT = ScopedValue.newInstance();
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
-    /** The ration ends when training does. */
+    /** The longest sleep before the quota is looked at again, since it ends when training does. */
     private static final long NAP_NANOS_MAX = MILLISECONDS.toNanos(200);
 
     private final CpuQuota ration;
@@ -38,7 +38,10 @@ final class ScoringThrottle {
         return CURRENT.isBound();
     }
 
-    /** Call it before each short step. It is also where an interrupt ends the work, paced or not. */
+    /**
+     * Waits until the quota allows more work. Call it before each short step. It is also where an interrupt ends the
+     * work, paced or not.
+     */
     static void awaitTurn() {
         if (CURRENT.isBound()) {
             ScoringThrottle scoringThrottle = CURRENT.get();

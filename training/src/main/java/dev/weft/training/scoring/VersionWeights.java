@@ -25,7 +25,7 @@ record VersionWeights(
         PanelCache panels,
         Optional<RemoteProducts> holders,
         Map<Slot, Matrix> small) {
-    /** A smaller matrix costs less to fetch once than to visit. */
+    /** A matrix that is smaller than this costs less to fetch once than to multiply by on its holder. */
     private static final long VISITED_BYTES_MIN = 1 << 20;
 
     private static final long KEPT_BYTES_MAX = 256 << 10;

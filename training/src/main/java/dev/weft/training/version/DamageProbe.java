@@ -15,7 +15,7 @@ public final class DamageProbe {
     private DamageProbe() {}
 
     /**
-     * Empty if every file has a copy on a node that is up.
+     * Names what is lost, or returns nothing if every file has a copy on a node that is up.
      *
      * @throws ClusterException if some file cannot be reached, but may yet be
      */
@@ -46,7 +46,10 @@ public final class DamageProbe {
         }
     }
 
-    /** Only this tells holders that are silent from those that say no, and two damaged copies may still add up to one. */
+    /**
+     * Reads a whole file. Only that tells holders that are silent from those that say no, and two damaged copies may
+     * still add up to one.
+     */
     private static void readThrough(FileRef file, Store store) {
         ByteBuffer buffer = ByteBuffer.allocate(READ_BYTES);
         for (long position = 0; position < file.size(); position += READ_BYTES) {

@@ -30,7 +30,7 @@ public record LossHistory(List<Segment> segments, List<IterationLoss> recent) {
     }
 
     /**
-     * Its layout is covered by the format of the {@link VersionManifest} that name it.
+     * A file of losses. Its layout is covered by the format of the {@link VersionManifest} that names it.
      *
      * @param lost whether every copy is known to be gone. Later versions then no longer depend on the file, so that it
      *     fails no backup, and is not for ever reported as missing
@@ -58,7 +58,7 @@ public record LossHistory(List<Segment> segments, List<IterationLoss> recent) {
             return losses;
         }
 
-        /** Empty if it is lost. */
+        /** The segment's bytes, or nothing if it is lost. */
         private Optional<byte[]> bytes(Store store) {
             try {
                 return lost ? Optional.empty() : Optional.of(store.readAll(file));
@@ -85,7 +85,7 @@ public record LossHistory(List<Segment> segments, List<IterationLoss> recent) {
         }
     }
 
-    /** Those that it keeps alive. */
+    /** The files that the history keeps alive. */
     public List<FileRef> files() {
         return segments.stream()
                 .filter(segment -> !segment.lost())

@@ -18,7 +18,10 @@ import java.util.List;
 
 /** Writes one node's tiles of a version to one file, and takes their fingerprint on the way. */
 public final class PartWriter implements AutoCloseable {
-    /** Small enough to stay in the cache from the copy to the write. */
+    /**
+     * The size of the buffer in which blocks are gathered. It is small enough to stay in the cache from the copy to the
+     * write.
+     */
     private static final long STAGE_BYTES = 512 << 10;
 
     /** A tile holds NaN or an infinity. */
@@ -48,7 +51,7 @@ public final class PartWriter implements AutoCloseable {
         return Arena.ofAuto().allocate(Math.max(STAGE_BYTES, block.bytes()), Matrix.ALIGNMENT);
     }
 
-    /** The values are not needed once this returns. */
+    /** Writes a tile. Its values are not needed once this returns. */
     public void add(Slot slot, Rect rect, Matrix values) {
         placed.add(new Placed(slot, rect, file.position() + staged));
         long key = Hashing.farmHashFingerprint64()
@@ -72,7 +75,7 @@ public final class PartWriter implements AutoCloseable {
         }
     }
 
-    /** Returns once every copy is synced. */
+    /** Ends the file, and returns once every copy is synced. */
     public VersionPart finish() {
         flush();
         StoredFile stored = file.finish();

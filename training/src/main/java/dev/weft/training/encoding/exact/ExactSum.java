@@ -53,7 +53,10 @@ public final class ExactSum {
         }
     }
 
-    /** Exact unless the product overflows or underflows; even then it does not depend on order. */
+    /**
+     * Adds a product. That is exact unless the product overflows or underflows, and even then it does not depend on
+     * order.
+     */
     public void addProduct(double left, double right) {
         double product = left * right;
         add(product);
@@ -93,7 +96,10 @@ public final class ExactSum {
         return isFinite() ? exact().doubleValue() : nonFiniteValue();
     }
 
-    /** Which of two NaNs survives an addition depends on their order, so the result is always the standard one. */
+    /**
+     * The sum's value if it is not finite. Which of two NaNs survives an addition depends on their order, so a NaN is
+     * always the standard one.
+     */
     private double nonFiniteValue() {
         return Double.isNaN(nonFinite) ? Double.NaN : nonFinite;
     }

@@ -6,8 +6,8 @@ import java.util.stream.LongStream;
 /**
  * Finds the rows that may have more copies than one group holds, from a random sample of all rows' hashes.
  *
- * <p>The sample differs from run to run, but it only picks suspects, which are then counted exactly. A row that matters
- * is expected 48 times, and is missed if it comes fewer than 6 times: a chance of 3 in 10^15.
+ * <p>The sample differs from run to run, but it only picks candidates, which are then counted exactly. A row that
+ * matters is expected 48 times, and is missed if it comes fewer than 6 times: a chance of 3 in 10^15.
  */
 public final class RepeatFinder {
     private static final double SIGHTINGS_EXPECTED = 48;

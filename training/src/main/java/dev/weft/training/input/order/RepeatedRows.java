@@ -24,7 +24,7 @@ public record RepeatedRows(long[] contents, long[] copies) {
         return contents.length;
     }
 
-    /** Negative for a row that is not among them. */
+    /** The position of a row's hash in {@code contents}, which is negative for a row that is not among them. */
     public int indexOf(long content) {
         return Arrays.binarySearch(contents, content);
     }

@@ -42,17 +42,20 @@ public record SegmentRange(long first, int size) {
         return (first + size - 1) >> shuffle.segmentBits();
     }
 
-    /** A segment's place in this window: negative if it comes before, {@code size} or more if after. */
+    /**
+     * A segment's place in this range. It is negative if the segment comes before the range, and {@code size} or more
+     * if after.
+     */
     public long slotOf(Shuffle shuffle, long pass, int segment) {
         return pass * shuffle.segments() + segment - first;
     }
 
     public interface CopiesConsumer {
-        /** @param slot -1 for copies that come before the window in its first pass */
+        /** @param slot -1 for copies that come before the range in its first pass */
         void accept(int slot, long copies);
     }
 
-    /** Deals the copies of a repeated row, group by group. Those that come after the window are left out. */
+    /** Deals the copies of a repeated row, group by group. Those that come after the range are left out. */
     public void deal(Shuffle shuffle, long content, long copies, CopiesConsumer consumer) {
         for (long pass = firstPass(shuffle); pass <= lastPass(shuffle); pass++) {
             for (long group = 0, left = copies; left > 0; group++, left -= shuffle.groupSize()) {

@@ -23,14 +23,17 @@ public record Shuffle(long seed, int segmentBits, long groupSize, boolean dealsE
     private static final long SINGLE_SEGMENT_BYTES_MAX = 256L << 20;
     private static final long SEGMENT_BYTES_MAX = 32L << 20;
 
-    /** Narrow rows count as this wide, which bounds the arrays that sort a segment. */
+    /** Narrow rows count as this many bytes wide, which bounds the arrays that sort a segment. */
     private static final int ROW_BYTES_MIN = 128;
 
     private static final int GROUPS_MIN = 1 << 14;
     private static final int GROUPS_MAX = 1 << 18;
     private static final int GROUPS_IN_SEGMENT_MIN = 8;
 
-    /** Nearly equal row counts mostly give the same shuffle, so a scan can start from an estimate. */
+    /**
+     * The shuffle for a source of this size. Nearly equal row counts mostly give the same one, so a scan can start from
+     * an estimate.
+     */
     public static Shuffle of(long seed, long rows, Encoding encoding) {
         long bytes = rows * rowBytes(encoding);
         if (bytes <= SINGLE_SEGMENT_BYTES_MAX) {
@@ -70,7 +73,9 @@ public record Shuffle(long seed, int segmentBits, long groupSize, boolean dealsE
         return (int) (hash >>> (Long.SIZE - segmentBits));
     }
 
-    /** Takes a segment's rows from the order of their content to that in which they are fed: Fisher and Yates. */
+    /**
+     * Takes a segment's rows from the order of their content to that in which they are fed, by a Fisher-Yates shuffle.
+     */
     public void permute(long pass, int segment, int[] rows) {
         long state = RowHashes.combine(RowHashes.combine(~seed, pass), segment);
         for (int last = rows.length - 1; last > 0; last--) {

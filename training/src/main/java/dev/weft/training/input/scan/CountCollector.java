@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
 
-/** Reports an array with the number of copies of each suspect. */
+/** Counts the copies of each row that may be repeated, and reports them as an array. */
 final class CountCollector implements ScanCollector {
     private final SourceScan.Count count;
     private final AtomicLongArray copies;

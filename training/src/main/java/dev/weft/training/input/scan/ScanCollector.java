@@ -3,7 +3,7 @@ package dev.weft.training.input.scan;
 import dev.weft.training.encoding.SourceColumn;
 import java.util.List;
 
-/** One node's share of a scan. Several lanes may fill it at once. */
+/** Collects one node's share of a scan. Several threads may fill it at once, each through its own {@link ScanLane}. */
 interface ScanCollector extends AutoCloseable {
     ScanLane open(List<SourceColumn> columns);
 

@@ -2,10 +2,10 @@ package dev.weft.training.input.scan;
 
 import dev.weft.training.encoding.RowPage;
 
-/** One thread's way into a scan. */
+/** Takes the rows that one thread hands to a {@link ScanCollector}. */
 public interface ScanLane {
     void add(RowPage rowPage);
 
-    /** Not called if the query fails. */
+    /** Ends this thread's part of the scan. It is not called if the query fails. */
     default void finish() {}
 }

@@ -8,7 +8,7 @@ import dev.weft.training.source.SourceQuery;
 import java.util.List;
 import java.util.Map;
 
-/** What the feed needs from a gateway's SQL engine. It has no way to write. */
+/** What sampling needs from a gateway's SQL engine. It has no way to write. */
 public interface SourceEngine {
     FrozenQuery freeze(SourceQuery query, Snapshot snapshot);
 

@@ -24,12 +24,12 @@ import java.util.UUID;
 
 /** One segment's records, gathered from every piece of a spool. */
 final class Segment implements AutoCloseable {
-    /** More than this is left to the operating system to page. */
+    /** A segment that is larger than this is left to the operating system to page. */
     private static final long IN_MEMORY_BYTES_MAX = 48L << 20;
 
     private static final long READ_BYTES_MAX = 8L << 20;
 
-    /** Iterations overlap, so reads go back and forth across the end of a pass. */
+    /** How many passes' orders are kept. Iterations overlap, so reads go back and forth across the end of a pass. */
     private static final int PASSES_KEPT = 2;
 
     private record Transfer(SpoolPiece piece, long position, MemorySegment into) {}

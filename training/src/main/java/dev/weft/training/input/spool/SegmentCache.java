@@ -13,13 +13,13 @@ import java.util.function.Supplier;
 
 /** Loads segments in the background, and frees each once it has been evicted and nobody is reading it. */
 final class SegmentCache {
-    /** @param start and {@code end} are the positions that the segment serves */
+    /** Names a segment of a spool. It serves the positions from {@code start} up to {@code end}. */
     record Key(FileRef spool, int slot, long start, long end) {}
 
     private static final class Entry {
         final CompletableFuture<Segment> segment = new CompletableFuture<>();
 
-        /** The cache itself is one of them. */
+        /** How many users the segment has. The cache itself is one of them. */
         int users = 1;
     }
 

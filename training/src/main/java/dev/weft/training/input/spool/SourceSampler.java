@@ -17,7 +17,7 @@ import java.util.Arrays;
 import java.util.Optional;
 
 /**
- * Scans a source for the rows of some iterations. For one thread at a time.
+ * Scans a source for the rows of some iterations. It is not thread-safe.
  *
  * <p>Which rows those are depends on how many the source has and on which of them repeat, and only a scan can tell. So
  * the first scan guesses, and checks its guesses on the way. They nearly always hold; if not, it scans again.

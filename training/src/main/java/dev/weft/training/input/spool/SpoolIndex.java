@@ -74,7 +74,7 @@ record SpoolIndex(
     Stretch stretchAt(long position) {
         long passesBefore = window.servesEveryPass(shuffle) ? position / rows : 0;
         long shift = passesBefore * rows;
-        // The last slot that starts at or before the position, which cannot be an empty one.
+        // Find the last slot that starts at or before the position, which cannot be an empty one.
         int low = 0;
         int high = window.size();
         while (high - low > 1) {

@@ -18,7 +18,10 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
-/** Holds the segments around the iteration being read: one behind at most, and one ahead. */
+/**
+ * Reads batches from spools. It holds the segments around the iteration that is being read: one behind at most, and one
+ * ahead.
+ */
 final class SpoolReader implements BatchReader {
     private static final int SPOOLS_KEPT = 8;
 
@@ -113,7 +116,10 @@ final class SpoolReader implements BatchReader {
         fetch(iteration + 1 + segmentRows / 2 / batchSize);
     }
 
-    /** A source that is a single segment is never left behind, so it goes when another spool takes its place. */
+    /**
+     * Whether another spool has taken this one's place. That is the only way in which a source of a single segment
+     * leaves the cache, since reading never moves past it.
+     */
     private boolean isSuperseded(SegmentCache.Key key, long iteration) {
         return key.end() == Long.MAX_VALUE
                 && find(iteration)

@@ -16,7 +16,7 @@ import java.util.concurrent.CancellationException;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 
-/** Gives each spool a lease of its own. No catalog entry names a spool, so ending the lease frees it. */
+/** A feed that gives each spool a lease of its own. No catalog entry names a spool, so ending the lease frees it. */
 final class SpooledFeed implements Feed {
     private static final Logger LOG = Logger.get(SpooledFeed.class);
 

@@ -33,7 +33,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
-/** This node's part in one attempt: the world as the executor sees it. */
+/** This node's part in one attempt. It connects the executor to the batches, the store and the driver. */
 final class Agent implements RunCallbacks, AutoCloseable {
     private static final Logger LOG = Logger.get(Agent.class);
 

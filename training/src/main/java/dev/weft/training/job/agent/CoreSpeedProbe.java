@@ -26,12 +26,18 @@ final class CoreSpeedProbe implements AutoCloseable {
         thread = Thread.ofPlatform().daemon().name("speedometer").start(() -> measure(idle));
     }
 
-    /** Zero until the kernels are compiled. The first reading is taken then, idle or not. */
+    /**
+     * The measured speed, which is zero until the kernels are compiled. The first reading is taken then, whether or not
+     * the node is idle.
+     */
     double flops() {
         return flops;
     }
 
-    /** Keeps all cores busy for long enough that the other nodes, which are asked at the same moment, are busy too. */
+    /**
+     * Measures the speed with all cores busy, for long enough that the other nodes, which are asked at the same moment,
+     * are busy too.
+     */
     double sustainedFlops(int threads) {
         if (flops == 0) {
             return 0;

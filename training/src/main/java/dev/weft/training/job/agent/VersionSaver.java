@@ -45,12 +45,12 @@ final class VersionSaver implements AutoCloseable {
         this.block = block;
         this.reporter = reporter;
         this.stage = PartWriter.newStage(block);
-        // Not a virtual thread: it would keep a small node's only carrier, and with it the heartbeats, for seconds.
+        // A virtual thread would keep a small node's only carrier thread, and with it the heartbeats, for seconds.
         this.thread = Thread.ofPlatform().daemon().name("train-save").unstarted(this::saveUntilClosed);
         thread.start();
     }
 
-    /** Takes over the duty to close the version. The driver bounds how many wait. */
+    /** Queues a version to be saved, and takes over the duty to close it. The driver bounds how many wait. */
     synchronized void save(FrozenVersion version, Lease lease) {
         if (closed) {
             version.close();

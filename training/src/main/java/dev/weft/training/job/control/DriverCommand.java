@@ -7,11 +7,11 @@ import dev.weft.training.version.VersionPart;
 import java.util.List;
 import java.util.Optional;
 
-/** What a driver does. */
+/** What the state machine tells a driver to do. */
 public sealed interface DriverCommand {
     /**
-     * Record a new attempt, which fences all older ones, and lay it out. Answered by {@code Opened}, {@code NotOpened},
-     * {@code Converged} or {@code Doomed}.
+     * Record a new attempt, which fences all older ones, and lay it out. The answer is {@code Opened}, {@code
+     * NotOpened}, {@code Converged} or {@code Doomed}.
      *
      * @param suspects to be used only if the model does not fit without them
      */
@@ -20,7 +20,7 @@ public sealed interface DriverCommand {
     /** Bring a grant to every node of the attempt, starting those that have not been started. */
     record Steer(long attempt, Grant grant) implements DriverCommand {}
 
-    /** Answered by {@code Fed}, {@code NotFed} or {@code Doomed}. */
+    /** Make a spool for these iterations. The answer is {@code Fed}, {@code NotFed} or {@code Doomed}. */
     record Sample(long attempt, long from, long until) implements DriverCommand {}
 
     /** The spools that end before this iteration will not be read again. */
@@ -28,7 +28,10 @@ public sealed interface DriverCommand {
 
     record DiscardSpools(List<Spool> spools) implements DriverCommand {}
 
-    /** Answered by {@code Committed}, {@code Converged} or {@code NotCommitted}. */
+    /**
+     * Commit a version whose parts are all saved. The answer is {@code Committed}, {@code Converged} or {@code
+     * NotCommitted}.
+     */
     record Commit(long attempt, long parent, long version, List<VersionPart> parts, List<IterationLoss> losses)
             implements DriverCommand {}
 

@@ -21,10 +21,16 @@ final class GrantPolicy {
     private static final long COMMIT_INTERVAL_MIN = 1_000;
     private static final long COMMIT_INTERVAL_MAX = 60_000;
 
-    /** A version that is being saved is a second copy of the node's state, in memory. */
+    /**
+     * The most state that may wait to be saved on a node. A version that is being saved is a second copy of the node's
+     * state, in memory.
+     */
     private static final long UNCOMMITTED_BYTES_MAX = 64L << 20;
 
-    /** With one, two commits in a row would drain the pipeline. The executor holds back by itself if memory is short. */
+    /**
+     * So many versions may always be uncommitted. With only one, two commits in a row would drain the pipeline. The
+     * executor holds back by itself if memory is short.
+     */
     private static final int UNCOMMITTED_MIN = 2;
 
     private static final int UNCOMMITTED_MAX = 8;
@@ -107,7 +113,7 @@ final class GrantPolicy {
         commitAtOnce = true;
     }
 
-    /** Every node has finished this iteration. */
+    /** Notes that every node has finished this iteration. */
     void finished(long iteration, long now) {
         if (iteration <= finished) {
             return;
@@ -202,12 +208,12 @@ final class GrantPolicy {
         return committed;
     }
 
-    /** In ascending order. */
+    /** The versions that are to be saved and are not committed yet, in ascending order. */
     List<Long> uncommitted() {
         return List.copyOf(uncommitted);
     }
 
-    /** Zero until it has been measured. */
+    /** The time of an iteration, which is zero until it has been measured. */
     double iterationMillis() {
         return iterationMillis;
     }

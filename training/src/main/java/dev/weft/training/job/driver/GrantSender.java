@@ -27,7 +27,10 @@ import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 
-/** Brings an attempt's assignment and grants to its nodes. Each has its own courier, so that none holds up another. */
+/**
+ * Brings an attempt's assignment and grants to its nodes. Each node has a thread of its own, so that none holds up
+ * another.
+ */
 final class GrantSender implements AutoCloseable {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
 
@@ -35,7 +38,7 @@ final class GrantSender implements AutoCloseable {
         void run() throws InterruptedException;
     }
 
-    /** What is on its way to one node. Only the latest permit matters, but every change must arrive. */
+    /** What is on its way to one node. Only the latest grant matters, but every change of shares must arrive. */
     private record Route(LatestValue<LeasedGrant> permits, Queue<Change> changes) {}
 
     private final ClusterNode cluster;
@@ -62,7 +65,7 @@ final class GrantSender implements AutoCloseable {
         this.events = events;
     }
 
-    /** The first grant starts the nodes. Never blocks. */
+    /** Sends a grant to every node, without blocking. The first grant starts the nodes. */
     void steer(Grant grant) {
         grants.put(grant);
         if (threads.isEmpty()) {
@@ -74,7 +77,7 @@ final class GrantSender implements AutoCloseable {
                         .name("courier-" + assignment.run())
                         .start(untilClosed(() -> deliver(node, route))));
             }
-            // Planning would keep a small gateway's only carrier from the heartbeats.
+            // On a virtual thread, planning would keep a small gateway's only carrier thread from the heartbeats.
             threads.add(Thread.ofPlatform()
                     .daemon()
                     .name("permits-" + assignment.run())
@@ -130,7 +133,10 @@ final class GrantSender implements AutoCloseable {
         events.accept(new DriverEvent.Deserted(assignment.run().attempt(), node.id(), reason));
     }
 
-    /** Giving up on a silent node is the steering's decision, and ends in an interrupt. */
+    /**
+     * Repeats a call until it is answered. Only the state machine gives up on a silent node, which ends in an
+     * interrupt.
+     */
     private <Q> boolean insist(Peer node, Endpoint<Q, Boolean> endpoint, Q request) throws InterruptedException {
         while (true) {
             try {
@@ -151,7 +157,7 @@ final class GrantSender implements AutoCloseable {
         };
     }
 
-    /** Never blocks. */
+    /** Tells the nodes that the attempt is over, without blocking. */
     @Override
     public void close() {
         threads.forEach(Thread::interrupt);

@@ -35,7 +35,10 @@ final class VersionLeases implements AutoCloseable {
         this.purpose = purpose;
     }
 
-    /** The leases of those versions that are not released yet. For one thread only. */
+    /**
+     * Gives each new version a lease, and returns the leases of those versions that are not released yet. Only one
+     * thread may call it.
+     */
     Map<Long, Lease> cover(List<Long> versions) {
         for (long version : versions) {
             if (version > covered) {

@@ -1,2 +1,5 @@
-/** The leading gateway's side of training: it carries out what {@code steering} decides, and tells it what happened. */
+/**
+ * The leading gateway's side of training: it carries out what {@code control.JobStateMachine} decides, and tells it
+ * what happened.
+ */
 package dev.weft.training.job.driver;

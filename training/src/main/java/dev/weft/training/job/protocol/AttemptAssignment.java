@@ -19,7 +19,10 @@ public record AttemptAssignment(
     /** @param memoryBytes what the planner expects the node to need */
     public record AssignedNode(Peer.Named node, long memoryBytes) {}
 
-    /** It lists every node and goes to every node, so it is encoded only once, and compressed. */
+    /**
+     * An assignment as it is sent. It lists every node and goes to every node, so it is encoded only once, and
+     * compressed.
+     */
     public record Packed(byte[] bytes) {
         public AttemptAssignment unpack() {
             return Json.unpack(bytes, AttemptAssignment.class);

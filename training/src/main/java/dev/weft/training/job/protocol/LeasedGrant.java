@@ -9,7 +9,7 @@ import java.util.Map;
 /**
  * A grant, and the lease under which to write each version that it keeps.
  *
- * @param changes those that the node has not acknowledged yet
+ * @param changes the changes of shares that the node has not acknowledged yet
  */
 public record LeasedGrant(RunId run, Grant grant, Map<Long, Lease> leases, List<Change> changes) {
     /**

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * A node's news. It repeats whatever the driver has not acknowledged.
+ * A node's progress, as it reports it to the driver. It repeats whatever the driver has not acknowledged.
  *
  * @param finished the last iteration of which this node has done its share
  */

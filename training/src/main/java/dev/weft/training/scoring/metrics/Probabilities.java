@@ -6,7 +6,10 @@ public final class Probabilities {
 
     private Probabilities() {}
 
-    /** Leaves probabilities alone. A hand-written program may predict logits instead, and those get a softmax. */
+    /**
+     * Makes the values probabilities, unless they are already. A hand-written program may predict logits instead, and
+     * those get a softmax.
+     */
     public static void normalize(double[] values) {
         double sum = 0;
         boolean negative = false;
@@ -33,7 +36,7 @@ public final class Probabilities {
         return !Double.isNaN(values[0]);
     }
 
-    /** A tie goes to the first class. */
+    /** The class with the highest probability. A tie goes to the first. */
     public static int likeliest(double[] values) {
         int best = 0;
         for (int index = 1; index < values.length; index++) {

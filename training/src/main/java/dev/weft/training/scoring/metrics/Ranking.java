@@ -45,7 +45,10 @@ final class Ranking {
         other.bins.forEach((bin, counts) -> add(bin << other.droppedBits, counts));
     }
 
-    /** Empty unless there are both positives and negatives. Ties count half. */
+    /**
+     * The area under the ROC curve, in which ties count half. It is empty unless there are both positives and
+     * negatives.
+     */
     OptionalDouble area() {
         double pairsInOrder = 0;
         long negatives = 0;
@@ -60,7 +63,10 @@ final class Ranking {
                 : OptionalDouble.of(pairsInOrder / negatives / positives);
     }
 
-    /** Rises with the probability, and is as fine near one as near zero, where a good model puts most of them. */
+    /**
+     * A key that rises with the probability, and is as fine near one as near zero, where a good model puts most
+     * probabilities.
+     */
     private static int rank(float probability) {
         return probability <= 0.5f
                 ? Float.floatToIntBits(probability)
