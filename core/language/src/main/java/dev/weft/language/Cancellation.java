@@ -3,8 +3,9 @@ package dev.weft.language;
 import java.util.function.Supplier;
 
 /**
- * Lets a caller stop the binding or planning of a program. The loops whose length a program decides {@link #pass} here, and the
- * caller's check stops them by throwing. Without a caller's check nothing happens, so no plan ever depends on one.
+ * Lets a caller stop the binding or planning of a program. Every loop whose length a program decides calls {@link
+ * #pass}, and the caller's check stops them by throwing. Without a caller's check nothing happens, so no plan ever
+ * depends on one.
  */
 public final class Cancellation {
     private static final ScopedValue<Runnable> CHECK = ScopedValue.newInstance();
@@ -17,7 +18,7 @@ public final class Cancellation {
         return ScopedValue.where(CHECK, check).call(work::get);
     }
 
-    /** For handing the check on to other threads. */
+    /** The current thread's check, for handing on to other threads. */
     public static Runnable current() {
         return CHECK.orElse(NONE);
     }

@@ -5,13 +5,19 @@ import java.util.Optional;
 
 /** A recursive program, bound and shape-checked. */
 public interface Program {
-    /** Iteration 0 makes the initial state from nothing. Iterations that are alike return the same object. */
+    /**
+     * The step that an iteration computes. Iteration 0 makes the initial state from nothing. Iterations that are alike
+     * return the same object.
+     */
     Step step(long iteration);
 
     /** An iteration from which all steps are alike, at least 1. */
     long steadyFrom();
 
-    /** {@code PREDICT} for a number of rows at a version, with dropout off. It is evaluated as iteration version + 1. */
+    /**
+     * The step that computes {@code PREDICT} for a number of rows at a version, with dropout off. It is evaluated as
+     * iteration version + 1.
+     */
     Optional<Step> scoring(long version, int rows);
 
     /** The state that has a row for each key. It is the same in all iterations. */
@@ -19,6 +25,6 @@ public interface Program {
         return List.of();
     }
 
-    /** Roughly what it holds on the heap. */
+    /** Roughly how much heap the program takes. */
     long heapBytes();
 }

@@ -4,7 +4,7 @@ package dev.weft.language;
 public interface Scalar {
     double at(long iteration);
 
-    /** False only if every iteration gives the same number. */
+    /** Whether the number may change. It is false only if every iteration gives the same one. */
     default boolean varies() {
         return true;
     }

@@ -95,7 +95,10 @@ final class BlockFunctions {
         return block(position, term, union(left.rows(), right.rows()), union(left.cols(), right.cols()));
     }
 
-    /** Rows and columns that share a key would be the blocks of a diagonal, which block shape decides. */
+    /**
+     * Makes a block, and requires that no key numbers both its rows and its columns. That would select the blocks of a
+     * diagonal, which depends on the shape of the blocks.
+     */
     Block block(TextPosition position, Term term, Set<Integer> rows, Set<Integer> cols) {
         Block block = new Block(term, keys.classesOf(rows), keys.classesOf(cols));
         keys.requireSingle(

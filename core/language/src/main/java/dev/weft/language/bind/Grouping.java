@@ -50,7 +50,7 @@ final class Grouping {
         bareBlock = bareBlock.or(() -> Optional.of(position));
     }
 
-    /** Call this once the select list is bound. */
+    /** The query's aggregates. Call this once the select list is bound. */
     List<Aggregate> aggregates() {
         if (!aggregates.isEmpty() && bareBlock.isPresent()) {
             throw bareBlock

@@ -11,7 +11,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 
 /**
- * The block indices of one SELECT, in classes of those that its joins make equal.
+ * The block indices of one SELECT, grouped by union-find into classes of those that its joins make equal.
  *
  * <p>A query's value is independent of block shape if every class is accounted for: it positions the result's blocks,
  * or a product or reduction runs along it and an aggregate finishes the job. Any other class must have just one row or

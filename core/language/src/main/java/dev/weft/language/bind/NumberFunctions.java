@@ -42,7 +42,7 @@ final class NumberFunctions {
         return BUILTINS.containsKey(name);
     }
 
-    /** Empty unless this is a function of so many plain numbers. */
+    /** Binds a call, or returns nothing unless this is a function of so many plain numbers. */
     static Optional<Numeric> call(String name, List<BoundExpression> arguments) {
         if (name.equals("pi") && arguments.isEmpty()) {
             return Optional.of(VisibleNames.constant(Math.PI, Type.REAL));

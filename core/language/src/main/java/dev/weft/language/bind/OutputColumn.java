@@ -7,14 +7,17 @@ import java.util.List;
 sealed interface OutputColumn {
     int NONE = -1;
 
-    /** Every table of a family, a batch or a generator. */
+    /** The columns of every table of a family, a batch or a generator. */
     List<OutputColumn> BLOCKS = List.of(new Key("r", 0), new Key("c", 1), new Value("m", 0, 1));
 
     String name();
 
     record Key(String name, int index) implements OutputColumn {}
 
-    /** The keys that number its block rows and columns, or {@link #NONE} along an axis of length 1. */
+    /**
+     * A column of blocks, with the keys that number its block rows and columns. A key is {@link #NONE} along an axis of
+     * length 1.
+     */
     record Value(String name, int rowKey, int colKey) implements OutputColumn {}
 
     /** The column that both branches of a UNION ALL can fill. */

@@ -82,7 +82,10 @@ final class ReferenceBinder {
         return indices + (indices == 1 ? " index" : " indices");
     }
 
-    /** A union over iterations loops over offsets, so that every iteration makes the same passes. */
+    /**
+     * Binds one end of a union's range. A union over iterations loops over offsets, so that every iteration makes the
+     * same passes.
+     */
     private static IndexExpression end(
             TextPosition position, ExpressionBinder binder, Expression end, boolean iteration) {
         if (!iteration) {

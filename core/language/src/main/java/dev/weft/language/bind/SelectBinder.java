@@ -33,7 +33,7 @@ final class SelectBinder {
 
     record Bound(BlockQuery query, List<OutputColumn> outputs) {}
 
-    /** A key's id is its class here, or {@link BlockQuery#ZERO}. */
+    /** One item of the select list. If it is a key, its id is its class here, or {@link BlockQuery#ZERO}. */
     private record Item(TextPosition position, String name, BoundExpression meaning) {}
 
     private final DefinitionContext context;
@@ -207,12 +207,12 @@ final class SelectBinder {
         };
     }
 
-    /** The position of the only block along an axis of length 1. */
+    /** Whether the expression is the literal 0, which is the position of the only block along an axis of length 1. */
     private static boolean isZero(Expression expression) {
         return expression instanceof LongLiteral literal && literal.getParsedValue() == 0;
     }
 
-    /** Also fills in the distinct keys that are selected. */
+    /** Returns the result's columns, and fills in the distinct keys that are selected. */
     private List<OutputColumn> outputs(List<Item> items, List<Integer> selected) {
         OutputColumn[] outputs = new OutputColumn[items.size()];
         for (int column = 0; column < outputs.length; column++) {

@@ -17,7 +17,10 @@ import org.antlr.v4.runtime.dfa.DFAState;
  * it has ever looked ahead along, which for nested parentheses is up to ten kilobytes for each character.
  */
 public final class ParserCache extends ParserATNSimulator {
-    /** One way in which a state's input can go on, with its share of the state and of the stacks behind it. */
+    /**
+     * The size of one of ANTLR's configurations, which is one way in which the input can go on, with its share of the
+     * state and of the stacks behind it.
+     */
     private static final int BYTES_PER_CONFIGURATION = 80;
 
     private static final long CONFIGURATIONS_MAX =
@@ -30,11 +33,11 @@ public final class ParserCache extends ParserATNSimulator {
     private static final AtomicLong CONFIGURATIONS = new AtomicLong();
 
     private ParserCache(SqlBaseParser parser) {
-        // Without ANTLR's cache of stacks, which nothing can empty.
+        // Do without ANTLR's cache of stacks, which nothing can empty.
         super(parser, GRAMMAR, REMEMBERED, null);
     }
 
-    /** For the constructor of Trino's {@code SqlParser}. */
+    /** Makes a parser use the cache. This is meant for the constructor of Trino's {@code SqlParser}. */
     public static void install(SqlBaseLexer lexer, SqlBaseParser parser) {
         parser.setInterpreter(new ParserCache(parser));
     }

@@ -6,7 +6,9 @@ import java.util.stream.IntStream;
 
 /** Walks over a program's characters. It blanks out what Trino's parser must not see, so that nothing moves. */
 final class TextCursor {
-    /** Bounds the stack and the time that a query's parser and binder need. */
+    /**
+     * The deepest nesting of parentheses, which bounds the stack and the time that a query's parser and binder need.
+     */
     private static final int NESTING_MAX = 40;
 
     private final char[] text;

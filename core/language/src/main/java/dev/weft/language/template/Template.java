@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * The definition of some members of a family.
+ * One definition after binding. It defines some of the tables of a family, which are called its members.
  *
  * @param first the first iteration that it covers
  * @param last the last, or {@link #ENDLESS}
@@ -35,7 +35,7 @@ public record Template(
 
     public static final String PREDICT = "PREDICT";
 
-    /** Both ends are included, and may depend on earlier patterns' variables. */
+    /** The range of one index. Both ends are included, and may depend on earlier patterns' variables. */
     public record Pattern(IndexExpression from, Optional<IndexExpression> to) {}
 
     public boolean covers(long iteration) {

@@ -18,7 +18,10 @@ import java.util.stream.Collectors;
 
 /** A run of iterations to which the same definitions apply. It is unrolled once, with the iteration left open. */
 final class IterationRange {
-    /** Each iteration of lag keeps one more copy of a table in every version. */
+    /**
+     * The furthest that a definition may read back. Each iteration of lag keeps one more copy of a table in every
+     * version.
+     */
     static final int LAG_MAX = 64;
 
     private static final int CYCLE_SHOWN_MAX = 6;
@@ -27,9 +30,9 @@ final class IterationRange {
     private final long last;
     private final TemplateIndex templateIndex;
     private final UnrollBudget budget;
-    /** Each after those that it reads. */
+    /** The tables of one iteration, each after those that it reads. */
     private final SequencedMap<Slot, TemplateInstance> instances = new LinkedHashMap<>();
-    /** What it reads from earlier iterations, and where it first does so. */
+    /** What an iteration reads from earlier ones, and where in the text it first does so. */
     private final SequencedMap<ReferenceTarget, TextPosition> past = new LinkedHashMap<>();
 
     IterationRange(long first, long last, TemplateIndex templateIndex, UnrollBudget budget) {
@@ -71,7 +74,7 @@ final class IterationRange {
                     .error("iteration " + first + " cannot read " + TemplateInstance.name(member, first - lag)
                             + ", which comes later");
         }
-        // An iteration that a constant names is an era of its own, so it is either this era or before it.
+        // An iteration that a constant names is a range of its own, so it is either this range or before it.
         if (reference.when() instanceof FromItem.Fixed(long iteration) && lag > (first == last ? 1 : 0)) {
             return new ReferenceTarget.Pinned(member, iteration);
         }
@@ -88,7 +91,7 @@ final class IterationRange {
     /**
      * Adds a member and all that it reads in its iteration. The stack is explicit because chains can be very long.
      *
-     * @param iteration one of this era, for messages
+     * @param iteration one of this range, for messages
      * @param pastReads hears of each new read from an earlier iteration
      */
     void demand(

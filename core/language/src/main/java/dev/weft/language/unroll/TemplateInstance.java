@@ -12,7 +12,7 @@ import java.util.function.Supplier;
  * @param variables of the template; a walk over its unions overwrites theirs
  */
 record TemplateInstance(Slot member, Template template, int[] variables) {
-    /** Runs work on the template's numbers, whose mistakes then get a position. */
+    /** Runs work on the template's numbers, and gives any arithmetic error the template's position. */
     static <T> T located(Template template, Supplier<T> work) {
         try {
             return work.get();
