@@ -16,7 +16,7 @@ public record Plan(Layout layout, Estimate estimate) {
         return fullness(offered) <= 1;
     }
 
-    /** Of the fullest node. */
+    /** The largest share of its memory budget that any node needs. */
     double fullness(List<Machine> offered) {
         return IntStream.range(0, layout.nodeCount())
                 .mapToDouble(node -> fullness(node, offered))

@@ -21,12 +21,14 @@ public final class Planner {
     /** A state or a batch of this size is still planned for, to find out how much memory it lacks. */
     private static final long ALWAYS_PLANNED_BYTES = 256L << 30;
 
-    /** The same, for any other matrix. */
+    /** Any other matrix of up to this size is planned for too. */
     private static final long QUICKLY_PLANNED_BYTES = 4L << 30;
 
     private Planner() {}
 
     /**
+     * Chooses the best layout.
+     *
      * @param machines all that may be used; {@link Geometry#nodes} or the model's size says how many are
      * @throws ModelTooLargeException if no layout fits in their memory
      */
@@ -34,14 +36,14 @@ public final class Planner {
         return plan(program, steadyIteration(program), geometry, machines, costs);
     }
 
-    /** For a caller that has the program's {@link #steadyIteration} already. */
+    /** Chooses the best layout, for a caller that has the program's {@link #steadyIteration} already. */
     public static Plan plan(
             Program program, Frame iteration, Geometry geometry, List<Machine> machines, LinkCosts costs) {
         return search(arrangements(program, geometry, machines, Optional.empty()), iteration, costs);
     }
 
     /**
-     * Much quicker than planning, since the first layout that fits will do.
+     * Checks that the model fits. That is much quicker than planning, since the first layout that fits will do.
      *
      * @throws ModelTooLargeException if {@link #plan} would
      */
@@ -112,14 +114,20 @@ public final class Planner {
         return LayoutCandidates.of(ArithmeticProfile.of(program), geometry, machines, previous);
     }
 
-    /** The frames of a run. A window lets rows through a whole iteration, so then no iteration is cut. */
+    /**
+     * The frames of a run. If the layout limits the rows under way, those rows must pass through a whole iteration, so
+     * then no iteration is cut.
+     */
     public static Frames frames(Program program, long firstIteration, Layout layout) {
         return layout.thrift().window() > 0
                 ? Frames.oneIterationEach(program, firstIteration)
                 : Frames.from(program, firstIteration);
     }
 
-    /** The bytes of such a matrix can overflow a long, and its tasks would fill the heap before it was found not to fit. */
+    /**
+     * Refuses a matrix that could never fit. Its bytes can overflow a long, and its tasks would fill the heap before it
+     * was found not to fit.
+     */
     private static void refuseAbsurdSizes(Program program, List<Machine> machines) {
         long offered = machines.stream().mapToLong(Machine::memoryBytes).sum();
         long anyMax = Math.max(offered, ALWAYS_PLANNED_BYTES) / Float.BYTES;

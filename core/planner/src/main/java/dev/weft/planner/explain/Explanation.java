@@ -114,7 +114,10 @@ public record Explanation(
                 new MemoryShortage(plan, steady, workload.batchRows()));
     }
 
-    /** As the nodes will, each for itself. What is explained is thus known to be what they can run. */
+    /**
+     * Schedules the frames for every node, as each node will for itself. What is explained is thus known to be what
+     * they can run.
+     */
     private static void scheduleAllNodes(
             Layout layout, Program program, Frame steady, long firstIteration, List<Frame> frames) {
         Runnable check = Cancellation.current();

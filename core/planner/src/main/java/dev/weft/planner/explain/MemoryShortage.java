@@ -26,7 +26,7 @@ public record MemoryShortage(Plan plan, Frame iteration, int batchRows) {
     /** One matrix, over all the nodes that have a part of it, in one iteration. */
     public record Item(String value, long nodes, long bytes, double flops) {}
 
-    /** In an iteration, on all nodes together. */
+    /** The bytes that are spilled in an iteration, on all nodes together. */
     public long spilledBytes() {
         return items(MemorySaving.Kind.SPILL).stream().mapToLong(Item::bytes).sum();
     }
@@ -115,7 +115,10 @@ public record MemoryShortage(Plan plan, Frame iteration, int batchRows) {
         return items;
     }
 
-    /** Only state has names. Anything else is told by how many products lie behind it, which in a network is its layer. */
+    /**
+     * Describes a value for the user. Only state has names, so anything else is told by how many products lie behind
+     * it, which in a network is its layer.
+     */
     private String name(MemorySaving memorySaving) {
         Operator operator = iteration.operators().get(memorySaving.origin().operator());
         int depth = memorySaving.origin().depth();

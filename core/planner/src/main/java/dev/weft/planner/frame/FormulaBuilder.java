@@ -39,7 +39,7 @@ final class FormulaBuilder {
     }
 
     /**
-     * A part of an operator's formula, made to fit here.
+     * Rewrites a part of another operator's formula in terms of this builder's inputs and parameters.
      *
      * @param operands from the position of an operator that it reads to the formula that stands for it
      */
@@ -64,7 +64,7 @@ final class FormulaBuilder {
         return new Operator.Apply(shape, formula, List.copyOf(inputs), List.copyOf(parameters));
     }
 
-    /** The consumer with the producer's formula in place of the input that it was. */
+    /** Puts the producer's formula into the consumer's, in place of the input that it supplied. */
     static Operator.Apply inline(Operator.Apply consumer, int input, Operator.Apply producer) {
         FormulaBuilder fused = new FormulaBuilder();
         Formula formula = fused.adopt(

@@ -67,7 +67,7 @@ final class FrameSplitter {
                 parts.get(lastUses[id]).drops.add(carriers.get(id));
             }
         }
-        // What has no iteration of its own goes first, because iterations must not decrease.
+        // These go first, because they have no iteration of their own, and a frame's iterations must not decrease.
         whole.exports().forEach((slot, id) -> {
             if (exportParts.get(slot) > partOf[id]) {
                 parts.get(exportParts.get(slot)).exportLate(slot, id);
@@ -84,7 +84,10 @@ final class FrameSplitter {
         return parts.stream().map(Part::build).toList();
     }
 
-    /** A slot gets its new value only once no later part wants the old one. */
+    /**
+     * Chooses the part in which each slot is exported. A slot gets its new value only once no later part wants the old
+     * one.
+     */
     private Map<Slot, Integer> placeExports() {
         Map<Slot, Integer> lastReads = new HashMap<>();
         for (int id = 0; id < partOf.length; id++) {

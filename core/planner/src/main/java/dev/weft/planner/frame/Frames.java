@@ -29,7 +29,10 @@ import java.util.Set;
  * to no version.
  */
 public final class Frames implements Iterator<Frame> {
-    /** A distinct step. Identity is enough, and comparing steps would take time in proportion to their size. */
+    /**
+     * A run of iterations that have the same step. Runs are compared by identity, since comparing steps would take time
+     * in proportion to their size.
+     */
     private static final class Run {
         final Step step;
         final IterationFrames iteration;
@@ -49,7 +52,7 @@ public final class Frames implements Iterator<Frame> {
         }
     }
 
-    /** One iteration: whether it starts its run, and whether it ends it. */
+    /** One iteration, and whether it starts or ends its run. */
     private record Turn(Run run, boolean starts, boolean ends) {
         Frame frame() {
             return starts ? run.iteration.first() : run.iteration.later();
@@ -92,7 +95,7 @@ public final class Frames implements Iterator<Frame> {
         return from(program, firstIteration, ByteCutter.DEFAULT);
     }
 
-    /** With every rewrite, but no frame spans iterations or is a part of one. */
+    /** Makes frames with every rewrite applied, of which none spans iterations or is a part of one. */
     public static Frames oneIterationEach(Program program, long firstIteration) {
         return from(program, firstIteration, new IterationCutter());
     }

@@ -5,11 +5,12 @@ import java.util.BitSet;
 
 /**
  * Makes one pass over memory out of a chain of element-wise operators. A producer moves into its only consumer, unless
- * it is smaller, since a repeated row or column would then be computed again and again. One iteration only.
+ * it is smaller, since a repeated row or column would then be computed again and again. It works on frames of one
+ * iteration only.
  */
 final class FuseElementwise {
     private static final int FORMULA_SIZE_MAX = 64;
-    /** All inputs of an operator are alive at once. */
+    /** The most inputs of a fused operator. They are limited because all of them are in memory at once. */
     private static final int INPUTS_MAX = 6;
 
     private FuseElementwise() {}

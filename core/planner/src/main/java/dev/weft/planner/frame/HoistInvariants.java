@@ -11,8 +11,9 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * Takes out of an iteration whatever would be the same if the iteration were repeated. The first of the run computes it
- * and leaves it in slots for the others. Those slots are in no version: a restart begins a new run.
+ * Moves loop-invariant work out of an iteration: whatever would be the same if the iteration were repeated. The first
+ * iteration of a run of equal ones computes it and leaves it in slots for the others. Those slots are in no version,
+ * since a restart begins a new run.
  *
  * @param first the iteration for the start of a run
  * @param later the iteration for the rest of it

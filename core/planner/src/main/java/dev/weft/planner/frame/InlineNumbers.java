@@ -3,7 +3,10 @@ package dev.weft.planner.frame;
 import dev.weft.language.Operator;
 import dev.weft.tensor.Formula;
 
-/** Puts a number that fills a matrix, such as a schedule's learning rate, into the formulas that read it. One iteration only. */
+/**
+ * Puts a number that fills a matrix, such as a schedule's learning rate, into the formulas that read it. It works on
+ * frames of one iteration only.
+ */
 final class InlineNumbers {
     private InlineNumbers() {}
 

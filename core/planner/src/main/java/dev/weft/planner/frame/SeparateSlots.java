@@ -57,7 +57,10 @@ final class SeparateSlots {
         return builder.build(frame.drops(), frame.completes());
     }
 
-    /** What is made from nothing is made again where it is wanted, rather than sent there. */
+    /**
+     * Makes a second operator with the same value. What is made from nothing is made again where it is wanted, rather
+     * than sent there.
+     */
     private static Operator twin(Operator operator, int id) {
         return operator instanceof Operator.Apply && operator.inputs().isEmpty()
                 ? operator

@@ -115,7 +115,10 @@ public final class OperatorPlacement {
         }
     }
 
-    /** What is left without boxes here runs on its kin's tiles, which a later operator may still choose. */
+    /**
+     * Places one operator. One that gets no boxes here runs on the tiles of its tiling group, which a later operator
+     * may still choose.
+     */
     private void place(int id) {
         switch (operators.get(id)) {
             case Operator.Read _, Operator.Batch _ -> {}

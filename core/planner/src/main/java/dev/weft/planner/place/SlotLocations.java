@@ -38,13 +38,16 @@ public final class SlotLocations {
         return Optional.ofNullable(homes.get(new Key(slot, whole)));
     }
 
-    /** The slot's home, which becomes the proposed one if it has none yet and that is made of whole blocks. */
+    /**
+     * Returns the slot's home. If it has none yet, the proposed tiles become its home, provided that they are made of
+     * whole blocks.
+     */
     public List<Tile> settle(Slot slot, Shape shape, List<Tile> proposed) {
         return homes.computeIfAbsent(
                 new Key(slot, shape.whole()), _ -> isWholeBlocks(proposed) ? proposed : spread(shape));
     }
 
-    /** For a matrix that has no reason to be anywhere. */
+    /** Chooses tiles for a matrix that has no reason to be on any particular node. */
     public List<Tile> anywhere(Shape shape) {
         if (!shape.batched()) {
             return spread(shape);

@@ -43,7 +43,7 @@ public final class BroadcastTree {
         return strides;
     }
 
-    /** Hops from the sender to the last node. */
+    /** The number of hops from the sender to the last node. */
     public static int depth(int length) {
         return Integer.SIZE - Integer.numberOfLeadingZeros(length);
     }

@@ -5,9 +5,12 @@ import dev.weft.planner.layout.Layout;
 /** How often a task runs in an iteration. */
 public enum Granularity {
     ONCE,
-    /** For each micro-batch. Other nodes are waiting for these. */
+    /** Once for each micro-batch. Other nodes are waiting for such tasks. */
     MICRO_BATCH,
-    /** For each group of micro-batches. Nobody needs these before the update, so they fill the pipeline's bubbles. */
+    /**
+     * Once for each group of micro-batches. Nobody needs such tasks before the update, so they fill the pipeline's
+     * bubbles.
+     */
     GROUP;
 
     /** Slices begin at multiples of this many rows of the batch. */

@@ -21,7 +21,7 @@ public final class LocalValue {
         this.tasks = tasks;
     }
 
-    /** By their ids, in the order in which they are first written. */
+    /** The values that a node's tasks touch, by their ids, in the order in which they are first written. */
     public static Map<Integer, LocalValue> allOf(List<Task> tasksOfOneNode) {
         Map<Integer, LocalValue> values = new LinkedHashMap<>();
         for (int position = 0; position < tasksOfOneNode.size(); position++) {
@@ -58,7 +58,9 @@ public final class LocalValue {
         return value;
     }
 
-    /** Its operator's position in the frame; or a larger number for a packed copy, or for partial sums. */
+    /**
+     * The value's id: its operator's position in the frame, or a larger number for a packed copy or for partial sums.
+     */
     public int id() {
         return id;
     }
@@ -71,7 +73,7 @@ public final class LocalValue {
         return rows;
     }
 
-    /** Whether it comes and goes a few rows of the batch at a time. */
+    /** Whether the value comes and goes a few rows of the batch at a time. */
     public boolean sliced() {
         return sliced;
     }
@@ -100,12 +102,12 @@ public final class LocalValue {
                 || reader.origin().depth() > made.depth() + 1;
     }
 
-    /** Whether it is read or added to for each slice of the batch, itself or in a packed copy. */
+    /** Whether the value is read or added to for each slice of the batch, itself or in a packed copy. */
     public boolean isUsedByTheBatch() {
         return usedByTheBatch;
     }
 
-    /** The last phase in which it is read after a wait, or -1. */
+    /** The last phase in which the value is read after a wait, or -1. */
     public int keptUntil() {
         int phase = -1;
         for (int position : readers) {

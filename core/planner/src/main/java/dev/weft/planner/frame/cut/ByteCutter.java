@@ -58,7 +58,7 @@ public record ByteCutter(int operatorsMax, int iterationsMax) implements Cutter 
         return best;
     }
 
-    /** The cheapest cuts of one order. Of equally cheap ones, it prefers longer frames. */
+    /** Finds the cheapest cuts of one order. Of equally cheap ones, it prefers longer frames. */
     private int[] cut(DependencyGraph graph, int[] order) {
         int size = order.length;
         int[] ranks = new int[size];

@@ -1,6 +1,6 @@
 package dev.weft.planner.frame.cut;
 
-/** One frame for each iteration, however large: what a loop around a query does. */
+/** A cutter that makes one frame of each iteration, however large, as a loop around a query would. */
 public record IterationCutter() implements Cutter {
     @Override
     public boolean admits(int iterations, int operators) {
