@@ -43,7 +43,7 @@ final class SeparateSlots {
                         operator instanceof Operator.Read read && read.slot().equals(slot);
                 owners.put(
                         new Filling(id, slot),
-                        free || unchanged ? ids[id] : builder.add(twin(operator, ids[id]), iteration));
+                        free || unchanged ? ids[id] : builder.add(duplicate(operator, ids[id]), iteration));
                 free = false;
             }
         }
@@ -61,7 +61,7 @@ final class SeparateSlots {
      * Makes a second operator with the same value. What is made from nothing is made again where it is wanted, rather
      * than sent there.
      */
-    private static Operator twin(Operator operator, int id) {
+    private static Operator duplicate(Operator operator, int id) {
         return operator instanceof Operator.Apply && operator.inputs().isEmpty()
                 ? operator
                 : FormulaBuilder.copyOf(

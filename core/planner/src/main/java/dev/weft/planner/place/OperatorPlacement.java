@@ -17,8 +17,15 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Decides which nodes compute which parts of each operator of a frame. A product runs where its anchor lives,
- * element-wise work runs where its input was made, and a light matrix moves in with whatever first uses it.
+ * Decides which nodes compute which parts of each operator of a frame. A product runs where its {@link Anchor} lives,
+ * and element-wise work runs where its input was made. The layout places only the heavy matrices; a light one goes to
+ * whichever nodes first use it.
+ *
+ * <p>For example, let {@code z = x * w} multiply a batch by a 200 x 100 weight, whose upper half is on node 0 and whose
+ * lower half is on node 1. The product gets two {@link WorkBox}es: node 0 sums over the inner indices 0 to 99, and node
+ * 1 continues those sums over 100 to 199. So the finished {@code z} appears on node 1, and {@code relu(z + b)} runs
+ * there. That gives the light bias {@code b} its home on node 1, and its gradient and its next version follow it,
+ * because they are in its {@linkplain TilingGroups tiling group}.
  */
 public final class OperatorPlacement {
     private static final Span ONE = Span.of(1);
@@ -30,7 +37,7 @@ public final class OperatorPlacement {
     private final TilingGroups tilingGroups;
     private final boolean[] free;
     private final List<List<Integer>> consumers = new ArrayList<>();
-    private final Map<Integer, List<Tile>> kinTiles = new HashMap<>();
+    private final Map<Integer, List<Tile>> groupTiles = new HashMap<>();
     private final Map<Integer, List<WorkBox>> boxes = new HashMap<>();
     private final Map<Integer, List<Tile>> finished = new HashMap<>();
 
@@ -73,13 +80,13 @@ public final class OperatorPlacement {
     }
 
     public List<WorkBox> boxes(int id) {
-        return boxes.computeIfAbsent(id, _ -> wholeBoxes(kinTiles(id)));
+        return boxes.computeIfAbsent(id, _ -> wholeBoxes(groupTiles(id)));
     }
 
     /** Where an operator's finished values appear. */
     public List<Tile> tiles(int id) {
         if (free[id]) {
-            return kinTiles(id);
+            return groupTiles(id);
         }
         return finished.computeIfAbsent(id, _ -> chainEnds(boxes(id)));
     }
@@ -170,11 +177,11 @@ public final class OperatorPlacement {
         Anchor anchor = Anchor.of(product, operators);
         boolean streams = Anchor.streamsRows(product, operators);
         boolean sums = Anchor.sumsOverBatch(product, operators);
-        if (streams && !product.transposeRight() && !kinTiles.containsKey(tilingGroups.head(product.right()))) {
-            moveIn(id, product);
+        if (streams && !product.transposeRight() && !groupTiles.containsKey(tilingGroups.head(product.right()))) {
+            placeLightWeight(id, product);
         }
         List<WorkBox> parts = new ArrayList<>();
-        for (Tile tile : kinTiles(anchor.operator(product, id))) {
+        for (Tile tile : groupTiles(anchor.operator(product, id))) {
             WorkBox box = switch (anchor) {
                 case LEFT -> {
                     Rect left = product.transposeLeft() ? tile.rect().transpose() : tile.rect();
@@ -192,10 +199,16 @@ public final class OperatorPlacement {
     }
 
     /**
-     * A light weight lives where the wide side of its product is: with the nodes that made its input or, if it reads
-     * the batch itself, with those that will send its errors back.
+     * Chooses the tiles of a light weight on the right of a product, so that the wide operand need not travel.
+     *
+     * <p>Take a last layer of 1,000 x 10, whose input has its columns 0 to 499 on node 3 and the rest on node 4. Then
+     * rows 0 to 499 of the weight go to node 3 and the rest to node 4, and only sums of 10 columns cross the network.
+     *
+     * <p>A first layer of 20 x 1,000 reads the batch, which every node can fetch, so its result is the wide side. Its
+     * columns go to the nodes that will finish the next layer's errors for them: those that have the matching rows of
+     * the next weight, in its last column of tiles.
      */
-    private void moveIn(int id, Operator.Product product) {
+    private void placeLightWeight(int id, Operator.Product product) {
         Shape weight = shape(product.right());
         if (!free[product.left()] && !(operators.get(product.left()) instanceof Operator.Lookup)) {
             adopt(
@@ -209,7 +222,7 @@ public final class OperatorPlacement {
         while (!consumers.get(value).isEmpty()) {
             int consumer = consumers.get(value).getFirst();
             if (operators.get(consumer) instanceof Operator.Product next && next.left() == value) {
-                List<Tile> downstream = kinTiles.get(tilingGroups.head(next.right()));
+                List<Tile> downstream = groupTiles.get(tilingGroups.head(next.right()));
                 if (downstream != null && !next.transposeLeft() && !next.transposeRight()) {
                     adopt(
                             product.right(),
@@ -236,8 +249,8 @@ public final class OperatorPlacement {
     private List<WorkBox> reduceBoxes(int id, Operator.Reduce reduce) {
         Shape input = shape(reduce.input());
         boolean overRows = reduce.over() == Operator.Axis.ROWS;
-        if (overRows && input.batched() && kinTiles.containsKey(tilingGroups.head(id))) {
-            return kinTiles(id).stream()
+        if (overRows && input.batched() && groupTiles.containsKey(tilingGroups.head(id))) {
+            return groupTiles(id).stream()
                     .flatMap(tile -> splitInner(new WorkBox(tile.rect(), Span.of(input.rows()), tile.node())).stream())
                     .toList();
         }
@@ -269,11 +282,11 @@ public final class OperatorPlacement {
     }
 
     private void adopt(int id, List<Tile> tiles) {
-        kinTiles.putIfAbsent(tilingGroups.head(id), tiles);
+        groupTiles.putIfAbsent(tilingGroups.head(id), tiles);
     }
 
-    private List<Tile> kinTiles(int id) {
-        return kinTiles.computeIfAbsent(tilingGroups.head(id), _ -> slotLocations.anywhere(shape(id)));
+    private List<Tile> groupTiles(int id) {
+        return groupTiles.computeIfAbsent(tilingGroups.head(id), _ -> slotLocations.anywhere(shape(id)));
     }
 
     private Shape shape(int id) {
