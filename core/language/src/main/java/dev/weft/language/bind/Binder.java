@@ -1,5 +1,7 @@
 package dev.weft.language.bind;
 
+import io.trino.sql.tree.Expression;
+import io.trino.sql.tree.Query;
 import dev.weft.language.Signature;
 import dev.weft.language.syntax.IndexBracket;
 import dev.weft.language.syntax.IndexedName;
@@ -81,7 +83,7 @@ public final class Binder {
         Pattern iterations = timeless ? new Pattern(IndexExpression.ZERO, Optional.empty()) : patterns.removeFirst();
 
         DefinitionContext context = new DefinitionContext(definition, names, arities, patterns.size());
-        SelectBinder.Bound bound = SelectBinder.bind(SelectBinder.body(definition.query(), context), context);
+        SelectBinder.Bound bound = body(definition, context);
         context.requireAllReferencesRead();
         requireTableOfBlocks(bound.query().position(), bound.outputs());
         return new Template(
@@ -97,6 +99,17 @@ public final class Binder {
                         .map(outputColumn -> outputColumn instanceof OutputColumn.Key ? outputColumn.name() : "m")
                         .toList(),
                 definition.text().length());
+    }
+
+    private static SelectBinder.Bound body(RecursiveDefinition definition, DefinitionContext context) {
+        if (definition.body() instanceof Query query) {
+            return SelectBinder.bind(SelectBinder.body(query, context), context);
+        }
+        if (definition.body() instanceof Expression expression) {
+            FromItem.TableExpression table = TableExpressionBinder.bind(expression, definition.start(), context);
+            return new SelectBinder.Bound(BlockQuery.of(table.query().position(), table), OutputColumn.BLOCKS);
+        }
+        throw definition.start().error("a definition must be a query");
     }
 
     private static Pattern pattern(IndexBracket bracket, VisibleNames names) {

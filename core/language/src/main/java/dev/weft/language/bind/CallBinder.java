@@ -1,5 +1,8 @@
 package dev.weft.language.bind;
 
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import dev.weft.language.syntax.MatrixFunction;
 import dev.weft.language.ProgramException;
 import dev.weft.language.bind.BlockFunctions.Contraction;
 import dev.weft.language.bind.BoundExpression.Block;
@@ -21,6 +24,10 @@ import java.util.function.Function;
 /** Finds what the operators, functions and aggregates in one scope's expressions mean. */
 final class CallBinder {
     private static final IndexExpression TWO = new IndexExpression.Constant(2);
+
+    private static final Set<String> ALL_NAMES = Stream.concat(
+                    BlockFunctions.NAMES.stream(), Stream.of(MatrixFunction.values()).map(MatrixFunction::sqlName))
+            .collect(Collectors.toUnmodifiableSet());
 
     private final ExpressionBinder expressions;
     private final Function<Node, TextPosition> positions;
@@ -51,6 +58,15 @@ final class CallBinder {
     }
 
     private String nameOf(FunctionCall call) {
+        plainArguments(positions.apply(call), call);
+        return lowerCaseName(call);
+    }
+
+    static String lowerCaseName(FunctionCall call) {
+        return call.getName().toString().toLowerCase(Locale.ROOT);
+    }
+
+    static List<Expression> plainArguments(TextPosition position, FunctionCall call) {
         if (call.isDistinct()
                 || call.hasNamedArguments()
                 || call.getWindow().isPresent()
@@ -58,14 +74,14 @@ final class CallBinder {
                 || call.getOrderBy().isPresent()
                 || call.getNullTreatment().isPresent()
                 || call.getProcessingMode().isPresent()) {
-            throw error(call, "a function here takes plain arguments: no names, DISTINCT, FILTER, ORDER BY or OVER");
+            throw position.error("a function here takes plain arguments: no names, DISTINCT, FILTER, ORDER BY or OVER");
         }
-        return call.getName().toString().toLowerCase(Locale.ROOT);
+        return call.argumentValues();
     }
 
     BoundExpression call(Node node, String name, List<Expression> arguments) {
         if (name.equals("sum") || name.equals("max")) {
-            requireArguments(node, name, arguments, 1);
+            requireArguments(positions.apply(node), name, arguments, 1);
             return aggregate(node, name.equals("sum") ? Fold.SUM : Fold.MAX, arguments.getFirst());
         }
         List<BoundExpression> operands =
@@ -80,9 +96,9 @@ final class CallBinder {
             throw position.error(
                     NumberFunctions.knows(name)
                             ? name + " takes only plain numbers, and one or two of them"
-                            : "unknown function " + name + VisibleNames.hint(name, BlockFunctions.NAMES));
+                            : "unknown function " + name + VisibleNames.hint(name, ALL_NAMES));
         }
-        requireArguments(node, name, operands, arity(name));
+        requireArguments(position, name, operands, arity(name));
         List<Block> all = operands.stream()
                 .map(operand -> expressions.asBlock(node, operand))
                 .toList();
@@ -148,7 +164,7 @@ final class CallBinder {
             String name = nameOf(call);
             List<Expression> operands = call.argumentValues();
             if (BlockFunctions.CONTRACTIONS.get(name) == fold) {
-                requireArguments(call, name, operands, arity(name));
+                requireArguments(position, name, operands, arity(name));
                 return blockFunctions.contract(
                         position,
                         name,
@@ -174,9 +190,9 @@ final class CallBinder {
         throw error(node, "only the first argument of " + function + " may come from a table");
     }
 
-    private void requireArguments(Node node, String function, List<?> arguments, int count) {
+    static void requireArguments(TextPosition position, String function, List<?> arguments, int count) {
         if (arguments.size() != count) {
-            throw error(node, function + " takes " + count + (count == 1 ? " argument" : " arguments"));
+            throw position.error(function + " takes " + count + (count == 1 ? " argument" : " arguments"));
         }
     }
 

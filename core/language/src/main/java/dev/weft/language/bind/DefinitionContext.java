@@ -1,5 +1,7 @@
 package dev.weft.language.bind;
 
+import io.trino.sql.tree.Expression;
+import java.util.Optional;
 import dev.weft.language.syntax.IndexedName;
 import dev.weft.language.syntax.RecursiveDefinition;
 import dev.weft.language.syntax.TextPosition;
@@ -15,12 +17,14 @@ final class DefinitionContext {
     private final VisibleNames names;
     private final Map<String, Integer> arities;
     private final Map<TextPosition, IndexedName> unread;
+    private final Map<TextPosition, Expression> calls;
     private int variables;
 
     /** @param arities how many indices each family has */
     DefinitionContext(RecursiveDefinition definition, VisibleNames names, Map<String, Integer> arities, int variables) {
         this.start = definition.start();
         this.unread = new HashMap<>(definition.references());
+        this.calls = definition.calls();
         this.names = names;
         this.arities = arities;
         this.variables = variables;
@@ -44,6 +48,15 @@ final class DefinitionContext {
 
     int variables() {
         return variables;
+    }
+
+    boolean hasReferenceAt(TextPosition position) {
+        return unread.containsKey(position);
+    }
+
+    /** The function of whole tables whose name is at a position. */
+    Optional<Expression> callAt(TextPosition position) {
+        return Optional.ofNullable(calls.get(position));
     }
 
     /** The table name at a position, with the brackets that the parser took from it. */

@@ -1,5 +1,6 @@
 package dev.weft.language.bind;
 
+import dev.weft.language.syntax.MatrixFunction;
 import dev.weft.language.Cancellation;
 import dev.weft.language.ProgramException;
 import dev.weft.language.bind.BoundExpression.Block;
@@ -46,6 +47,9 @@ final class ExpressionBinder {
     private final ColumnScope scope;
     private final BlockFunctions blockFunctions;
     private final CallBinder calls;
+    /** Present in an expression over whole tables. */
+    private Optional<TableExpressionBinder> tables = Optional.empty();
+
     private int depth;
 
     ExpressionBinder(
@@ -66,6 +70,13 @@ final class ExpressionBinder {
         return new ExpressionBinder(positions, names, ColumnScope.EMPTY, new JoinKeys(), Optional.empty());
     }
 
+    static ExpressionBinder ofTables(
+            Function<Node, TextPosition> positions, VisibleNames names, TableExpressionBinder tables) {
+        ExpressionBinder binder = ofNumbers(positions, names);
+        binder.tables = Optional.of(tables);
+        return binder;
+    }
+
     BoundExpression bind(Expression expression) {
         Cancellation.pass();
         int outer = depth;
@@ -74,12 +85,12 @@ final class ExpressionBinder {
             case LongLiteral literal -> VisibleNames.constant(literal.getParsedValue(), Type.INTEGER);
             case DoubleLiteral literal -> VisibleNames.constant(literal.getValue(), Type.REAL);
             case DecimalLiteral literal -> decimal(literal);
-            case Identifier identifier -> name(identifier);
+            case Identifier identifier -> tables.flatMap(whole -> whole.table(identifier)).orElseGet(() -> name(identifier));
             case DereferenceExpression qualified -> qualified(qualified);
             case ArithmeticUnaryExpression signed -> signed(signed);
             case ArithmeticBinaryExpression binary ->
                 calls.call(binary, binary.getOperator().getValue(), List.of(binary.getLeft(), binary.getRight()));
-            case FunctionCall call -> calls.call(call);
+            case FunctionCall call -> tables.flatMap(whole -> whole.call(call)).orElseGet(() -> calls.call(call));
             case SubscriptExpression subscript -> element(subscript);
             case IfExpression choice ->
                 choice(choice.getCondition(), choice.getTrueValue(), orElse(choice, choice.getFalseValue()));
@@ -176,7 +187,9 @@ final class ExpressionBinder {
                 .or(() -> Optional.ofNullable(names.numbers().get(name)))
                 .orElseThrow(() -> error(
                         identifier,
-                        "unknown name " + name
+                        MatrixFunction.named(name).isPresent()
+                        ? name + " takes whole tables, so in a query it stands after FROM or JOIN"
+                        : "unknown name " + name
                                 + VisibleNames.hint(name, names.numbers().keySet())));
     }
 

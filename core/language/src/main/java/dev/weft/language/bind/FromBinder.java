@@ -169,14 +169,19 @@ final class FromBinder {
 
     private ColumnScope reference(Table table, Optional<String> alias) {
         String family = table.getName().toString().toLowerCase(Locale.ROOT);
+        TextPosition position = context.position(table);
+        Optional<Expression> call = context.callAt(position);
+        if (call.isPresent()) {
+            return add(TableExpressionBinder.bind(call.get(), position, context), alias.orElse(family), OutputColumn.BLOCKS);
+        }
         ReferenceBinder.Bound bound = ReferenceBinder.bind(
-                context.reference(context.position(table), family),
+                context.reference(position, family),
                 context.names(),
                 context.arities(),
                 context::newVariable);
         loops.addAll(bound.loops());
         if (loops.size() > TABLES_MAX) {
-            throw context.position(table).error("a query may have at most " + TABLES_MAX + " unions");
+            throw position.error("a query may have at most " + TABLES_MAX + " unions");
         }
         String name = alias.orElse(family);
         List<ColumnScope.Column> indices = new ArrayList<>();

@@ -1,5 +1,8 @@
 package dev.weft.language.bind;
 
+import io.trino.sql.tree.Node;
+import io.trino.sql.tree.Identifier;
+import io.trino.sql.tree.FunctionCall;
 import dev.weft.language.syntax.TextPosition;
 import dev.weft.language.template.FromItem;
 import dev.weft.language.template.IndexExpression;
@@ -30,28 +33,35 @@ final class GeneratorBinder {
         this.function = function;
     }
 
+    static boolean knows(String function) {
+        return PARAMETERS.containsKey(function);
+    }
+
+    /** In a query: {@code TABLE(zero_blocks(3, 4))}. */
     static FromItem.Generated bind(TableFunctionInvocation call, DefinitionContext context) {
-        GeneratorBinder generator = new GeneratorBinder(
-                context.position(call), call.getName().toString().toLowerCase(Locale.ROOT));
-        generator.collect(call.getArguments(), context);
+        String function = call.getName().toString().toLowerCase(Locale.ROOT);
+        if (!knows(function)) {
+            throw context.position(call).error("unknown table function " + function
+                    + "; there are random_blocks, constant_blocks and zero_blocks");
+        }
+        GeneratorBinder generator = new GeneratorBinder(context.position(call), function);
+        call.getArguments().forEach(argument -> generator.add(context.position(argument), argument.getName(), argument.getValue()));
         return generator.source(ExpressionBinder.ofNumbers(context::position, context.names()));
     }
 
-    private void collect(List<TableFunctionArgument> given, DefinitionContext context) {
+    /** In an expression over whole tables, which was parsed from the text that starts at {@code start}. */
+    static FromItem.Generated bind(FunctionCall call, TextPosition start, VisibleNames names) {
+        GeneratorBinder generator = new GeneratorBinder(start.of(call), CallBinder.lowerCaseName(call));
+        call.getArguments().forEach(argument -> generator.add(start.of(argument), argument.getName(), argument.getValue()));
+        return generator.source(ExpressionBinder.ofNumbers(start::of, names));
+    }
+
+    private void add(TextPosition at, Optional<Identifier> givenName, Node argument) {
         List<String> parameters = PARAMETERS.get(function);
-        if (parameters == null) {
-            throw position.error("unknown table function " + function
-                    + "; there are random_blocks, constant_blocks and zero_blocks");
-        }
-        for (TableFunctionArgument argument : given) {
-            String next = arguments.size() < parameters.size() ? parameters.get(arguments.size()) : "";
-            String name = argument.getName().map(VisibleNames::of).orElse(next);
-            if (!parameters.contains(name)
-                    || !(argument.getValue() instanceof Expression value)
-                    || arguments.put(name, value) != null) {
-                throw context.position(argument)
-                        .error(function + " takes " + String.join(", ", parameters) + ", once each");
-            }
+        String next = arguments.size() < parameters.size() ? parameters.get(arguments.size()) : "";
+        String name = givenName.map(VisibleNames::of).orElse(next);
+        if (!parameters.contains(name) || !(argument instanceof Expression value) || arguments.put(name, value) != null) {
+            throw at.error(function + " takes " + String.join(", ", parameters) + ", once each");
         }
     }
 

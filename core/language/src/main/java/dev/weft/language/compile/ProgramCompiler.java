@@ -4,11 +4,20 @@ import dev.weft.language.Program;
 import dev.weft.language.ProgramException;
 import dev.weft.language.Signature;
 import dev.weft.language.bind.Binder;
+import dev.weft.language.network.Minimization;
+import dev.weft.language.network.Optimization;
+import dev.weft.language.network.StandardNetwork.Optimizer;
 import dev.weft.language.syntax.ProgramParser;
+import dev.weft.language.syntax.ProgramText;
 import dev.weft.language.unroll.UnrolledProgram;
 
 public final class ProgramCompiler {
     private ProgramCompiler() {}
+
+    /** For a program without a MINIMIZE clause, or one whose optimizer is plain gradient descent. */
+    public static Program bind(String recursiveText, Signature signature) {
+        return bind(recursiveText, signature, Optimization.of(Optimizer.SGD, 0));
+    }
 
     /**
      * Parses, binds and checks the text that follows {@code USING RECURSIVE}. The result is safe to share between
@@ -16,7 +25,22 @@ public final class ProgramCompiler {
      *
      * @throws ProgramException if the text is wrong
      */
-    public static Program bind(String recursiveText, Signature signature) {
-        return new UnrolledProgram(Binder.bind(ProgramParser.parse(recursiveText), signature), signature);
+    public static Program bind(String recursiveText, Signature signature, Optimization optimization) {
+        return Minimization.expand(ProgramParser.parse(recursiveText), optimization, text -> unroll(text, signature));
+    }
+
+    /**
+     * A program that trains to the same bits, and has nothing but joins and aggregations: no MINIMIZE, no GRADIENT and no other
+     * expression over whole tables. Definitions that are already like that stay as they were written.
+     */
+    public static String derived(String recursiveText, Signature signature, Optimization optimization) {
+        return Minimization.expand(
+                ProgramParser.parse(recursiveText),
+                optimization,
+                text -> unroll(text, signature).printAsJoins(text));
+    }
+
+    private static UnrolledProgram unroll(ProgramText text, Signature signature) {
+        return new UnrolledProgram(Binder.bind(text, signature), signature);
     }
 }

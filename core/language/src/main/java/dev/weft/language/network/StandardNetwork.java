@@ -1,21 +1,30 @@
 package dev.weft.language.network;
 
+import dev.weft.language.syntax.ProgramParser;
+import dev.weft.language.syntax.RecursiveDefinition;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Writes a multi-layer perceptron as a recursive program. Nothing that plans or runs programs knows what one is.
+ * Writes a multi-layer perceptron, plain or residual, as a forward pass and a MINIMIZE clause. Nothing that plans or runs
+ * programs knows what one is.
  *
- * <p>The state is {@code weights[l]} (inputs by outputs) and {@code biases[l]} (one row), with layers from 1. Momentum
- * adds {@code weights_moment1[l]} and {@code biases_moment1[l]}, and Adam also the same with {@code _moment2}. The text
- * reads the constant {@code learning_rate}.
+ * <p>The state is {@code weights[l]} (inputs by outputs) and {@code biases[l]} (one row), with layers from 1. A layer that is
+ * normalised also has {@code norm_gains[l]} and, unless it is by RMS, {@code norm_biases[l]}. {@link Minimization} adds the
+ * optimizer's moments.
  */
 public final class StandardNetwork {
     public static final String WEIGHTS = "weights";
     public static final String BIASES = "biases";
     public static final String LEARNING_RATE = "learning_rate";
+
+    private static final String GAINS = "norm_gains";
+    private static final String SHIFTS = "norm_biases";
 
     public enum Task {
         CLASSIFICATION,
@@ -32,40 +41,61 @@ public final class StandardNetwork {
     public enum Optimizer {
         SGD,
         MOMENTUM,
-        ADAM
+        ADAM,
+        ADAMW
     }
 
-    /** @param classWeights whether examples count by the weight of their class, which the batch then carries */
+    /** @param weighted whether examples count by the weights that the batch carries */
     public record Options(
             Task task,
             List<Integer> hidden,
             Activation activation,
-            Optimizer optimizer,
-            double weightDecay,
             double dropout,
-            boolean classWeights) {
+            boolean weighted,
+            NetworkDesign design,
+            Optimization optimization) {
         public Options {
             hidden = List.copyOf(hidden);
+        }
+
+        /** A plain network, with a constant learning rate and no clipping. */
+        public Options(
+                Task task,
+                List<Integer> hidden,
+                Activation activation,
+                Optimizer optimizer,
+                double weightDecay,
+                double dropout,
+                boolean weighted) {
+            this(task, hidden, activation, dropout, weighted, NetworkDesign.PLAIN, Optimization.of(optimizer, weightDecay));
         }
     }
 
     private final Options options;
+    private final NetworkDesign design;
     private final int layers;
     private final List<String> definitions = new ArrayList<>();
+    private final List<String> trained = new ArrayList<>(List.of(WEIGHTS, BIASES));
 
     private StandardNetwork(Options options) {
         this.options = options;
+        this.design = options.design();
         this.layers = options.hidden().size() + 1;
     }
 
-    /** The text that follows {@code USING RECURSIVE}, through {@code LOSS} and {@code PREDICT}. */
-    public static String text(Options options) {
+    /** The text that follows {@code USING RECURSIVE}. The optimizer's options are not in it. */
+    public static String forwardPass(Options options) {
         return new StandardNetwork(options).write();
     }
 
-    /** The family that holds the optimizer's first or second moment of {@link #WEIGHTS} or {@link #BIASES}. */
-    public static String moment(String parameter, int moment) {
-        return parameter + "_moment" + moment;
+    /** The same with the optimizer written out, so that it needs no options beside it. */
+    public static String text(Options options) {
+        return Minimization.expand(
+                ProgramParser.parse(forwardPass(options)),
+                options.optimization(),
+                program -> program.printWith(program.definitions().stream()
+                        .map(RecursiveDefinition::source)
+                        .toList()));
     }
 
     private String write() {
@@ -73,42 +103,58 @@ public final class StandardNetwork {
         forward();
         String prediction = switch (options.task()) {
             case CLASSIFICATION -> crossEntropy();
-            case REGRESSION -> squaredError();
+            case REGRESSION -> regression();
         };
-        backward();
-        update(WEIGHTS);
-        update(BIASES);
-        return String.join(",\n", definitions).indent(4).replaceAll("(?m)^ +$", "") + "LOSS cost[i] PREDICT "
-                + prediction;
+        return String.join(",\n", definitions).indent(4).replaceAll("(?m)^ +$", "") + "MINIMIZE cost[i] OVER "
+                + String.join(", ", trained) + " PREDICT " + prediction;
     }
 
     private void initialState() {
         List<String> hidden = options.hidden().stream().map(String::valueOf).toList();
         String inputs = byLayer(Stream.concat(Stream.of("feature_width"), hidden.stream()));
         String outputs = byLayer(Stream.concat(hidden.stream(), Stream.of("label_width")));
+        define("""
+                -- Version 0
+                weights[0][l:1...$L] AS (
+                    SELECT r, c, m FROM TABLE(random_blocks(
+                        %s, %s,
+                        stream => l, scale => sqrt(%s))))""", inputs, outputs, variance(inputs, outputs));
+        define("biases[0][l:1...$L] AS (\n    SELECT r, c, m FROM TABLE(zero_blocks(1, %s)))", outputs);
+        if (design.normalization() != NetworkDesign.Normalization.NONE && layers > 1) {
+            normalizationState(GAINS, 1);
+            if (design.normalization() == NetworkDesign.Normalization.LAYER) {
+                normalizationState(SHIFTS, 0);
+            }
+        }
+    }
+
+    private String variance(String inputs, String outputs) {
         // He's scale keeps the size of a rectified layer's outputs, however deep or wide the network. The other
         // activations, and the last layer, which has none, need half that variance.
         String gain = switch (options.activation()) {
             case RELU, GELU -> layers > 1 ? "if(l < " + layers + ", 2e0, 1e0)" : "1e0";
             case TANH, SIGMOID -> "1e0";
         };
-        define("""
-                -- Version 0
-                weights[0][l:1...$L] AS (
-                    SELECT r, c, m FROM TABLE(random_blocks(
-                        %s, %s,
-                        stream => l, scale => sqrt(%s / %s))))""", inputs, outputs, gain, inputs);
-        String zeros = "%s[0][l:1...$L] AS (\n    SELECT r, c, m FROM TABLE(zero_blocks(%s, %s)))";
-        define(zeros, BIASES, "1", outputs);
-        int moments = switch (options.optimizer()) {
-            case SGD -> 0;
-            case MOMENTUM -> 1;
-            case ADAM -> 2;
+        // Together, all blocks add as much variance to the stream as one would, so that depth needs no lower rate.
+        List<Integer> blockEnds = design.blockEnds(options.hidden());
+        String shared = blockEnds.isEmpty()
+                ? ""
+                : blockEnds.stream()
+                        .map(layer -> "l = " + layer)
+                        .collect(Collectors.joining(" OR ", " / if(", ", " + blockEnds.size() + ", 1)"));
+        return switch (design.initialWeights()) {
+            case AUTO -> gain + " / " + inputs + shared;
+            case HE -> "2e0 / " + inputs;
+            case LECUN -> "1e0 / " + inputs;
+            case XAVIER -> "2e0 / (%s + %s)".formatted(inputs, outputs);
         };
-        for (int moment = 1; moment <= moments; moment++) {
-            define(zeros, moment(WEIGHTS, moment), inputs, outputs);
-            define(zeros, moment(BIASES, moment), "1", outputs);
-        }
+    }
+
+    private void normalizationState(String family, int value) {
+        trained.add(family);
+        defineByLayer(family + "[0]", layers - 1, layer -> Optional.of(layer)
+                .filter(design::normalizes)
+                .map(_ -> "constant_blocks(1, %d, %d)".formatted(options.hidden().get(layer - 1), value)));
     }
 
     private void forward() {
@@ -120,150 +166,74 @@ public final class StandardNetwork {
                 weighted[i:1...][l:1...$L] AS (
                     SELECT a.r, w.c, sum(matmul(a.m, w.m)) AS m
                     FROM a[i][l-1] a JOIN weights[i-1][l] w ON a.c = w.r GROUP BY a.r, w.c)""");
-        define("""
-                z[i:1...][l:1...$L] AS (
-                    SELECT s.r, s.c, s.m + b.m AS m FROM weighted[i][l] s JOIN biases[i-1][l] b ON s.c = b.c)""");
-        if (layers > 1) {
-            define("a[i:1...][l:1...$H] AS (SELECT r, c, %s AS m FROM z[i][l])", dropped(activated("m")));
-        }
+        List<Integer> blockEnds = design.blockEnds(options.hidden());
+        defineByLayer("z[i:1...]", layers, layer -> Optional.of(blockEnds.contains(layer)
+                ? "z[i][l-%d] + (weighted[i][l] + biases[i-1][l])".formatted(design.blockLayers())
+                : "\n    SELECT s.r, s.c, s.m + b.m AS m FROM weighted[i][l] s JOIN biases[i-1][l] b ON s.c = b.c"));
+        defineByLayer("a[i:1...]", layers - 1, layer -> Optional.of(design.normalizes(layer)
+                ? activated(normalized())
+                : "SELECT r, c, %s AS m FROM z[i][l]".formatted(activated("m"))));
+    }
+
+    private String normalized() {
+        return design.normalization() == NetworkDesign.Normalization.LAYER
+                ? "layer_norm(z[i][l]) * %s[i-1][l] + %s[i-1][l]".formatted(GAINS, SHIFTS)
+                : "rms_norm(z[i][l]) * %s[i-1][l]".formatted(GAINS);
+    }
+
+    private String activated(String value) {
+        String activation = options.activation().name().toLowerCase(Locale.ROOT) + "(" + value + ")";
+        return options.dropout() > 0 ? "dropout(" + activation + ", " + options.dropout() + ", l)" : activation;
     }
 
     private String crossEntropy() {
-        define("""
-
-                -- Softmax and mean cross-entropy. Taking each row's peak away keeps exp from overflowing.
-                peak[i:1...] AS (SELECT r, 0 AS c, max(row_maxima(m)) AS m FROM z[i][$L] GROUP BY r)""");
-        define("shifted[i:1...] AS (SELECT z.r, z.c, z.m - p.m AS m FROM z[i][$L] z JOIN peak[i] p ON z.r = p.r)");
-        define("mass[i:1...] AS (SELECT r, 0 AS c, sum(row_sums(exp(m))) AS m FROM shifted[i] GROUP BY r)");
-        define("""
-                probabilities[i:1...] AS (
-                    SELECT s.r, s.c, exp(s.m) / t.m AS m FROM shifted[i] s JOIN mass[i] t ON s.r = t.r)""");
-        boolean weighted = options.classWeights();
-        if (weighted) {
-            define("""
-                    share[i:1...] AS (
-                        SELECT w.r, w.c, w.m / t.m AS m
-                        FROM class_weights[i] w CROSS JOIN (SELECT sum(total(m)) AS m FROM class_weights[i]) t)""");
-        }
-        String join = weighted ? "\n        JOIN share[i] w ON w.r = y.r" : "";
-        define(
-                """
-                cost[i:1...] AS (
-                    SELECT %s
-                    FROM labels[i] y JOIN shifted[i] s ON y.r = s.r AND y.c = s.c JOIN mass[i] t ON y.r = t.r%s)""",
-                weighted ? "sum(total(y.m * (ln(t.m) - s.m) * w.m))" : "sum(total(y.m * (ln(t.m) - s.m))) / batch_size",
-                join);
-        define("""
-
-                -- Backward
-                e[i:1...][$L] AS (
-                    SELECT y.r, y.c, (p.m - y.m) %s AS m
-                    FROM labels[i] y JOIN probabilities[i] p ON y.r = p.r AND y.c = p.c%s)""", weighted ? "* w.m" : "/ batch_size", join);
+        define("\n-- Softmax and mean cross-entropy\nprobabilities[i:1...] AS (softmax(z[i][$L]))");
+        cost("cross_entropy(z[i][$L], labels[i])");
         return "probabilities[i]";
     }
 
-    private String squaredError() {
+    private String regression() {
         define("""
 
-                -- Mean squared error
-                miss[i:1...] AS (SELECT r, c, z.m - y.m AS m FROM z[i][$L] z JOIN labels[i] y USING (r, c))""");
-        define("cost[i:1...] AS (SELECT sum(total(m * m)) / (batch_size * label_width) FROM miss[i])");
-        define("""
-
-                -- Backward
-                e[i:1...][$L] AS (SELECT r, c, 2 * m / (batch_size * label_width) AS m FROM miss[i])""");
+                -- %s
+                miss[i:1...] AS (SELECT r, c, z.m - y.m AS m FROM z[i][$L] z JOIN labels[i] y USING (r, c))""",
+                design.quantile() > 0 ? "The quantile loss" : "Mean squared error");
+        cost(design.quantile() > 0
+                ? "maximum(-%1$s * miss[i], (1 - %1$s) * miss[i])".formatted(design.quantile())
+                : "miss[i] * miss[i]");
         return "z[i][" + layers + "]";
     }
 
-    private void backward() {
-        if (layers > 1) {
-            define("""
-                    back[i:1...][l:1...$H] AS (
-                        SELECT e.r, w.r AS c, sum(matmul(e.m, transpose(w.m))) AS m
-                        FROM e[i][l+1] e JOIN weights[i-1][l+1] w ON e.c = w.c GROUP BY e.r, w.r)""");
-            hiddenErrors();
+    /** A batch whose weights are all 0 has a loss of 0. The floor is below every sum of weights that is not 0. */
+    private void cost(String losses) {
+        if (options.weighted()) {
+            define("share[i:1...] AS (class_weights[i] / maximum(total(class_weights[i]), 1e-37))");
+            define("cost[i:1...] AS (total(%s * share[i]))", losses);
+        } else {
+            define("cost[i:1...] AS (mean(%s))", losses);
         }
-        define("""
-                weights_gradient[i:1...][l:1...$L] AS (
-                    SELECT a.c AS r, e.c, sum(matmul(transpose(a.m), e.m)) AS m
-                    FROM a[i][l-1] a JOIN e[i][l] e ON a.r = e.r GROUP BY a.c, e.c)""");
-        define(
-                "biases_gradient[i:1...][l:1...$L] AS (SELECT 0 AS r, c, sum(col_sums(m)) AS m FROM e[i][l] GROUP BY c)");
     }
 
-    /** Where it can, the slope comes from the activation, which the gradient needs anyway, so that z can be freed. */
-    private void hiddenErrors() {
-        boolean dropout = options.dropout() > 0;
-        String y = dropout ? activated("z.m") : "a.m";
-        String error = switch (options.activation()) {
-            case RELU -> dropout ? "b.m / (1 - " + options.dropout() + ") * step(a.m)" : "b.m * step(a.m)";
-            case GELU -> dropped("b.m") + " * gelu_slope(z.m)";
-            case TANH -> "%s * (1 - %s * %s)".formatted(dropped("b.m"), y, y);
-            case SIGMOID -> "%s * (%s * (1 - %s))".formatted(dropped("b.m"), y, y);
-        };
-        String partner = error.contains("z.m") ? "z" : "a";
-        define("""
-                e[i:1...][l:1...$H] AS (
-                    SELECT r, c, %s AS m FROM back[i][l] b JOIN %s[i][l] %s USING (r, c))""", error, partner, partner);
-    }
-
-    private void update(String parameter) {
-        String gradient = parameter + "_gradient";
-        String comment = "\n-- Update of the " + parameter + "\n";
-        if (options.weightDecay() != 0) {
-            define(comment + """
-                    %1$s_decayed[i:1...][l:1...$L] AS (
-                        SELECT r, c, g.m + %2$s * p.m AS m
-                        FROM %1$s_gradient[i][l] g JOIN %1$s[i-1][l] p USING (r, c))""", parameter, options.weightDecay());
-            gradient = parameter + "_decayed";
-            comment = "";
-        }
-        String recurrence = """
-                %1$s[i:1...][l:1...$L] AS (
-                    SELECT r, c, %3$s AS m
-                    FROM %1$s[i-1][l] p JOIN %2$s[i][l] g USING (r, c))""";
-        String first = moment(parameter, 1);
-        switch (options.optimizer()) {
-            case SGD -> define(comment + recurrence, parameter, gradient, "p.m - learning_rate * g.m");
-            case MOMENTUM -> {
-                define(comment + recurrence, first, gradient, "0.9 * p.m + g.m");
-                define(recurrence, parameter, first, "p.m - learning_rate * g.m");
-            }
-            case ADAM -> {
-                define(comment + recurrence, first, gradient, "0.9 * p.m + 0.1 * g.m");
-                define(recurrence, moment(parameter, 2), gradient, "0.999 * p.m + 0.001 * g.m * g.m");
-                define("""
-                        %1$s[i:1...][l:1...$L] AS (
-                            SELECT r, c, p.m - learning_rate / (1 - pow(0.9, i))
-                                * (u.m / (sqrt(v.m) / sqrt(1 - pow(0.999, i)) + 1e-8)) AS m
-                            FROM %1$s[i-1][l] p JOIN %1$s_moment1[i][l] u USING (r, c)
-                                JOIN %1$s_moment2[i][l] v USING (r, c))""", parameter);
+    /** Layers that follow each other and have the same body share a definition. A layer without a body has no table. */
+    private void defineByLayer(String head, int last, IntFunction<Optional<String>> bodies) {
+        int first = 1;
+        for (int layer = 1; layer <= last; layer++) {
+            Optional<String> body = bodies.apply(layer);
+            if (layer == last || !bodies.apply(layer + 1).equals(body)) {
+                if (body.isPresent()) {
+                    define("%s[l:%d...%d] AS (%s)", head, first, layer, body.get());
+                }
+                first = layer + 1;
             }
         }
-    }
-
-    private String activated(String block) {
-        String function = switch (options.activation()) {
-            case RELU -> "relu";
-            case GELU -> "gelu";
-            case TANH -> "tanh";
-            case SIGMOID -> "sigmoid";
-        };
-        return function + "(" + block + ")";
-    }
-
-    private String dropped(String block) {
-        return options.dropout() > 0 ? "dropout(" + block + ", " + options.dropout() + ", l)" : block;
     }
 
     private static String byLayer(Stream<String> widths) {
         return widths.collect(Collectors.joining(", ", "ARRAY[", "][l]"));
     }
 
-    /** {@code $L} stands for the last layer and {@code $H} for the last hidden one. */
+    /** {@code $L} stands for the last layer. */
     private void define(String format, Object... arguments) {
-        definitions.add(format.formatted(arguments)
-                .replace("$L", String.valueOf(layers))
-                .replace("$H", String.valueOf(layers - 1)));
+        definitions.add(format.formatted(arguments).replace("$L", String.valueOf(layers)));
     }
 }

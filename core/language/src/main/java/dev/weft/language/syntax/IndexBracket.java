@@ -8,9 +8,19 @@ public sealed interface IndexBracket {
     TextPosition position();
 
     /** {@code [l-1]} */
-    record Single(TextPosition position, Expression value) implements IndexBracket {}
+    record Single(TextPosition position, Expression value) implements IndexBracket {
+        @Override
+        public String toString() {
+            return "[" + value + "]";
+        }
+    }
 
     /** {@code [l:1...3]}, {@code [i:1...]} or {@code [1...l]}; both ends are included. */
     record Range(TextPosition position, Optional<String> variable, Expression from, Optional<Expression> to)
-            implements IndexBracket {}
+            implements IndexBracket {
+        @Override
+        public String toString() {
+            return "[" + variable.map(name -> name + ":").orElse("") + from + "..." + to.map(Expression::toString).orElse("") + "]";
+        }
+    }
 }

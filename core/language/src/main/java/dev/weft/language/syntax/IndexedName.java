@@ -1,5 +1,6 @@
 package dev.weft.language.syntax;
 
+import java.util.stream.Collectors;
 import java.util.List;
 
 /**
@@ -7,4 +8,9 @@ import java.util.List;
  *
  * @param family in lower case
  */
-public record IndexedName(TextPosition position, String family, List<IndexBracket> brackets) {}
+public record IndexedName(TextPosition position, String family, List<IndexBracket> brackets) {
+    @Override
+    public String toString() {
+        return family + brackets.stream().map(IndexBracket::toString).collect(Collectors.joining());
+    }
+}

@@ -1,5 +1,7 @@
 package dev.weft.language.syntax;
 
+import java.util.regex.Pattern;
+import io.trino.sql.tree.Node;
 import io.trino.sql.parser.ParsingException;
 import io.trino.sql.parser.SqlParser;
 import io.trino.sql.tree.Expression;
@@ -13,8 +15,9 @@ import java.util.function.Function;
 
 /**
  * <pre>
- * program    := definition (',' definition)* ('LOSS' indexed)? ('PREDICT' indexed)? ';'?
- * definition := indexed 'AS' '(' query ')'
+ * program    := definition (',' definition)* minimize? ('LOSS' indexed)? ('PREDICT' indexed)? ';'?
+ * minimize   := 'MINIMIZE' indexed 'OVER' name (',' name)*
+ * definition := indexed 'AS' '(' (query | expression) ')'
  * indexed    := name ('[' (expression | (name ':')? expression '...' expression?) ']')*
  * </pre>
  */
@@ -22,9 +25,13 @@ public final class ProgramParser {
     private static final int CHARACTERS_MAX = 1_000_000;
     private static final SqlParser SQL = new SqlParser(ParserCache::install);
 
+    private static final Pattern QUERY = Pattern.compile("(?i)[\\s(]*+(select|with|table|values)\\b");
+
+    private final String source;
     private final TextCursor cursor;
 
     private ProgramParser(String text) {
+        source = text;
         cursor = new TextCursor(text);
     }
 
@@ -35,22 +42,45 @@ public final class ProgramParser {
         return new ProgramParser(text).program();
     }
 
+    /** Parses definitions that are added to a program. They start with a line break, which counts as the end of its last line. */
+    public static ProgramText parseAfter(int lines, String text) {
+        ProgramParser parser = new ProgramParser("\n".repeat(lines - 1) + text);
+        parser.cursor.moveTo(lines - 1);
+        return parser.program();
+    }
+
     private ProgramText program() {
         List<RecursiveDefinition> definitions = new ArrayList<>();
         do {
             definitions.add(definition());
         } while (cursor.accept(','));
+        Optional<ProgramText.Minimize> minimize = cursor.accept("minimize") ? Optional.of(minimize()) : Optional.empty();
         Optional<IndexedName> loss = cursor.accept("loss") ? Optional.of(indexed()) : Optional.empty();
         Optional<IndexedName> predict = cursor.accept("predict") ? Optional.of(indexed()) : Optional.empty();
         cursor.accept(';');
         if (!cursor.atEnd()) {
-            String expected = predict.isPresent() ? "" : loss.isPresent() ? "PREDICT or " : "',', LOSS, PREDICT or ";
+            String expected = predict.isPresent() ? "" : loss.isPresent() ? "PREDICT or " : minimize.isPresent() ? "',', LOSS, PREDICT or " : "',', MINIMIZE, LOSS, PREDICT or ";
             throw cursor.position().error("expected " + expected + "the end of the program");
         }
-        return new ProgramText(List.copyOf(definitions), loss, predict);
+        return new ProgramText(List.copyOf(definitions), minimize, loss, predict);
+    }
+
+    private ProgramText.Minimize minimize() {
+        IndexedName loss = indexed();
+        if (!cursor.accept("over")) {
+            throw cursor.position().error("expected OVER and the tables to train, as in MINIMIZE cost[i] OVER w, b");
+        }
+        List<IndexedName> families = new ArrayList<>();
+        do {
+            families.add(indexed());
+        } while (cursor.accept(','));
+        return new ProgramText.Minimize(loss, List.copyOf(families));
     }
 
     private RecursiveDefinition definition() {
+        int first = cursor.offset();
+        cursor.peek();
+        String comments = source.substring(first, cursor.offset()).stripTrailing();
         IndexedName head = indexed();
         if (!cursor.accept("as") || cursor.peek() != '(') {
             throw cursor.position().error("expected AS (SELECT ...) to define " + head.family());
@@ -58,11 +88,39 @@ public final class ProgramParser {
         int start = cursor.offset() + 1;
         int end = cursor.closing(start - 1);
         Map<TextPosition, IndexedName> references = takeReferences(start, end);
-        if (!(parse(SQL::createStatement, start, end) instanceof Query query)) {
-            throw cursor.position(start).error("a definition must be a query");
-        }
+        boolean isQuery = QUERY.matcher(cursor.slice(start, end)).lookingAt();
+        Map<TextPosition, Expression> calls = isQuery ? takeCalls(start, end) : Map.of();
+        Node body = isQuery ? parse(SQL::createStatement, start, end) : expression(start, end);
         cursor.moveTo(end + 1);
-        return new RecursiveDefinition(head, query, cursor.slice(start, end), cursor.position(start), references);
+        return new RecursiveDefinition(
+                head, body, cursor.slice(start, end), cursor.position(start), references, calls, source.substring(first, end + 1), comments);
+    }
+
+    /** Finds each function of whole tables in a query, with or without {@code TABLE(...)}, and leaves only its name behind. */
+    private Map<TextPosition, Expression> takeCalls(int start, int end) {
+        Map<TextPosition, Expression> calls = new HashMap<>();
+        cursor.moveTo(start);
+        while (!cursor.atEnd() && cursor.offset() < end) {
+            int first = cursor.offset();
+            String name = cursor.word();
+            if (name.isEmpty()) {
+                cursor.skip();
+            } else if (name.equals("table") && cursor.peek() == '(') {
+                int opening = cursor.offset();
+                cursor.skip();
+                if (MatrixFunction.named(cursor.word()).isPresent() && cursor.peek() == '(') {
+                    int closing = cursor.closing(opening);
+                    cursor.blank(first, opening + 1);
+                    cursor.blank(closing, closing + 1);
+                }
+                cursor.moveTo(opening + 1);
+            } else if (MatrixFunction.named(name).isPresent() && cursor.peek() == '(') {
+                int after = cursor.closing(cursor.offset()) + 1;
+                calls.put(cursor.position(first), expression(first, after));
+                cursor.blank(cursor.offset(), after);
+            }
+        }
+        return calls;
     }
 
     /** Finds each {@code name[..][..]}, and leaves only its name behind. */

@@ -43,4 +43,34 @@ public record BlockQuery(
                 List.of(0, 1),
                 List.of(new Term.Column(0)));
     }
+
+    /** The query of a {@link FromItem.TableExpression}. */
+    public static BlockQuery of(TextPosition position, List<FromItem> sources, Term value) {
+        return new BlockQuery(
+                position, List.copyOf(sources), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(value));
+    }
+
+    /** {@code SELECT r, c, sum(m) FROM union GROUP BY r, c}, or the same with {@code max}. */
+    public static BlockQuery folding(TextPosition position, Fold fold, FromItem union, List<Loop> loops) {
+        return new BlockQuery(
+                position,
+                List.of(union),
+                List.copyOf(loops),
+                List.of(),
+                List.of("r", "c"),
+                List.of(),
+                List.of(new Aggregate(fold, new Term.Column(0))),
+                List.of(0, 1),
+                List.of(new Term.Aggregated(0)));
+    }
+
+    /** Whether any part of it is an expression over whole tables, rather than joins and aggregations. */
+    public boolean hasTableExpression() {
+        return sources.stream().anyMatch(source -> switch (source) {
+            case FromItem.TableExpression _ -> true;
+            case FromItem.Subquery(var inner) -> inner.hasTableExpression();
+            case FromItem.Branches(var _, var queries) -> queries.stream().anyMatch(BlockQuery::hasTableExpression);
+            default -> false;
+        });
+    }
 }

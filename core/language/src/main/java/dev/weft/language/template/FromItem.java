@@ -28,6 +28,9 @@ public sealed interface FromItem {
             Optional<Draw> draw)
             implements FromItem {}
 
+    /** An expression over whole tables, as a query without keys whose one value is the result. */
+    record TableExpression(BlockQuery query) implements FromItem {}
+
     record Subquery(BlockQuery query) implements FromItem {}
 
     /** {@code UNION ALL}: a loop's variable picks the branch. */

@@ -33,30 +33,32 @@ public sealed interface IndexExpression extends Scalar {
     }
 
     enum Function {
-        ADD((x, y) -> x + y),
-        SUBTRACT((x, y) -> x - y),
-        MULTIPLY((x, y) -> x * y),
-        DIVIDE((x, y) -> x / y),
+        ADD("(%s + %s)", (x, y) -> x + y),
+        SUBTRACT("(%s - %s)", (x, y) -> x - y),
+        MULTIPLY("(%s * %s)", (x, y) -> x * y),
+        DIVIDE("(CAST(%s AS DOUBLE) / %s)", (x, y) -> x / y),
         /** The division of integers, which drops the remainder. */
-        QUOTIENT((x, y) -> (x - x % y) / y),
-        REMAINDER((x, y) -> x % y),
-        POWER(StrictMath::pow),
-        GREATEST(StrictMath::max),
-        LEAST(StrictMath::min),
-        EQUAL((x, y) -> x == y ? 1 : 0),
-        LESS((x, y) -> x < y ? 1 : 0),
-        ABS((x, _) -> StrictMath.abs(x)),
-        SQRT((x, _) -> StrictMath.sqrt(x)),
-        EXP((x, _) -> StrictMath.exp(x)),
-        LN((x, _) -> StrictMath.log(x)),
-        SIN((x, _) -> StrictMath.sin(x)),
-        COS((x, _) -> StrictMath.cos(x)),
-        FLOOR((x, _) -> StrictMath.floor(x)),
-        CEIL((x, _) -> StrictMath.ceil(x));
+        QUOTIENT("(%s / %s)", (x, y) -> (x - x % y) / y),
+        REMAINDER("mod(%s, %s)", (x, y) -> x % y),
+        POWER("pow(%s, %s)", StrictMath::pow),
+        GREATEST("greatest(%s, %s)", StrictMath::max),
+        LEAST("least(%s, %s)", StrictMath::min),
+        EQUAL("if(%s = %s, 1, 0)", (x, y) -> x == y ? 1 : 0),
+        LESS("if(%s < %s, 1, 0)", (x, y) -> x < y ? 1 : 0),
+        ABS("abs(%s)", (x, _) -> StrictMath.abs(x)),
+        SQRT("sqrt(%s)", (x, _) -> StrictMath.sqrt(x)),
+        EXP("exp(%s)", (x, _) -> StrictMath.exp(x)),
+        LN("ln(%s)", (x, _) -> StrictMath.log(x)),
+        SIN("sin(%s)", (x, _) -> StrictMath.sin(x)),
+        COS("cos(%s)", (x, _) -> StrictMath.cos(x)),
+        FLOOR("floor(%s)", (x, _) -> StrictMath.floor(x)),
+        CEIL("ceil(%s)", (x, _) -> StrictMath.ceil(x));
 
+        private final String format;
         private final DoubleBinaryOperator operation;
 
-        Function(DoubleBinaryOperator operation) {
+        Function(String format, DoubleBinaryOperator operation) {
+            this.format = format;
             this.operation = operation;
         }
 
@@ -81,6 +83,21 @@ public sealed interface IndexExpression extends Scalar {
             }
             case Element element ->
                 element.pick(element.index().integer(variables)).given(variables);
+        };
+    }
+
+    /** As a program would write it, once the variables are filled in. It can be an operand without further parentheses. */
+    default String text(String iteration) {
+        return switch (this) {
+            case Constant(double value) -> {
+                String digits = value == (int) value ? String.valueOf((int) value) : "%se0".formatted(value).replaceAll("(E.*)e0", "$1");
+                yield value < 0 ? "(" + digits + ")" : digits;
+            }
+            case Iteration() -> iteration;
+            case Call(var function, var left, var right) -> function.format.formatted(left.text(iteration), right.text(iteration));
+            case If(var condition, var then, var otherwise) ->
+                "if(%s <> 0, %s, %s)".formatted(condition.text(iteration), then.text(iteration), otherwise.text(iteration));
+            case Variable _, Element _ -> throw new IllegalStateException("the variables are not filled in: " + this);
         };
     }
 

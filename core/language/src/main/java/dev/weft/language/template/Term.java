@@ -1,5 +1,8 @@
 package dev.weft.language.template;
 
+import java.util.List;
+import dev.weft.language.syntax.TextPosition;
+import dev.weft.language.syntax.MatrixFunction;
 import dev.weft.language.Operator.Axis;
 import dev.weft.tensor.Fold;
 import dev.weft.tensor.Formula.BinaryFunction;
@@ -32,4 +35,6 @@ public sealed interface Term {
 
     /** The sum of all elements. */
     record Total(Term operand) implements Term {}
+
+    record Call(TextPosition position, MatrixFunction function, List<Term> operands) implements Term {}
 }

@@ -73,6 +73,7 @@ final class IterationRanges {
                 case FromItem.Reference(var _, var _, FromItem.Fixed(long iteration), var _) ->
                     starts.addAll(List.of(iteration, iteration + 1));
                 case FromItem.Subquery(var inner) -> isolateFixedIterations(inner, starts);
+                case FromItem.TableExpression(var inner) -> isolateFixedIterations(inner, starts);
                 case FromItem.Branches(var _, var queries) ->
                     queries.forEach(inner -> isolateFixedIterations(inner, starts));
                 case FromItem.Reference _, FromItem.Batch _, FromItem.Generated _ -> {}

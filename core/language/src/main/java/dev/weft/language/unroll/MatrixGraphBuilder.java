@@ -49,11 +49,6 @@ final class MatrixGraphBuilder {
         return add(new Operator.Reduce(shape, fold, over, input.operator()));
     }
 
-    MatrixValue total(MatrixValue input) {
-        MatrixValue stored = input.transposed() ? input.flipped() : input;
-        return reduce(Fold.SUM, Axis.ROWS, reduce(Fold.SUM, Axis.COLS, stored));
-    }
-
     /** @param positional whether the formula draws random numbers, which depend on the row and column */
     MatrixValue apply(Formula formula, List<MatrixValue> inputs, List<Scalar> parameters, boolean positional) {
         boolean flip = !positional

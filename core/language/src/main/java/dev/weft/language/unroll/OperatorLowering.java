@@ -1,5 +1,9 @@
 package dev.weft.language.unroll;
 
+import java.util.SequencedMap;
+import java.util.LinkedHashMap;
+import java.util.Collection;
+import java.util.Optional;
 import dev.weft.language.Operator;
 import dev.weft.language.ProgramException;
 import dev.weft.language.Shape;
@@ -25,8 +29,8 @@ final class OperatorLowering {
     /** @param training whether dropout is on */
     record Mode(Signature signature, int rows, boolean training) {}
 
-    private record Table(List<Extent> keys, List<MatrixValue> values) {
-        static Table of(MatrixValue value) {
+    private record Table(List<Extent> keys, List<MatrixNode> values) {
+        static Table of(MatrixNode value) {
             return new Table(List.of(value.rows(), value.cols()), List.of(value));
         }
     }
@@ -36,7 +40,10 @@ final class OperatorLowering {
     private final Function<ReferenceTarget, Operator.Read> past;
     private final UnrollBudget budget;
     private final MatrixGraphBuilder matrixGraphBuilder = new MatrixGraphBuilder();
-    private final Map<Slot, MatrixValue> values = new HashMap<>();
+    private final MatrixAlgebra algebra;
+    private final Map<Slot, MatrixNode> tables = new HashMap<>();
+    private final Map<ReferenceTarget, MatrixNode> pastTables = new HashMap<>();
+    private final SequencedMap<MatrixNode, BackwardPass> backwardPasses = new LinkedHashMap<>();
 
     OperatorLowering(
             IterationRange iterationRange,
@@ -47,14 +54,32 @@ final class OperatorLowering {
         this.mode = mode;
         this.past = past;
         this.budget = budget;
+        this.algebra = new MatrixAlgebra(matrixGraphBuilder, budget, mode.signature().seed());
     }
 
     MatrixGraphBuilder matrices() {
         return matrixGraphBuilder;
     }
 
+    MatrixAlgebra algebra() {
+        return algebra;
+    }
+
+    boolean isTraining() {
+        return mode.training();
+    }
+
+    /** Null if the iteration has no such table. */
     MatrixValue valueOf(Slot member) {
-        return values.get(member);
+        return tables.containsKey(member) ? tables.get(member).value() : null;
+    }
+
+    MatrixNode nodeOf(Slot member) {
+        return tables.get(member);
+    }
+
+    Collection<BackwardPass> backwardPasses() {
+        return backwardPasses.values();
     }
 
     /** Whatever it reads in its iteration must have been lowered already. */
@@ -65,7 +90,32 @@ final class OperatorLowering {
         KeyedLowering.misuse(matrixGraphBuilder.graph(), before).ifPresent(problem -> {
             throw error(template.position(), instance, problem);
         });
-        values.put(instance.member(), table.values().getFirst());
+        tables.put(instance.member(), algebra.named(instance.member(), table.values().getFirst()));
+    }
+
+    MatrixNode gradient(TextPosition position, TemplateInstance instance, MatrixNode loss, MatrixNode table) {
+        if (!loss.value().stored().equals(new Shape(1, 1, false))) {
+            throw error(position, instance, "the loss must be one number for the whole batch, but it is " + loss);
+        }
+        BackwardPass backwardPass = backwardPasses.computeIfAbsent(loss, _ -> {
+            BackwardPass fresh = new BackwardPass(algebra, loss);
+            budget.spend(position, fresh.size());
+            return fresh;
+        });
+        return backwardPass
+                .gradientOf(table)
+                .orElseThrow(() -> error(
+                        position,
+                        instance,
+                        "no gradient reaches " + nameOf(table) + ": the loss does not read it in this iteration,"
+                                + " or only through step, sign or stop_gradient"));
+    }
+
+    private String nameOf(MatrixNode table) {
+        ReferenceTarget target = table.operation() instanceof MatrixOperation.Named(var member, var _)
+                ? new ReferenceTarget.Current(member)
+                : ((MatrixOperation.Past) table.operation()).target();
+        return TemplateInstance.name(target.member(), IterationRanges.earliest(iterationRange, target));
     }
 
     private Table query(BlockQuery query, TemplateInstance instance) {
@@ -91,7 +141,7 @@ final class OperatorLowering {
     /** The keys of the result, with the arguments of the aggregates if there are any, or else the result's values. */
     private Table pass(BlockQuery query, TemplateInstance instance) {
         List<Extent> extents = new ArrayList<>();
-        List<MatrixValue> columns = new ArrayList<>();
+        List<MatrixNode> columns = new ArrayList<>();
         for (FromItem source : query.sources()) {
             Table table = source(source, instance);
             extents.addAll(table.keys());
@@ -111,11 +161,11 @@ final class OperatorLowering {
     }
 
     private Table fold(BlockQuery query, TemplateInstance instance, Table sofar, Table next) {
-        List<MatrixValue> folded = new ArrayList<>();
+        List<MatrixNode> folded = new ArrayList<>();
         for (int index = 0; index < sofar.values().size(); index++) {
-            MatrixValue left = sofar.values().get(index);
-            MatrixValue right = next.values().get(index);
-            if (!left.kept().equals(right.kept())) {
+            MatrixNode left = sofar.values().get(index);
+            MatrixNode right = next.values().get(index);
+            if (!left.value().kept().equals(right.value().kept())) {
                 throw error(
                         query.position(),
                         instance,
@@ -123,8 +173,7 @@ final class OperatorLowering {
             }
             BinaryFunction function =
                     query.aggregates().get(index).fold() == Fold.SUM ? BinaryFunction.ADD : BinaryFunction.MAX;
-            Formula formula = new Formula.Binary(function, new Formula.Input(0), new Formula.Input(1));
-            folded.add(matrixGraphBuilder.apply(formula, List.of(left, right), List.of(), false));
+            folded.add(algebra.lowered(algebra.binary(function, left, right)));
         }
         return new Table(sofar.keys(), folded);
     }
@@ -135,13 +184,20 @@ final class OperatorLowering {
                 ReferenceTarget target = iterationRange.resolve(reference, instance.variables());
                 yield Table.of(
                         target instanceof ReferenceTarget.Current
-                                ? values.get(target.member())
-                                : matrixGraphBuilder.add(past.apply(target)));
+                                ? tables.get(target.member())
+                                : pastTables.computeIfAbsent(target, _ -> algebra.node(new MatrixOperation.Past(target), matrixGraphBuilder.add(past.apply(target)))));
             }
             case FromItem.Batch(var part, int first, int width) ->
-                Table.of(matrixGraphBuilder.add(new Operator.Batch(new Shape(mode.rows(), width, true), part, first)));
+                Table.of(algebra.node(new MatrixOperation.Given(), matrixGraphBuilder.add(new Operator.Batch(new Shape(mode.rows(), width, true), part, first))));
             case FromItem.Generated generated ->
                 Table.of(terms(instance, List.of(), List.of()).generate(generated));
+            case FromItem.TableExpression(var query) -> {
+                List<MatrixNode> operands = query.sources().stream()
+                        .map(operand -> source(operand, instance).values().getFirst())
+                        .toList();
+                TermLowering terms = new TermLowering(this, instance, Optional.of(query.position()), operands, List.of());
+                yield Table.of(terms.lower(query.values().getFirst()));
+            }
             case FromItem.Subquery(var query) -> query(query, instance);
             case FromItem.Branches(int variable, var queries) ->
                 query(queries.get(instance.variables()[variable]), instance);
@@ -184,18 +240,11 @@ final class OperatorLowering {
         }
     }
 
-    private TermLowering terms(TemplateInstance instance, List<MatrixValue> columns, List<MatrixValue> aggregates) {
-        return new TermLowering(
-                matrixGraphBuilder,
-                budget,
-                mode.signature().seed(),
-                mode.training(),
-                instance.variables(),
-                columns,
-                aggregates);
+    private TermLowering terms(TemplateInstance instance, List<MatrixNode> columns, List<MatrixNode> aggregates) {
+        return new TermLowering(this, instance, Optional.empty(), columns, aggregates);
     }
 
-    private ProgramException error(TextPosition position, TemplateInstance instance, String problem) {
+    ProgramException error(TextPosition position, TemplateInstance instance, String problem) {
         return position.error(
                 "in " + TemplateInstance.name(instance.member(), iterationRange.first()) + ", " + problem);
     }

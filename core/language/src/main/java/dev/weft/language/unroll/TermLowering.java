@@ -1,82 +1,76 @@
 package dev.weft.language.unroll;
 
-import dev.weft.language.Operator;
-import dev.weft.language.Scalar;
-import dev.weft.language.Shape;
+import dev.weft.language.syntax.TextPosition;
 import dev.weft.language.template.FromItem;
 import dev.weft.language.template.IndexExpression;
 import dev.weft.language.template.Term;
-import dev.weft.tensor.Formula;
-import dev.weft.tensor.Formula.BinaryFunction;
-import java.util.ArrayList;
+import dev.weft.language.unroll.MatrixValue.Extent;
 import java.util.List;
+import java.util.Optional;
 
 /**
- * Turns the terms of one pass of a query into operators. Each stretch of element-wise work becomes one formula.
+ * Turns the terms of one pass of a query into nodes.
  *
- * @param training whether dropout is on
+ * @param wholeTables the position of the expression over whole tables that the terms belong to, if they do. Its shapes are
+ *     checked here, since it has no joins to do so.
  */
 record TermLowering(
-        MatrixGraphBuilder matrices,
-        UnrollBudget budget,
-        long seed,
-        boolean training,
-        int[] variables,
-        List<MatrixValue> columns,
-        List<MatrixValue> aggregates) {
-    MatrixValue lower(Term term) {
-        return switch (term) {
-            case Term.Column(int index) -> columns.get(index);
-            case Term.Aggregated(int index) -> aggregates.get(index);
-            case Term.Transposed(var operand) -> lower(operand).flipped();
-            case Term.Product(var left, var right) -> matrices.product(lower(left), lower(right));
-            case Term.Reduced(var fold, var over, var operand) -> matrices.reduce(fold, over, lower(operand));
-            case Term.Total(var operand) -> matrices.total(lower(operand));
-            case Term.Dropout(var operand, var _, var _) when !training -> lower(operand);
-            case Term.Dropout dropout -> dropout(dropout);
-            case Term.Numeric _, Term.Unary _, Term.Binary _, Term.Power _ -> {
-                Elementwise work = new Elementwise();
-                Formula formula = formula(term, work);
-                yield matrices.apply(formula, work.inputs, work.parameters, false);
-            }
-        };
+        OperatorLowering iteration,
+        TemplateInstance instance,
+        Optional<TextPosition> wholeTables,
+        List<MatrixNode> columns,
+        List<MatrixNode> aggregates) {
+    MatrixNode lower(Term term) {
+        return iteration.algebra().lowered(node(term));
     }
 
-    MatrixValue generate(FromItem.Generated source) {
-        int rows = source.rows().integer(variables);
-        int cols = source.cols().integer(variables);
+    MatrixNode generate(FromItem.Generated source) {
+        int rows = source.rows().integer(instance.variables());
+        int cols = source.cols().integer(instance.variables());
         if (rows < 1 || cols < 1) {
             throw source.position().error("a matrix needs at least one row and one column, not " + rows + " x " + cols);
         }
-        Elementwise work = new Elementwise();
-        Formula formula = work.number(source.scale().given(variables));
-        if (source.draw().orElse(null) instanceof FromItem.Draw(var distribution, var stream)) {
-            int key = work.parameter(new RandomKey(seed, stream.given(variables), false));
-            formula = new Formula.Binary(BinaryFunction.MULTIPLY, new Formula.Random(distribution, key), formula);
-        }
-        return matrices.add(
-                new Operator.Apply(new Shape(rows, cols, false), formula, List.of(), List.copyOf(work.parameters)));
+        Optional<FromItem.Draw> draw =
+                source.draw().map(open -> new FromItem.Draw(open.distribution(), known(open.stream())));
+        return iteration.algebra().generated(rows, cols, known(source.scale()), draw);
     }
 
-    private Formula formula(Term term, Elementwise work) {
-        budget.countTerms(1);
+    private MatrixNode node(Term term) {
+        MatrixAlgebra algebra = iteration.algebra();
         return switch (term) {
-            case Term.Numeric(var value) -> work.number(value.given(variables));
-            case Term.Unary(var function, var operand) -> new Formula.Unary(function, formula(operand, work));
-            case Term.Binary(var function, var left, var right) ->
-                new Formula.Binary(function, formula(left, work), formula(right, work));
-            // The base gets an operator of its own: a power repeats it, so nested powers would grow exponentially.
+            case Term.Column(int index) -> columns.get(index);
+            case Term.Aggregated(int index) -> aggregates.get(index);
+            case Term.Numeric(var value) -> algebra.number(known(value));
+            case Term.Unary(var function, var operand) -> algebra.unary(function, node(operand));
+            case Term.Binary(var function, var left, var right) -> {
+                MatrixNode x = node(left);
+                MatrixNode y = node(right);
+                boolean fit = broadcasts(x.rows(), y.rows()) && broadcasts(x.cols(), y.cols());
+                wholeTables.ifPresent(position -> require(fit, position, "element-wise work on", x, y));
+                yield algebra.binary(function, x, y);
+            }
             case Term.Power(var base, var exponent) ->
-                Formula.power(
-                        work.input(lower(base)),
-                        finite(exponent.given(variables).at(0)));
-            default -> work.input(lower(term));
+                algebra.power(lower(base), known(exponent).at(0));
+            case Term.Dropout dropout -> dropout(dropout);
+            case Term.Transposed(var operand) -> algebra.transposed(lower(operand));
+            case Term.Product(var left, var right) -> {
+                MatrixNode x = lower(left);
+                MatrixNode y = lower(right);
+                boolean fit = x.cols().length() == y.rows().length();
+                wholeTables.ifPresent(position -> require(fit, position, "matmul of", x, y));
+                yield algebra.product(x, y);
+            }
+            case Term.Reduced(var fold, var over, var operand) -> algebra.reduce(fold, over, lower(operand));
+            case Term.Total(var operand) -> algebra.total(lower(operand));
+            case Term.Call call -> call(call);
         };
     }
 
-    /** Keeps an element if a uniform number exceeds the rate, and scales it so that its expectation stays the same. */
-    private MatrixValue dropout(Term.Dropout dropout) {
-        IndexExpression rate = dropout.rate().given(variables);
+    private MatrixNode dropout(Term.Dropout dropout) {
+        if (!iteration.isTraining()) {
+            return lower(dropout.operand());
+        }
+        IndexExpression rate = known(dropout.rate());
         if (rate instanceof IndexExpression.Constant(double value)) {
             if (!(value >= 0 && value < 1)) {
                 throw new ArithmeticException("a dropout rate must be at least 0 and less than 1, not " + value);
@@ -85,61 +79,53 @@ record TermLowering(
                 return lower(dropout.operand());
             }
         }
-        Elementwise work = new Elementwise();
-        Formula scaled = new Formula.Binary(
-                BinaryFunction.DIVIDE,
-                work.input(lower(dropout.operand())),
-                work.number(IndexExpression.Function.SUBTRACT.of(IndexExpression.ONE, rate)));
-        int key = work.parameter(new RandomKey(seed, dropout.stream().given(variables), true));
-        Formula margin = new Formula.Binary(
-                BinaryFunction.SUBTRACT, new Formula.Random(Formula.Distribution.UNIFORM, key), work.number(rate));
-        return matrices.apply(
-                new Formula.Binary(BinaryFunction.GATE, scaled, margin), work.inputs, work.parameters, true);
+        return iteration.algebra().dropout(lower(dropout.operand()), rate, known(dropout.stream()));
     }
 
-    private static int size(Scalar scalar) {
-        return switch (scalar) {
-            case RandomKey key -> 1 + size(key.stream());
-            case IndexExpression.Call(var _, var left, var right) -> 1 + size(left) + size(right);
-            case IndexExpression.If(var condition, var then, var otherwise) ->
-                1 + size(condition) + size(then) + size(otherwise);
-            default -> 1;
+    private MatrixNode call(Term.Call call) {
+        MatrixAlgebra algebra = iteration.algebra();
+        RowFunctions rows = new RowFunctions(algebra);
+        List<MatrixNode> operands = call.operands().stream().map(this::lower).toList();
+        MatrixNode x = operands.getFirst();
+        MatrixNode y = operands.getLast();
+        return switch (call.function()) {
+            case GRADIENT -> iteration.gradient(call.position(), instance, x, y);
+            case STOP_GRADIENT -> algebra.composite(x);
+            case ZEROS_LIKE -> algebra.zerosLike(x);
+            case MEAN ->
+                algebra.over(
+                        algebra.total(x),
+                        algebra.number((double) x.rows().length() * x.cols().length()));
+            case SOFTMAX -> rows.softmax(x);
+            case LOG_SOFTMAX -> rows.logSoftmax(x);
+            case CROSS_ENTROPY -> {
+                require(x.value().kept().equals(y.value().kept()), call.position(), "cross_entropy of", x, y);
+                yield rows.crossEntropy(x, y, isClasses(y));
+            }
+            case LAYER_NORM -> rows.normalised(x, true);
+            case RMS_NORM -> rows.normalised(x, false);
+            case L2_NORMALIZE -> rows.unitRows(x);
         };
     }
 
-    private static double finite(double constant) {
-        if (!Float.isFinite((float) constant)) {
-            throw new ArithmeticException("a constant is " + constant + ", which is not a finite REAL");
-        }
-        return constant;
+    /** The labels of a regression have one column, so any others are one-hot classes. */
+    private static boolean isClasses(MatrixNode labels) {
+        return labels.operation() instanceof MatrixOperation.Named(var member, var _)
+                && member.family().equals("labels")
+                && labels.cols().length() > 1;
     }
 
-    /** The inputs and parameters of a formula in the making. */
-    private final class Elementwise {
-        final List<MatrixValue> inputs = new ArrayList<>();
-        final List<Scalar> parameters = new ArrayList<>();
+    private static boolean broadcasts(Extent one, Extent other) {
+        return one.length() == other.length() || one.equals(Extent.SINGLE) || other.equals(Extent.SINGLE);
+    }
 
-        Formula input(MatrixValue value) {
-            return new Formula.Input(place(inputs, value));
+    private void require(boolean fit, TextPosition position, String work, MatrixNode left, MatrixNode right) {
+        if (!fit) {
+            throw iteration.error(position, instance, "shapes do not match: " + work + " " + left + " and " + right);
         }
+    }
 
-        int parameter(Scalar scalar) {
-            budget.countTerms(size(scalar));
-            return place(parameters, scalar);
-        }
-
-        Formula number(IndexExpression number) {
-            if (!(number instanceof IndexExpression.Constant(double value))) {
-                return new Formula.Parameter(parameter(number));
-            }
-            return new Formula.Constant((float) finite(value));
-        }
-
-        private static <T> int place(List<T> list, T element) {
-            if (!list.contains(element)) {
-                list.add(element);
-            }
-            return list.indexOf(element);
-        }
+    private IndexExpression known(IndexExpression number) {
+        return number.given(instance.variables());
     }
 }

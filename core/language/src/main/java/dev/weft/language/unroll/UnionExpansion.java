@@ -22,6 +22,7 @@ final class UnionExpansion {
                 switch (source) {
                     case FromItem.Reference reference -> visitor.accept(reference);
                     case FromItem.Subquery(var inner) -> forEachReference(inner, variables, budget, visitor);
+                    case FromItem.TableExpression(var inner) -> forEachReference(inner, variables, budget, visitor);
                     case FromItem.Branches(int variable, var queries) ->
                         forEachReference(queries.get(variables[variable]), variables, budget, visitor);
                     case FromItem.Batch _, FromItem.Generated _ -> {}

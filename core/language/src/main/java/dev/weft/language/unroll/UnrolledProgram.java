@@ -1,6 +1,9 @@
 package dev.weft.language.unroll;
 
 import dev.weft.language.KeyedTable;
+import java.util.function.UnaryOperator;
+import dev.weft.language.syntax.RecursiveDefinition;
+import dev.weft.language.syntax.ProgramText;
 import dev.weft.language.Operator;
 import dev.weft.language.OperatorGraph;
 import dev.weft.language.Program;
@@ -140,6 +143,53 @@ public final class UnrolledProgram implements Program {
             }
         }
         return new KeyedLowering(whole, signature.inputs(), templateIndex::positionOf);
+    }
+
+    /**
+     * The program with joins and aggregations in place of each definition that has an expression over whole tables.
+     *
+     * @param text what the templates were bound from
+     */
+    public synchronized String printAsJoins(ProgramText text) {
+        Map<TextPosition, RecursiveDefinition> definitions = new HashMap<>();
+        Set<String> taken = new HashSet<>();
+        templateIndex.templates().forEach(template -> taken.add(template.family()));
+        Set<String> timeless = new HashSet<>();
+        for (RecursiveDefinition definition : text.definitions()) {
+            definitions.put(definition.head().position(), definition);
+            if (definition.head().brackets().isEmpty()) {
+                timeless.add(definition.head().family());
+            }
+        }
+        Map<String, Integer> counts = new HashMap<>();
+        UnaryOperator<String> freshName = stem -> {
+            String name = stem.equals("t") ? "t" + counts.merge(stem, 1, Integer::sum) : stem;
+            while (!taken.add(name)) {
+                name = stem + "_" + counts.merge(stem, 1, Integer::sum);
+            }
+            return name;
+        };
+
+        Map<TextPosition, List<String>> printed = new HashMap<>();
+        for (IterationRange iterationRange : iterationRanges.eras()) {
+            OperatorLowering lowering = training.get(iterationRange);
+            JoinPrinter indexed = new JoinPrinter(iterationRange, lowering, freshName, timeless, false);
+            JoinPrinter constant = new JoinPrinter(iterationRange, lowering, freshName, timeless, true);
+            for (TemplateInstance instance : iterationRange.instances()) {
+                Template template = instance.template();
+                boolean once = timeless.contains(template.family());
+                if (template.query().hasTableExpression() && !(once && printed.containsKey(template.position()))) {
+                    printed.computeIfAbsent(template.position(), _ -> new ArrayList<>())
+                            .addAll((once ? constant : indexed)
+                                    .print(lowering.nodeOf(instance.member()), definitions.get(template.position()).head()));
+                }
+            }
+        }
+        return text.printWith(text.definitions().stream()
+                .map(definition -> printed.containsKey(definition.head().position())
+                        ? definition.comments() + String.join(",", printed.get(definition.head().position()))
+                        : definition.source())
+                .toList());
     }
 
     private Step build(long iteration) {

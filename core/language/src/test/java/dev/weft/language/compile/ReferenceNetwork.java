@@ -1,5 +1,6 @@
 package dev.weft.language.compile;
 
+import dev.weft.language.network.StandardNetwork.Optimizer;
 import dev.weft.language.Slot;
 import dev.weft.language.network.StandardNetwork.Options;
 import dev.weft.language.network.StandardNetwork.Task;
@@ -78,16 +79,18 @@ final class ReferenceNetwork {
         double[][] second = state.get(new Slot(slot.family() + "_moment2", slot.indices()));
         for (int row = 0; row < values.length; row++) {
             for (int col = 0; col < values[row].length; col++) {
-                double slope = gradient[row][col] + options.weightDecay() * values[row][col];
-                double direction = switch (options.optimizer()) {
+                double decay = options.optimization().weightDecay() * values[row][col];
+                boolean decoupled = options.optimization().optimizer() == Optimizer.ADAMW;
+                double slope = gradient[row][col] + (decoupled ? 0 : decay);
+                double direction = switch (options.optimization().optimizer()) {
                     case SGD -> slope;
                     case MOMENTUM -> first[row][col] = iteration == 1 ? slope : 0.9 * first[row][col] + slope;
-                    case ADAM -> {
+                    case ADAM, ADAMW -> {
                         first[row][col] = 0.9 * first[row][col] + (1 - 0.9) * slope;
                         second[row][col] = 0.999 * second[row][col] + (1 - 0.999) * slope * slope;
                         double mean = first[row][col] / (1 - Math.pow(0.9, iteration));
                         double square = second[row][col] / (1 - Math.pow(0.999, iteration));
-                        yield mean / (Math.sqrt(square) + 1e-8);
+                        yield mean / (Math.sqrt(square) + 1e-8) + (decoupled ? decay : 0);
                     }
                 };
                 values[row][col] -= learningRate * direction;

@@ -77,6 +77,14 @@ final class Run {
         return state;
     }
 
+    void assertSameBits(Run other) {
+        Map<Slot, double[][]> expected = other.state();
+        assertThat(slots.keySet()).isEqualTo(expected.keySet());
+        state().forEach((slot, values) -> assertThat(Arrays.deepToString(values))
+                .as("%s", slot)
+                .isEqualTo(Arrays.deepToString(expected.get(slot))));
+    }
+
     static double[][] table(int rows, int cols, Cell cell) {
         double[][] table = new double[rows][cols];
         for (int row = 0; row < rows; row++) {

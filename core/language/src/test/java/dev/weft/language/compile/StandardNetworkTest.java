@@ -1,5 +1,6 @@
 package dev.weft.language.compile;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -61,12 +62,44 @@ final class StandardNetworkTest {
         }
     }
 
+    static Stream<Options> networksOfTheFirstRelease() {
+        return networks().stream().filter(options -> options.optimization().optimizer() != Optimizer.ADAMW);
+    }
+
+    /** 13 rows, so that dividing by the size of the batch rounds. */
+    @ParameterizedTest
+    @MethodSource("networksOfTheFirstRelease")
+    void theDerivedNetworkHasTheBitsOfTheHandWrittenOne(Options options) {
+        assertSameBits(options, bind(options, ROWS, 0.05), HandWrittenNetwork.text(options));
+    }
+
+    @ParameterizedTest
+    @MethodSource("networks")
+    void theDerivedStepsPrintAsJoinsThatTrainToTheSameBits(Options options) {
+        String derived = ProgramCompiler.derived(
+                StandardNetwork.forwardPass(options), signature(ROWS, 0.05), options.optimization());
+        assertThat(derived).doesNotContain("GRADIENT(", "MINIMIZE", "softmax(", "cross_entropy(", "zeros_like(");
+        assertSameBits(options, bind(options, ROWS, 0.05), derived);
+    }
+
+    private static void assertSameBits(Options options, Program program, String other) {
+        Random random = new Random(1);
+        Run run = new Run(program);
+        Run twin = new Run(ProgramCompiler.bind(other, signature(ROWS, 0.05)));
+        for (int iteration = 1; iteration <= 5; iteration++) {
+            Run.Batch batch = batch(options, random, ROWS, 1);
+            assertThat(run.step(batch)).isEqualTo(twin.step(batch));
+            run.assertSameBits(twin);
+            assertThat(run.predict(batch.features())).isDeepEqualTo(twin.predict(batch.features()));
+        }
+    }
+
     /** Adam divides by the root of a second moment of about 1e-21 here, which must not have been flushed to zero. */
     @ParameterizedTest
     @EnumSource(Optimizer.class)
     void gradientsOfABillionthStillMoveTheWeights(Optimizer optimizer) {
         Options options = new Options(Task.REGRESSION, List.of(), Activation.RELU, optimizer, 0, 0, false);
-        double learningRate = optimizer == Optimizer.ADAM ? 0.5 : 1e8;
+        double learningRate = optimizer == Optimizer.ADAM || optimizer == Optimizer.ADAMW ? 0.5 : 1e8;
         Run run = new Run(bind(options, ROWS, learningRate));
         Run.Batch batch = batch(options, new Random(2), ROWS, 1e-8);
         Slot weights = new Slot(StandardNetwork.WEIGHTS, List.of(1));
@@ -158,7 +191,7 @@ final class StandardNetworkTest {
             int label = random.nextInt(LABELS);
             labels[row] = new double[LABELS];
             labels[row][label] = 1;
-            weights[row][0] = options.classWeights() ? 0.5 + 2 * label : 1;
+            weights[row][0] = options.weighted() ? 0.5 + 2 * label : 1;
         }
         return new Run.Batch(features, labels, weights);
     }

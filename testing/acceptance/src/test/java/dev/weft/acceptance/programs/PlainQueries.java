@@ -88,7 +88,7 @@ final class PlainQueries {
     }
 
     private String print() {
-        visit(definition.query(), false);
+        visit(definition.body(), false);
         List<StringBuilder> lines = List.of(definition.text().split("\n", -1)).stream()
                 .map(StringBuilder::new)
                 .toList();

@@ -1,0 +1,277 @@
+package dev.weft.language.network;
+
+import dev.weft.language.ProgramException;
+import dev.weft.language.syntax.IndexBracket;
+import dev.weft.language.syntax.IndexedName;
+import dev.weft.language.syntax.ProgramParser;
+import dev.weft.language.syntax.ProgramText;
+import dev.weft.language.syntax.RecursiveDefinition;
+import dev.weft.language.syntax.TextPosition;
+import io.trino.sql.tree.Identifier;
+import io.trino.sql.tree.LongLiteral;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Writes out {@code MINIMIZE cost[i] OVER w} as the definitions that it stands for: {@code w_gradient}, the optimizer's
+ * {@code w_moment1} and {@code w_moment2}, and {@code w} from iteration 1 on. The formulas are PyTorch's. They are part of
+ * the arithmetic of stored models, so they must never change.
+ */
+public final class Minimization {
+    private static final String MOMENT = "_moment";
+
+    /**
+     * The tables that one definition of version 0 makes.
+     *
+     * @param patterns its brackets after the iteration's, as in {@code [l:1...3]}
+     * @param indices what refers to one of them, as in {@code [l]}
+     */
+    private record Trained(TextPosition position, String family, String patterns, String indices) {}
+
+    private final ProgramText program;
+    private final ProgramText.Minimize clause;
+    private final Optimization options;
+    private final Set<String> indexNames = new HashSet<>();
+    private final String iteration;
+    private final StringBuilder text = new StringBuilder();
+    /** For each line that is written here, the place in the program that asked for it. */
+    private final NavigableMap<Integer, TextPosition> origins = new TreeMap<>();
+
+    private int lines;
+
+    private Minimization(ProgramText program, ProgramText.Minimize clause, Optimization options) {
+        this.program = program;
+        this.clause = clause;
+        this.options = options;
+        program.definitions().stream()
+                .flatMap(definition -> definition.head().brackets().stream().skip(1))
+                .forEach(bracket -> variableOf(bracket).ifPresent(indexNames::add));
+        this.iteration = unusedName("i");
+        this.lines = Stream.of(Optional.of(clause.families().getLast()), program.loss(), program.predict())
+                        .flatMap(Optional::stream)
+                        .flatMap(name -> Stream.concat(
+                                Stream.of(name.position()),
+                                name.brackets().stream().map(IndexBracket::position)))
+                        .mapToInt(TextPosition::line)
+                        .max()
+                        .orElseThrow();
+    }
+
+    /**
+     * Hands on the same program without a MINIMIZE clause. A mistake that is found in one of the added definitions is reported
+     * at the clause.
+     */
+    public static <T> T expand(ProgramText program, Optimization options, Function<ProgramText, T> next) {
+        if (program.minimize().isEmpty()) {
+            return next.apply(program);
+        }
+        Minimization minimization = new Minimization(program, program.minimize().get(), options);
+        try {
+            return next.apply(minimization.expanded());
+        } catch (ProgramException e) {
+            Map.Entry<Integer, TextPosition> origin = minimization.origins.floorEntry(e.line());
+            throw origin == null ? e : origin.getValue().error(e.problem());
+        }
+    }
+
+    /** The family that holds the optimizer's first or second moment of another. */
+    public static String moment(String parameter, int moment) {
+        return parameter + MOMENT + moment;
+    }
+
+    /** The family of which this one holds the given moment, if it is named like one that does. */
+    public static Optional<String> parameterOf(String family, int moment) {
+        String suffix = MOMENT + moment;
+        return family.endsWith(suffix)
+                ? Optional.of(family.substring(0, family.length() - suffix.length()))
+                : Optional.empty();
+    }
+
+    private ProgramText expanded() {
+        int linesBefore = lines;
+        List<Trained> trained =
+                clause.families().stream().flatMap(this::definitionsOf).toList();
+        String loss = loss();
+        String heading = "Minimizing " + loss + " by " + options.optimizer().name();
+        for (Trained tables : trained) {
+            String comment = tables == trained.getFirst() ? "\n-- " + heading + "\n" : "";
+            define(tables, comment + "$W_gradient[$I:1...]$P AS (GRADIENT(%s, $W[$I-1]$X))", loss);
+        }
+        if (options.clipNorm() > 0) {
+            clipping(trained);
+        }
+        trained.forEach(this::update);
+
+        // The added definitions are parsed as if they followed the program, so that no two things have one position.
+        List<RecursiveDefinition> definitions = new ArrayList<>(program.definitions());
+        definitions.addAll(ProgramParser.parseAfter(linesBefore, text.toString()).definitions());
+        Set<String> written = program.definitions().stream()
+                .map(definition -> definition.head().family())
+                .collect(Collectors.toSet());
+        for (RecursiveDefinition added : definitions.subList(program.definitions().size(), definitions.size())) {
+            String family = added.head().family();
+            if (written.contains(family) && trained.stream().noneMatch(tables -> tables.family.equals(family))) {
+                throw added.head().position().error("MINIMIZE defines " + family + ", so give your own table another name");
+            }
+        }
+        return new ProgramText(
+                List.copyOf(definitions),
+                Optional.empty(),
+                program.loss().or(() -> Optional.of(clause.loss())),
+                program.predict());
+    }
+
+    private String loss() {
+        List<IndexBracket> brackets = clause.loss().brackets();
+        if (brackets.isEmpty()
+                || !(brackets.getFirst() instanceof IndexBracket.Single(var _, Identifier _))) {
+            throw clause.loss().position().error("MINIMIZE needs the loss of the current iteration, such as cost[i]");
+        }
+        return clause.loss().family() + "[" + iteration + "]"
+                + brackets.stream().skip(1).map(IndexBracket::toString).collect(Collectors.joining());
+    }
+
+    private Stream<Trained> definitionsOf(IndexedName name) {
+        String family = name.family();
+        TextPosition position = name.position();
+        if (!name.brackets().isEmpty()) {
+            throw position.error("OVER takes the names of tables without their indices, as in OVER w, b");
+        }
+        if (clause.families().stream().anyMatch(other -> other != name && other.family().equals(family))) {
+            throw position.error(family + " is named twice after OVER");
+        }
+        List<IndexedName> heads = program.definitions().stream()
+                .map(RecursiveDefinition::head)
+                .filter(head -> head.family().equals(family))
+                .toList();
+        if (heads.isEmpty()) {
+            throw position.error("MINIMIZE needs the initial value of " + family + ": define " + family + "[0]");
+        }
+        return heads.stream().map(head -> trained(position, head));
+    }
+
+    private Trained trained(TextPosition position, IndexedName head) {
+        List<IndexBracket> brackets = head.brackets();
+        if (brackets.isEmpty()
+                || !(brackets.getFirst() instanceof IndexBracket.Single(var _, LongLiteral first))
+                || first.getParsedValue() != 0) {
+            throw head.position()
+                    .error("MINIMIZE defines " + head.family() + " from iteration 1 on, so define only " + head.family() + "[0]");
+        }
+        StringBuilder patterns = new StringBuilder();
+        StringBuilder indices = new StringBuilder();
+        for (IndexBracket bracket : brackets.subList(1, brackets.size())) {
+            if (bracket instanceof IndexBracket.Range(var at, var variable, var from, var to)) {
+                if (to.isEmpty()) {
+                    throw at.error("MINIMIZE must list the tables that it trains, so this range needs an end");
+                }
+                String name = variable.orElseGet(() -> unusedName("k"));
+                patterns.append(new IndexBracket.Range(at, Optional.of(name), from, to));
+                indices.append("[").append(name).append("]");
+            } else {
+                patterns.append(bracket);
+                indices.append(bracket);
+            }
+        }
+        return new Trained(position, head.family(), patterns.toString(), indices.toString());
+    }
+
+    /** As PyTorch's {@code clip_grad_norm_}. */
+    private void clipping(List<Trained> trained) {
+        String squares = trained.stream()
+                .map(tables -> fill(tables, "        SELECT sum(total(m * m)) AS m FROM $W_gradient[$I]$P"))
+                .collect(Collectors.joining(" UNION ALL\n"));
+        define(trained.getFirst(), "\n-- Clipping\ngradient_norm[$I:1...] AS (\n    SELECT sqrt(sum(m)) AS m FROM (\n%s))", squares);
+        define(
+                trained.getFirst(),
+                "gradient_scale[$I:1...] AS (SELECT minimum(1, %s / (m + 1e-6)) AS m FROM gradient_norm[$I])",
+                options.clipNorm());
+    }
+
+    private void update(Trained tables) {
+        String family = tables.family();
+        int moments = switch (options.optimizer()) {
+            case SGD -> 0;
+            case MOMENTUM -> 1;
+            case ADAM, ADAMW -> 2;
+        };
+        for (int moment = 1; moment <= moments; moment++) {
+            define(tables, "%s[0]$P AS (zeros_like($W[0]$X))", moment(family, moment));
+        }
+        String gradient = family + "_gradient";
+        if (options.clipNorm() > 0) {
+            define(tables, """
+                    $W_clipped[$I:1...]$P AS (
+                        SELECT g.r, g.c, g.m * s.m AS m FROM %s[$I]$X g CROSS JOIN gradient_scale[$I] s)""", gradient);
+            gradient = family + "_clipped";
+        }
+        boolean decoupled = options.optimizer() == StandardNetwork.Optimizer.ADAMW;
+        if (options.weightDecay() != 0 && !decoupled) {
+            define(tables, """
+                    $W_decayed[$I:1...]$P AS (
+                        SELECT r, c, g.m + %s * p.m AS m
+                        FROM %s[$I]$X g JOIN $W[$I-1]$X p USING (r, c))""", options.weightDecay(), gradient);
+            gradient = family + "_decayed";
+        }
+        String recurrence = """
+                %1$s[$I:1...]$P AS (
+                    SELECT r, c, %3$s AS m
+                    FROM %1$s[$I-1]$X p JOIN %2$s[$I]$X g USING (r, c))""";
+        String rate = options.schedule().text(iteration);
+        String first = moment(family, 1);
+        switch (options.optimizer()) {
+            case SGD -> define(tables, recurrence, family, gradient, "p.m - " + rate + " * g.m");
+            case MOMENTUM -> {
+                define(tables, recurrence, first, gradient, "0.9 * p.m + g.m");
+                define(tables, recurrence, family, first, "p.m - " + rate + " * g.m");
+            }
+            case ADAM, ADAMW -> {
+                define(tables, recurrence, first, gradient, "0.9 * p.m + 0.1 * g.m");
+                define(tables, recurrence, moment(family, 2), gradient, "0.999 * p.m + 0.001 * g.m * g.m");
+                String shrunk = decoupled ? "(1 - %s * %s) * p.m".formatted(rate, options.weightDecay()) : "p.m";
+                define(tables, """
+                        $W[$I:1...]$P AS (
+                            SELECT r, c, %s - %s / (1 - pow(0.9, $I))
+                                * (u.m / (sqrt(v.m) / sqrt(1 - pow(0.999, $I)) + 1e-8)) AS m
+                            FROM $W[$I-1]$X p JOIN $W_moment1[$I]$X u USING (r, c)
+                                JOIN $W_moment2[$I]$X v USING (r, c))""", shrunk, rate);
+            }
+        }
+    }
+
+    private void define(Trained tables, String format, Object... arguments) {
+        String definition = fill(tables, format.formatted(arguments)).indent(4).replaceAll("(?m)^ +$", "");
+        text.append(text.isEmpty() ? "\n" : ",\n").append(definition.stripTrailing());
+        origins.put(lines + 1, tables.position());
+        lines += (int) definition.lines().count();
+    }
+
+    /** {@code $W} stands for the family, {@code $I} for the iteration, {@code $P} for the patterns and {@code $X} for the indices. */
+    private String fill(Trained tables, String format) {
+        return format.replace("$W", tables.family())
+                .replace("$I", iteration)
+                .replace("$P", tables.patterns())
+                .replace("$X", tables.indices());
+    }
+
+    private static Optional<String> variableOf(IndexBracket bracket) {
+        return bracket instanceof IndexBracket.Range range ? range.variable() : Optional.empty();
+    }
+
+    private String unusedName(String stem) {
+        String name = stem;
+        for (int number = 2; !indexNames.add(name); number++) {
+            name = stem + number;
+        }
+        return name;
+    }
+}
