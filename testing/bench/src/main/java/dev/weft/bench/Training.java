@@ -1,10 +1,12 @@
 package dev.weft.bench;
 
+import java.util.stream.Collectors;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.LocalNode;
 import dev.weft.harness.Sql;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
@@ -61,6 +63,9 @@ final class Training implements Callable<Integer> {
 
     @Option(names = "--learning-rate", description = "Default: one that suits the optimizer and the width.")
     double learningRate;
+
+    @Option(names = "--with", description = "A further option of the model, such as 'residual = true'. It can be repeated.")
+    List<String> modelOptions = new ArrayList<>();
 
     @Option(names = "--geometry", description = "Such as 'layout = grid'.")
     String geometry = "";
@@ -180,12 +185,12 @@ final class Training implements Callable<Integer> {
     private String createModel(String table) {
         int widest = hidden.stream().max(Integer::compare).orElse(Workload.INPUTS);
         // A step's effect on the output grows with the width.
-        double rate = learningRate > 0 ? learningRate : (optimizer.equals("adam") ? 0.1 : 6.0) / widest;
+        double rate = learningRate > 0 ? learningRate : (optimizer.startsWith("adam") ? 0.1 : 6.0) / widest;
         return String.format(
                 Locale.ROOT,
                 """
                 CREATE OR REPLACE MODEL %s WITH (label = 'label', id = 'id', hidden = ARRAY%s, optimizer = '%s',
-                    learning_rate = %.3e, batch_size = %d, seed = %d%s)
+                    learning_rate = %.3e, batch_size = %d, seed = %d%s%s)
                 AS SELECT id, signal, x1, x2, x3, label FROM %s""",
                 model,
                 hidden,
@@ -194,6 +199,7 @@ final class Training implements Callable<Integer> {
                 batch,
                 seed,
                 geometry.isEmpty() ? "" : ", geometry = '" + geometry + "'",
+                modelOptions.stream().map(option -> ", " + option).collect(Collectors.joining()),
                 table);
     }
 

@@ -1,5 +1,6 @@
 package dev.weft.training.model;
 
+import dev.weft.language.network.Optimization;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.Striped;
@@ -12,7 +13,7 @@ import java.util.concurrent.locks.Lock;
 
 /** The programs that were bound last, in a bounded part of the heap. */
 final class BoundPrograms {
-    record Text(String program, Signature signature) {}
+    record Text(String program, Signature signature, Optimization optimization) {}
 
     private static final long BYTES_MAX = Heap.BYTES / 4;
     private static final int PROGRAMS_MAX = 64;
@@ -57,7 +58,7 @@ final class BoundPrograms {
             Program program = RECENT.getIfPresent(text);
             if (program == null) {
                 program = PlanningWatchdog.patiently(
-                        PlanningWatchdog.JOB_TIME_MAX, () -> ProgramCompiler.bind(text.program(), text.signature()));
+                        PlanningWatchdog.JOB_TIME_MAX, () -> ProgramCompiler.bind(text.program(), text.signature(), text.optimization()));
                 RECENT.put(text, program);
             }
             return program;

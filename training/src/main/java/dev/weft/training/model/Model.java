@@ -1,5 +1,6 @@
 package dev.weft.training.model;
 
+import dev.weft.language.compile.ProgramCompiler;
 import dev.weft.cluster.base.Json;
 import dev.weft.language.Program;
 import dev.weft.language.Signature;
@@ -42,6 +43,12 @@ public record Model(String name, String id, Instant createdAt, ModelDefinition d
         return BoundPrograms.get(text());
     }
 
+    /** The program with its backward pass and its optimizer written out as joins and aggregations. */
+    public String derivedProgram() {
+        BoundPrograms.Text text = text();
+        return ProgramCompiler.derived(text.program(), text.signature(), text.optimization());
+    }
+
     /** Refuses a new model whose program would crowd the nodes' heaps for as long as it is in use. */
     public void requireRoomForProgram() {
         BoundPrograms.requireRoomFor(text());
@@ -54,7 +61,7 @@ public record Model(String name, String id, Instant createdAt, ModelDefinition d
                 inputs.labelWidth(),
                 options().seed(),
                 Map.of(StandardNetwork.LEARNING_RATE, options().learningRate()));
-        return new BoundPrograms.Text(definition.program(), signature);
+        return new BoundPrograms.Text(definition.program(), signature, options().optimization().orElse(ProgramCompiler.PLAIN_DESCENT));
     }
 
     public Encoding encoding(Store store) {

@@ -1,5 +1,7 @@
 package dev.weft.training.model;
 
+import java.util.LinkedHashMap;
+import dev.weft.language.syntax.ProgramParser;
 import dev.weft.training.source.SourceQuery;
 import java.util.Map;
 import java.util.Optional;
@@ -11,20 +13,41 @@ import java.util.Optional;
  */
 public record ModelDefinition(ModelOptions options, SourceQuery source, String program) {
     public static ModelDefinition of(Map<String, Object> options, SourceQuery source, Optional<String> ownProgram) {
-        ModelOptions checked = ModelOptions.from(options, ownProgram.isPresent());
+        Map<String, Object> given = new LinkedHashMap<>(options);
+        if (ownProgram.isPresent()) {
+            if (ProgramParser.hasMinimize(ownProgram.get())) {
+                given.putIfAbsent("optimizer", "adam");
+            } else {
+                refuseOptimizerOptions(options);
+            }
+        }
+        ModelOptions checked = ModelOptions.from(given, ownProgram.isPresent());
         return new ModelDefinition(
                 checked, source, ownProgram.or(checked::expansion).orElseThrow());
     }
 
     public ModelDefinition altered(Map<String, Object> changes) {
         ModelOptions altered = options.altered(changes);
-        boolean sameNetwork = altered.network().equals(options.network());
+        if (options.optimization().isEmpty()) {
+            refuseOptimizerOptions(changes);
+        }
+        // The text of a network from the first release has its optimizer written into it, and gives the same bits as today's.
+        boolean sameNetwork = altered.network().isEmpty()
+                || (altered.network().equals(options.network()) && altered.optimization().equals(options.optimization()));
         return new ModelDefinition(
                 altered, source, sameNetwork ? program : altered.expansion().orElseThrow());
     }
 
-    /** The same model, as if its program had been written by hand. */
-    public ModelDefinition expanded() {
-        return new ModelDefinition(options.withoutNetwork(), source, program);
+    /** The same model, as if it had been created with a text of its own that means the same as its program. */
+    public ModelDefinition writtenAs(String text) {
+        return new ModelDefinition(options.withoutNetwork(ProgramParser.hasMinimize(text)), source, text);
+    }
+
+    private static void refuseOptimizerOptions(Map<String, Object> given) {
+        for (String name : OptimizerOptions.NAMES) {
+            if (given.containsKey(name)) {
+                throw ModelException.invalid("Option '%s' is applied by MINIMIZE, and this program has no such clause", name);
+            }
+        }
     }
 }

@@ -1,5 +1,9 @@
 package dev.weft.training.model;
 
+import java.util.ArrayList;
+import java.util.Objects;
+import dev.weft.language.network.NetworkDesign;
+import dev.weft.language.network.Optimization;
 import static dev.weft.training.model.ModelException.invalid;
 import static dev.weft.training.model.OptionValues.nameOf;
 
@@ -22,6 +26,7 @@ import java.util.SortedMap;
  * changing a default.
  *
  * @param network empty if the model brings its own program
+ * @param optimization empty if the program has no MINIMIZE clause
  * @param geometry as {@link Geometry} reads it
  */
 public record ModelOptions(
@@ -29,6 +34,7 @@ public record ModelOptions(
         Optional<String> id,
         Task task,
         Optional<Network> network,
+        Optional<Optimization> optimization,
         double learningRate,
         int batchSize,
         long seed,
@@ -37,17 +43,15 @@ public record ModelOptions(
         Optional<ValidationOptions> validation,
         int keepVersions,
         String geometry) {
-    private static final List<String> NAMES = List.of(
+    private static final List<String> NAMES = concat(OptimizerOptions.NAMES, DesignOptions.NAMES, List.of(
             "label",
             "id",
             "task",
             "hidden",
             "activation",
-            "optimizer",
             "learning_rate",
             "batch_size",
             "seed",
-            "weight_decay",
             "dropout",
             "class_weights",
             "standardize",
@@ -56,27 +60,36 @@ public record ModelOptions(
             "patience",
             "min_delta",
             "keep_versions",
-            "geometry");
+            "geometry"));
 
     private static final List<String> OF_THE_NETWORK =
-            List.of("hidden", "activation", "optimizer", "weight_decay", "dropout");
+            concat(List.of("hidden", "activation", "dropout"), DesignOptions.NAMES);
 
     /** The rest would change the shape or the meaning of the weights, or the encoding. */
-    private static final List<String> ALTERABLE = List.of(
-            "learning_rate",
-            "weight_decay",
+    private static final List<String> ALTERABLE = concat(List.of("learning_rate"), OptimizerOptions.ALTERABLE, List.of(
             "dropout",
             "validate_every",
             "patience",
             "min_delta",
             "keep_versions",
-            "geometry");
+            "geometry"));
 
     private static final int BATCH_SIZE_MAX = 1 << 20;
     private static final int KEEP_VERSIONS_MAX = 10_000;
 
+    /** The first release stored the optimizer and its decay only here, and had no design. */
     public record Network(
-            List<Integer> hidden, Activation activation, Optimizer optimizer, double weightDecay, double dropout) {}
+            List<Integer> hidden, Activation activation, Optimizer optimizer, double weightDecay, double dropout, NetworkDesign design) {
+        public Network {
+            design = Objects.requireNonNullElse(design, NetworkDesign.PLAIN);
+        }
+    }
+
+    public ModelOptions {
+        if (optimization.isEmpty()) {
+            optimization = network.map(shape -> Optimization.of(shape.optimizer, shape.weightDecay));
+        }
+    }
 
     /** @param ownProgram whether the statement has a {@code USING RECURSIVE} clause */
     public static ModelOptions from(Map<String, Object> given, boolean ownProgram) {
@@ -86,6 +99,8 @@ public record ModelOptions(
                 values.text("id"),
                 values.choice("task", Task.class).orElse(Task.CLASSIFICATION),
                 ownProgram ? Optional.empty() : Optional.of(network(values)),
+                !ownProgram || OptimizerOptions.NAMES.stream().anyMatch(values::has)
+                        ? Optional.of(OptimizerOptions.from(values)) : Optional.empty(),
                 values.number("learning_rate", rate -> rate >= 0, "a number of at least 0")
                         .orElse(0.001),
                 values.count("batch_size", BATCH_SIZE_MAX).orElse(256),
@@ -118,14 +133,25 @@ public record ModelOptions(
     }
 
     private static Network network(OptionValues values) {
+        List<Integer> hidden = values.widths("hidden").orElse(List.of(128));
+        Optimization optimization = OptimizerOptions.from(values);
         return new Network(
-                values.widths("hidden").orElse(List.of(128)),
+                hidden,
                 values.choice("activation", Activation.class).orElse(Activation.RELU),
-                values.choice("optimizer", Optimizer.class).orElse(Optimizer.ADAM),
-                values.number("weight_decay", decay -> decay >= 0, "a number of at least 0")
-                        .orElse(0.0),
+                optimization.optimizer(),
+                optimization.weightDecay(),
                 values.number("dropout", rate -> rate >= 0 && rate < 1, "at least 0 and below 1")
-                        .orElse(0.0));
+                        .orElse(0.0),
+                DesignOptions.from(values, hidden));
+    }
+
+    @SafeVarargs
+    static List<String> concat(List<String>... lists) {
+        List<String> all = new ArrayList<>();
+        for (List<String> list : lists) {
+            all.addAll(list);
+        }
+        return List.copyOf(all);
     }
 
     /** The inverse of {@link #from}. */
@@ -137,10 +163,10 @@ public record ModelOptions(
         network.ifPresent(shape -> {
             values.put("hidden", shape.hidden.stream().map(Integer::longValue).toList());
             values.put("activation", nameOf(shape.activation));
-            values.put("optimizer", nameOf(shape.optimizer));
-            values.put("weight_decay", shape.weightDecay);
-            values.put("dropout", shape.dropout);
+            DesignOptions.addTo(values, shape.design);
         });
+        optimization.ifPresent(settings -> OptimizerOptions.addTo(values, settings));
+        network.ifPresent(shape -> values.put("dropout", shape.dropout));
         values.put("learning_rate", learningRate);
         values.put("batch_size", (long) batchSize);
         values.put("seed", seed);
@@ -166,12 +192,14 @@ public record ModelOptions(
         return altered;
     }
 
-    public ModelOptions withoutNetwork() {
+    /** @param minimizes whether the program that replaces the network has a MINIMIZE clause */
+    ModelOptions withoutNetwork(boolean minimizes) {
         return new ModelOptions(
                 label,
                 id,
                 task,
                 Optional.empty(),
+                optimization.filter(_ -> minimizes),
                 learningRate,
                 batchSize,
                 seed,
@@ -192,13 +220,13 @@ public record ModelOptions(
 
     /** The recursive program that the standard network stands for. */
     Optional<String> expansion() {
-        return network.map(shape -> StandardNetwork.text(new StandardNetwork.Options(
+        return network.map(shape -> StandardNetwork.forwardPass(new StandardNetwork.Options(
                 task,
                 shape.hidden,
                 shape.activation,
-                shape.optimizer,
-                shape.weightDecay,
                 shape.dropout,
-                !classWeights.isEmpty())));
+                !classWeights.isEmpty(),
+                shape.design,
+                optimization.orElseThrow())));
     }
 }

@@ -1,5 +1,6 @@
 package dev.weft.training.model;
 
+import dev.weft.language.compile.ProgramCompiler;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,7 +17,7 @@ import org.junit.jupiter.api.Timeout;
 final class BoundProgramsTest {
     private static final BoundPrograms.Text TEXT = new BoundPrograms.Text("""
             w[0] AS (SELECT r, c, m FROM TABLE(random_blocks(4, 4))),
-            w[i:1...] AS (SELECT r, c, tanh(m) AS m FROM w[i-1])""", new Signature(4, 1, 0, 7, Map.of()));
+            w[i:1...] AS (SELECT r, c, tanh(m) AS m FROM w[i-1])""", new Signature(4, 1, 0, 7, Map.of()), ProgramCompiler.PLAIN_DESCENT);
 
     @Test
     void aBindingThatIsCancelledFailsNobodyElse() throws Exception {

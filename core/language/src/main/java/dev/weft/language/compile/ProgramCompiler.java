@@ -12,11 +12,13 @@ import dev.weft.language.syntax.ProgramText;
 import dev.weft.language.unroll.UnrolledProgram;
 
 public final class ProgramCompiler {
+    public static final Optimization PLAIN_DESCENT = Optimization.of(Optimizer.SGD, 0);
+
     private ProgramCompiler() {}
 
     /** For a program without a MINIMIZE clause, or one whose optimizer is plain gradient descent. */
     public static Program bind(String recursiveText, Signature signature) {
-        return bind(recursiveText, signature, Optimization.of(Optimizer.SGD, 0));
+        return bind(recursiveText, signature, PLAIN_DESCENT);
     }
 
     /**

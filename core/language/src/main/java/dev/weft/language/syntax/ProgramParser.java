@@ -1,5 +1,6 @@
 package dev.weft.language.syntax;
 
+import dev.weft.language.ProgramException;
 import java.util.regex.Pattern;
 import io.trino.sql.tree.Node;
 import io.trino.sql.parser.ParsingException;
@@ -26,6 +27,7 @@ public final class ProgramParser {
     private static final SqlParser SQL = new SqlParser(ParserCache::install);
 
     private static final Pattern QUERY = Pattern.compile("(?i)[\\s(]*+(select|with|table|values)\\b");
+    private static final Pattern MINIMIZE = Pattern.compile("(?i)\\)\\s*+minimize\\b");
 
     private final String source;
     private final TextCursor cursor;
@@ -40,6 +42,15 @@ public final class ProgramParser {
             throw new TextPosition(1, 1).error("a program may have at most " + CHARACTERS_MAX + " characters");
         }
         return new ProgramParser(text).program();
+    }
+
+    /** Looks for the clause without parsing the definitions. It does not say whether the text is right. */
+    public static boolean hasMinimize(String text) {
+        try {
+            return MINIMIZE.matcher(new TextCursor(text).slice(0, text.length())).find();
+        } catch (ProgramException _) {
+            return false;
+        }
     }
 
     /** Parses definitions that are added to a program. They start with a line break, which counts as the end of its last line. */

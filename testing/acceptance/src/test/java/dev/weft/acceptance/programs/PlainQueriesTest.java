@@ -32,7 +32,9 @@ final class PlainQueriesTest {
     void theStandardClassifierWithAdam() {
         Options options =
                 new Options(Task.CLASSIFICATION, List.of(131), Activation.RELU, Optimizer.ADAM, 0.01, 0, false);
-        compare("plain_adam", "label = 'y',", "id % 3", 3, StandardNetwork.text(options), 2);
+        Signature signature = new Signature(ROWS, FEATURES, 3, 7, Map.of("learning_rate", RATE));
+        String derived = ProgramCompiler.derived(StandardNetwork.forwardPass(options), signature, options.optimization());
+        compare("plain_adam", "label = 'y',", "id % 3", 3, derived, 2);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.weft.sql.models.files;
 
+import dev.weft.language.network.Minimization;
 import dev.weft.language.Shape;
 import dev.weft.language.Slot;
 import dev.weft.language.network.StandardNetwork;
@@ -14,21 +15,24 @@ import java.util.stream.Collectors;
 /**
  * One matrix of a version.
  *
- * @param optimizers whether it is a moment of the standard network's optimizer, which files leave out
+ * @param optimizers whether it is a moment of the optimizer that MINIMIZE applies, which files leave out
  */
 record Parameter(Slot slot, Shape shape, boolean optimizers) {
-    private static final Set<String> OF_THE_NETWORK = Set.of(StandardNetwork.WEIGHTS, StandardNetwork.BIASES);
     private static final long BAND_BYTES = 16 << 20;
 
     static List<Parameter> allOf(Model model, long version) {
         var step = model.program().step(version);
-        boolean standard = model.options().network().isPresent();
+        boolean minimizes = model.options().optimization().isPresent();
         return step.state().entrySet().stream()
                 .map(entry -> new Parameter(
                         entry.getKey(),
                         step.operators().get(entry.getValue()).shape(),
-                        standard && !OF_THE_NETWORK.contains(entry.getKey().family())))
+                        minimizes && isMoment(entry.getKey())))
                 .toList();
+    }
+
+    private static boolean isMoment(Slot slot) {
+        return Minimization.parameterOf(slot.family(), 1).isPresent() || Minimization.parameterOf(slot.family(), 2).isPresent();
     }
 
     /** The matrix's name in a safetensors file: {@code weights.2} for {@code weights[2]}. */

@@ -1,5 +1,7 @@
 package dev.weft.sql.models.statement;
 
+import java.util.ArrayList;
+import dev.weft.training.model.OptionValues;
 import static io.trino.spi.type.VarcharType.VARCHAR;
 
 import com.google.common.base.Stopwatch;
@@ -41,11 +43,10 @@ final class Explanations {
     List<List<Object>> explain(ModelStatement.Explain explain, Context context) throws InterruptedException {
         Snapshot snapshot = context.scope().snapshot();
         Model model = Models.get(snapshot, explain.train().model());
-        TrainRequest trainRequest = TrainingStatements.orderOf(explain.train(), context);
         if (explain.logical()) {
-            return List.of(List.of(
-                    ModelPrinter.createModel(model.name(), model.definition().expanded())));
+            return List.of(List.of(logical(model, explain.train(), context)));
         }
+        TrainRequest trainRequest = TrainingStatements.orderOf(explain.train(), context);
         Stopwatch planning = Stopwatch.createStarted();
         double flopsPerByte = trainingService.layouts().costs().flopsPerByte();
         Explanation explanation = limits.plan(
@@ -66,6 +67,16 @@ final class Explanations {
             return List.of(List.of(Json.write(figures)));
         }
         return List.of(List.of(explanation.text() + MeasuredRun.text(profiles, explanation.shortage())));
+    }
+
+    /** With {@code derived = false} the program is left as it is stored: a forward pass and MINIMIZE, if it has those. */
+    private String logical(Model model, ModelStatement.Train train, Context context) {
+        List<String> known = new ArrayList<>(TrainingStatements.OPTIONS);
+        known.add("derived");
+        String program = new OptionValues(train.options(), known).flag("derived").orElse(true)
+                ? limits.plan(context.session().getUser(), model::derivedProgram)
+                : model.definition().program();
+        return ModelPrinter.createModel(model.name(), model.definition().writtenAs(program));
     }
 
     private Explanation plan(Model model, long latest, TrainRequest trainRequest, ModelStatement.Explain explain) {

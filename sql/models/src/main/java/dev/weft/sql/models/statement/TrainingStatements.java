@@ -35,7 +35,7 @@ final class TrainingStatements {
             new ColumnMetadata("fingerprint", VARCHAR),
             new ColumnMetadata("job_id", BIGINT));
 
-    private static final List<String> OPTIONS = List.of("commit_every", "nodes", "wait");
+    static final List<String> OPTIONS = List.of("commit_every", "nodes", "wait");
     private static final int NODES_MAX = 10_000;
 
     private final TrainingService trainingService;

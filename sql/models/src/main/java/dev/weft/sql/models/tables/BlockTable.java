@@ -1,5 +1,6 @@
 package dev.weft.sql.models.tables;
 
+import dev.weft.language.network.Minimization;
 import static dev.weft.sql.models.matrix.MatrixType.MATRIX;
 import static dev.weft.sql.models.tables.Predicates.admits;
 import static io.trino.spi.type.BigintType.BIGINT;
@@ -58,10 +59,8 @@ final class BlockTable {
 
     record Moment(String parameter, long number) {
         static Optional<Moment> of(Slot slot) {
-            return Stream.of(StandardNetwork.WEIGHTS, StandardNetwork.BIASES)
-                    .flatMap(parameter -> Stream.of(new Moment(parameter, 1), new Moment(parameter, 2)))
-                    .filter(moment -> StandardNetwork.moment(moment.parameter, (int) moment.number)
-                            .equals(slot.family()))
+            return Stream.of(1, 2)
+                    .flatMap(number -> Minimization.parameterOf(slot.family(), number).map(parameter -> new Moment(parameter, number)).stream())
                     .findFirst();
         }
     }

@@ -1,5 +1,6 @@
 package dev.weft.sql.models.tables;
 
+import dev.weft.language.network.StandardNetwork;
 import static io.trino.spi.type.BigintType.BIGINT;
 import static io.trino.spi.type.BooleanType.BOOLEAN;
 import static io.trino.spi.type.DoubleType.DOUBLE;
@@ -108,8 +109,8 @@ public final class ModelTables implements TableProvider {
     }
 
     private static List<String> tablesOf(Model model) {
-        Stream<String> optimizer = model.options().network().map(_ -> OPTIMIZER_STATE).stream();
-        return Stream.of(slotsOf(model).map(ModelTables::tableOf), optimizer, OF_EVERY_MODEL.stream())
+        Stream<String> optimizer = model.options().optimization().map(_ -> OPTIMIZER_STATE).stream();
+        return Stream.of(slotsOf(model).map(slot -> tableOf(model, slot)), optimizer, OF_EVERY_MODEL.stream())
                 .flatMap(names -> names)
                 .distinct()
                 .toList();
@@ -121,8 +122,12 @@ public final class ModelTables implements TableProvider {
                 .flatMap(step -> step.state().keySet().stream());
     }
 
-    private static String tableOf(Slot slot) {
-        return BlockTable.Moment.of(slot).isPresent()
+    /** A program without MINIMIZE names its state as it likes, so only the standard network's names count as moments there. */
+    private static String tableOf(Model model, Slot slot) {
+        return BlockTable.Moment.of(slot)
+                .filter(moment -> model.options().optimization().isPresent()
+                        || List.of(StandardNetwork.WEIGHTS, StandardNetwork.BIASES).contains(moment.parameter()))
+                .isPresent()
                 ? OPTIMIZER_STATE
                 : slot.family().toLowerCase(Locale.ROOT);
     }
@@ -165,14 +170,14 @@ public final class ModelTables implements TableProvider {
 
     private ProvidedTable blocks(Model model, String table, long version, VersionManifest versionManifest) {
         boolean manyIndices = slotsOf(model)
-                .anyMatch(slot -> tableOf(slot).equals(table) && slot.indices().size() > 1);
+                .anyMatch(slot -> tableOf(model, slot).equals(table) && slot.indices().size() > 1);
         List<ColumnMetadata> plain = manyIndices ? BlockTable.INDEXED_COLUMNS : BlockTable.COLUMNS;
         return BlockTable.of(
                 store,
                 table.equals(OPTIMIZER_STATE) ? BlockTable.OPTIMIZER_COLUMNS : plain,
                 version,
                 versionManifest.tiles().stream()
-                        .filter(tile -> tableOf(tile.slot()).equals(table))
+                        .filter(tile -> tableOf(model, tile.slot()).equals(table))
                         .toList());
     }
 

@@ -1,0 +1,59 @@
+package dev.weft.training.model;
+
+import static dev.weft.training.model.ModelException.invalid;
+import static dev.weft.training.model.OptionValues.nameOf;
+
+import dev.weft.language.network.NetworkDesign;
+import dev.weft.language.network.NetworkDesign.InitialWeights;
+import dev.weft.language.network.NetworkDesign.Normalization;
+import dev.weft.language.network.StandardNetwork.Task;
+import java.util.List;
+import java.util.Map;
+
+/** Reads and prints the options that make the standard network more than a plain stack of layers. */
+final class DesignOptions {
+    static final List<String> NAMES =
+            List.of("residual", "block_layers", "normalization", "initial_weights", "quantile");
+
+    private static final int BLOCK_LAYERS_MAX = 1_000;
+
+    private DesignOptions() {}
+
+    static NetworkDesign from(OptionValues values, List<Integer> hidden) {
+        boolean residual = values.flag("residual").orElse(false);
+        if (!residual && values.has("block_layers")) {
+            throw invalid("Option 'block_layers' needs residual = true");
+        }
+        NetworkDesign design = new NetworkDesign(
+                residual ? values.count("block_layers", BLOCK_LAYERS_MAX).orElse(hidden.size() > 2 ? 2 : 1) : 0,
+                values.choice("normalization", Normalization.class)
+                        .orElse(residual ? Normalization.LAYER : Normalization.NONE),
+                values.choice("initial_weights", InitialWeights.class).orElse(InitialWeights.AUTO),
+                values.number("quantile", share -> share > 0 && share < 1, "above 0 and below 1")
+                        .orElse(0.0));
+        if (residual && design.blockEnds(hidden).isEmpty()) {
+            throw invalid("Option 'residual' needs a block that ends as wide as it starts, as in hidden = ARRAY[256, 512, 256]");
+        }
+        if (design.quantile() > 0 && values.choice("task", Task.class).orElse(null) != Task.REGRESSION) {
+            throw invalid("Option 'quantile' needs task = 'regression'");
+        }
+        return design;
+    }
+
+    /** What a plain network has is left out. */
+    static void addTo(Map<String, Object> values, NetworkDesign design) {
+        if (design.blockLayers() > 0) {
+            values.put("residual", true);
+            values.put("block_layers", (long) design.blockLayers());
+        }
+        if (design.blockLayers() > 0 || design.normalization() != Normalization.NONE) {
+            values.put("normalization", nameOf(design.normalization()));
+        }
+        if (design.initialWeights() != InitialWeights.AUTO) {
+            values.put("initial_weights", nameOf(design.initialWeights()));
+        }
+        if (design.quantile() > 0) {
+            values.put("quantile", design.quantile());
+        }
+    }
+}

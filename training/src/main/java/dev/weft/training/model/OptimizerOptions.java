@@ -1,0 +1,74 @@
+package dev.weft.training.model;
+
+import static dev.weft.training.model.ModelException.invalid;
+import static dev.weft.training.model.OptionValues.nameOf;
+
+import dev.weft.language.network.Optimization;
+import dev.weft.language.network.Optimization.DecayShape;
+import dev.weft.language.network.Optimization.RateSchedule;
+import dev.weft.language.network.StandardNetwork.Optimizer;
+import java.util.List;
+import java.util.Map;
+
+/** Reads and prints the options that {@code MINIMIZE} applies. */
+final class OptimizerOptions {
+    static final List<String> ALTERABLE =
+            List.of("weight_decay", "clip_norm", "warmup_iterations", "decay_iterations", "decay_shape", "decay_to");
+    static final List<String> NAMES = ModelOptions.concat(List.of("optimizer"), ALTERABLE);
+
+    /** PyTorch's. Without a decay, AdamW would be Adam. */
+    private static final double ADAMW_DECAY = 0.01;
+    /** Not 0, since a model that is trained every night would then stop learning without a word. */
+    private static final double DECAY_TO = 0.1;
+
+    private OptimizerOptions() {}
+
+    static Optimization from(OptionValues values) {
+        Optimizer optimizer = values.choice("optimizer", Optimizer.class).orElse(Optimizer.ADAM);
+        return new Optimization(
+                optimizer,
+                values.number("weight_decay", decay -> decay >= 0, "a number of at least 0")
+                        .orElse(optimizer == Optimizer.ADAMW ? ADAMW_DECAY : 0),
+                values.number("clip_norm", norm -> norm >= 0, "a positive number, or 0 for no clipping")
+                        .orElse(0.0),
+                schedule(values));
+    }
+
+    private static RateSchedule schedule(OptionValues values) {
+        int warmup = iterations(values, "warmup_iterations");
+        int decay = iterations(values, "decay_iterations");
+        DecayShape shape = values.choice("decay_shape", DecayShape.class).orElse(DecayShape.COSINE);
+        double decayTo = values.number("decay_to", share -> share >= 0 && share <= 1, "a share from 0 to 1")
+                .orElse(DECAY_TO);
+        if (!values.has("decay_iterations") && (values.has("decay_shape") || values.has("decay_to"))) {
+            throw invalid("Options 'decay_shape' and 'decay_to' need 'decay_iterations'");
+        }
+        return decay > 0
+                ? new RateSchedule(warmup, decay, shape, decayTo)
+                : new RateSchedule(warmup, 0, RateSchedule.CONSTANT.decayShape(), RateSchedule.CONSTANT.decayTo());
+    }
+
+    private static int iterations(OptionValues values, String name) {
+        return values.number(name, count -> count >= 0 && count == (int) count, "a whole number of at least 0")
+                .orElse(0.0)
+                .intValue();
+    }
+
+    /** What is switched off is left out. */
+    static void addTo(Map<String, Object> values, Optimization options) {
+        values.put("optimizer", nameOf(options.optimizer()));
+        values.put("weight_decay", options.weightDecay());
+        if (options.clipNorm() > 0) {
+            values.put("clip_norm", options.clipNorm());
+        }
+        RateSchedule schedule = options.schedule();
+        if (schedule.warmupIterations() > 0) {
+            values.put("warmup_iterations", (long) schedule.warmupIterations());
+        }
+        if (schedule.decayIterations() > 0) {
+            values.put("decay_iterations", (long) schedule.decayIterations());
+            values.put("decay_shape", nameOf(schedule.decayShape()));
+            values.put("decay_to", schedule.decayTo());
+        }
+    }
+}
