@@ -5,6 +5,7 @@ import java.util.Objects;
 import dev.weft.language.network.NetworkDesign;
 import dev.weft.language.network.Optimization;
 import static dev.weft.training.model.ModelException.invalid;
+import static dev.weft.training.model.OptionValues.concat;
 import static dev.weft.training.model.OptionValues.nameOf;
 
 import dev.weft.language.network.StandardNetwork;
@@ -143,15 +144,6 @@ public record ModelOptions(
                 values.number("dropout", rate -> rate >= 0 && rate < 1, "at least 0 and below 1")
                         .orElse(0.0),
                 DesignOptions.from(values, hidden));
-    }
-
-    @SafeVarargs
-    static List<String> concat(List<String>... lists) {
-        List<String> all = new ArrayList<>();
-        for (List<String> list : lists) {
-            all.addAll(list);
-        }
-        return List.copyOf(all);
     }
 
     /** The inverse of {@link #from}. */

@@ -14,7 +14,7 @@ import java.util.Map;
 final class OptimizerOptions {
     static final List<String> ALTERABLE =
             List.of("weight_decay", "clip_norm", "warmup_iterations", "decay_iterations", "decay_shape", "decay_to");
-    static final List<String> NAMES = ModelOptions.concat(List.of("optimizer"), ALTERABLE);
+    static final List<String> NAMES = OptionValues.concat(List.of("optimizer"), ALTERABLE);
 
     /** PyTorch's. Without a decay, AdamW would be Adam. */
     private static final double ADAMW_DECAY = 0.01;

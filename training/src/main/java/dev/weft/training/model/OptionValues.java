@@ -1,5 +1,6 @@
 package dev.weft.training.model;
 
+import java.util.ArrayList;
 import static dev.weft.training.model.ModelException.invalid;
 
 import java.util.Arrays;
@@ -99,6 +100,15 @@ public final class OptionValues {
             weights.put(key.toString(), weight.doubleValue());
         });
         return weights;
+    }
+
+    @SafeVarargs
+    static List<String> concat(List<String>... lists) {
+        List<String> all = new ArrayList<>();
+        for (List<String> list : lists) {
+            all.addAll(list);
+        }
+        return List.copyOf(all);
     }
 
     static String nameOf(Enum<?> choice) {

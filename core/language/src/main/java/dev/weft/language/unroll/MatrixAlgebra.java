@@ -92,12 +92,12 @@ final class MatrixAlgebra {
                 : pending(new MatrixOperation.Unary(function, operand));
     }
 
-    /** Arithmetic on plain numbers is done in float64, as it is in a program's text. */
+    /** Arithmetic on plain numbers is done in float64, as it is in a program's text. The last step is left open, for rules to see. */
     MatrixNode binary(BinaryFunction function, MatrixNode left, MatrixNode right) {
         Optional<IndexExpression> first = asNumber(left);
         Optional<IndexExpression> second = asNumber(right);
         return first.isPresent() && second.isPresent() && ARITHMETIC.containsKey(function)
-                ? number(new IndexExpression.Call(ARITHMETIC.get(function), first.get(), second.get()))
+                ? number(new IndexExpression.Call(ARITHMETIC.get(function), first.get().given(NO_VARIABLES), second.get().given(NO_VARIABLES)))
                 : pending(new MatrixOperation.Binary(function, left, right));
     }
 
@@ -182,7 +182,7 @@ final class MatrixAlgebra {
     private MatrixNode pending(MatrixOperation operation) {
         Extent rows = Extent.SINGLE;
         Extent cols = Extent.SINGLE;
-        int size = 1;
+        int size = operation instanceof MatrixOperation.Numeric(var value) ? size(value) : 1;
         for (MatrixNode operand : operation.operands()) {
             rows = broadcast(rows, operand.rows());
             cols = broadcast(cols, operand.cols());

@@ -146,7 +146,7 @@ final class ReferenceNetwork {
     }
 
     /** The normal distribution's function, by its power series. */
-    private static double normalBelow(double x) {
+    static double normalBelow(double x) {
         double sum = 0;
         double term = x;
         for (int odd = 3; sum + term != sum; odd += 2) {
