@@ -1,6 +1,5 @@
 package dev.weft.bench;
 
-import java.util.stream.Collectors;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.LocalNode;
 import dev.weft.harness.Sql;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
 
@@ -64,7 +64,9 @@ final class Training implements Callable<Integer> {
     @Option(names = "--learning-rate", description = "Default: one that suits the optimizer and the width.")
     double learningRate;
 
-    @Option(names = "--with", description = "A further option of the model, such as 'residual = true'. It can be repeated.")
+    @Option(
+            names = "--with",
+            description = "A further option of the model, such as 'residual = true'. It can be repeated.")
     List<String> modelOptions = new ArrayList<>();
 
     @Option(names = "--geometry", description = "Such as 'layout = grid'.")

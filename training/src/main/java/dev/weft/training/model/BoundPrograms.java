@@ -1,6 +1,5 @@
 package dev.weft.training.model;
 
-import dev.weft.language.network.Optimization;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.Striped;
@@ -8,6 +7,7 @@ import dev.weft.cluster.base.Heap;
 import dev.weft.language.Program;
 import dev.weft.language.Signature;
 import dev.weft.language.compile.ProgramCompiler;
+import dev.weft.language.network.Optimization;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.locks.Lock;
 
@@ -58,7 +58,8 @@ final class BoundPrograms {
             Program program = RECENT.getIfPresent(text);
             if (program == null) {
                 program = PlanningWatchdog.patiently(
-                        PlanningWatchdog.JOB_TIME_MAX, () -> ProgramCompiler.bind(text.program(), text.signature(), text.optimization()));
+                        PlanningWatchdog.JOB_TIME_MAX,
+                        () -> ProgramCompiler.bind(text.program(), text.signature(), text.optimization()));
                 RECENT.put(text, program);
             }
             return program;

@@ -32,7 +32,8 @@ final class DesignOptions {
                 values.number("quantile", share -> share > 0 && share < 1, "above 0 and below 1")
                         .orElse(0.0));
         if (residual && design.blockEnds(hidden).isEmpty()) {
-            throw invalid("Option 'residual' needs a block that ends as wide as it starts, as in hidden = ARRAY[256, 512, 256]");
+            throw invalid(
+                    "Option 'residual' needs a block that ends as wide as it starts, as in hidden = ARRAY[256, 512, 256]");
         }
         if (design.quantile() > 0 && values.choice("task", Task.class).orElse(null) != Task.REGRESSION) {
             throw invalid("Option 'quantile' needs task = 'regression'");

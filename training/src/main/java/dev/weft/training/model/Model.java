@@ -1,9 +1,9 @@
 package dev.weft.training.model;
 
-import dev.weft.language.compile.ProgramCompiler;
 import dev.weft.cluster.base.Json;
 import dev.weft.language.Program;
 import dev.weft.language.Signature;
+import dev.weft.language.compile.ProgramCompiler;
 import dev.weft.language.network.StandardNetwork;
 import dev.weft.store.CopyPlacement;
 import dev.weft.store.FileRef;
@@ -61,7 +61,8 @@ public record Model(String name, String id, Instant createdAt, ModelDefinition d
                 inputs.labelWidth(),
                 options().seed(),
                 Map.of(StandardNetwork.LEARNING_RATE, options().learningRate()));
-        return new BoundPrograms.Text(definition.program(), signature, options().optimization().orElse(ProgramCompiler.PLAIN_DESCENT));
+        return new BoundPrograms.Text(
+                definition.program(), signature, options().optimization().orElse(ProgramCompiler.PLAIN_DESCENT));
     }
 
     public Encoding encoding(Store store) {

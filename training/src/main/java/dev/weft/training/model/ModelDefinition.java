@@ -1,8 +1,8 @@
 package dev.weft.training.model;
 
-import java.util.LinkedHashMap;
 import dev.weft.language.syntax.ProgramParser;
 import dev.weft.training.source.SourceQuery;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 
@@ -31,9 +31,11 @@ public record ModelDefinition(ModelOptions options, SourceQuery source, String p
         if (options.optimization().isEmpty()) {
             refuseOptimizerOptions(changes);
         }
-        // The text of a network from the first release has its optimizer written into it, and gives the same bits as today's.
+        // The text of a network from the first release has its optimizer written into it, and gives the same bits as
+        // today's.
         boolean sameNetwork = altered.network().isEmpty()
-                || (altered.network().equals(options.network()) && altered.optimization().equals(options.optimization()));
+                || (altered.network().equals(options.network())
+                        && altered.optimization().equals(options.optimization()));
         return new ModelDefinition(
                 altered, source, sameNetwork ? program : altered.expansion().orElseThrow());
     }
@@ -46,7 +48,8 @@ public record ModelDefinition(ModelOptions options, SourceQuery source, String p
     private static void refuseOptimizerOptions(Map<String, Object> given) {
         for (String name : OptimizerOptions.NAMES) {
             if (given.containsKey(name)) {
-                throw ModelException.invalid("Option '%s' is applied by MINIMIZE, and this program has no such clause", name);
+                throw ModelException.invalid(
+                        "Option '%s' is applied by MINIMIZE, and this program has no such clause", name);
             }
         }
     }

@@ -1,13 +1,11 @@
 package dev.weft.training.model;
 
-import java.util.ArrayList;
-import java.util.Objects;
-import dev.weft.language.network.NetworkDesign;
-import dev.weft.language.network.Optimization;
 import static dev.weft.training.model.ModelException.invalid;
 import static dev.weft.training.model.OptionValues.concat;
 import static dev.weft.training.model.OptionValues.nameOf;
 
+import dev.weft.language.network.NetworkDesign;
+import dev.weft.language.network.Optimization;
 import dev.weft.language.network.StandardNetwork;
 import dev.weft.language.network.StandardNetwork.Activation;
 import dev.weft.language.network.StandardNetwork.Optimizer;
@@ -18,6 +16,7 @@ import dev.weft.training.encoding.Holdout;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.SortedMap;
@@ -44,43 +43,48 @@ public record ModelOptions(
         Optional<ValidationOptions> validation,
         int keepVersions,
         String geometry) {
-    private static final List<String> NAMES = concat(OptimizerOptions.NAMES, DesignOptions.NAMES, List.of(
-            "label",
-            "id",
-            "task",
-            "hidden",
-            "activation",
-            "learning_rate",
-            "batch_size",
-            "seed",
-            "dropout",
-            "class_weights",
-            "standardize",
-            "holdout",
-            "validate_every",
-            "patience",
-            "min_delta",
-            "keep_versions",
-            "geometry"));
+    private static final List<String> NAMES = concat(
+            OptimizerOptions.NAMES,
+            DesignOptions.NAMES,
+            List.of(
+                    "label",
+                    "id",
+                    "task",
+                    "hidden",
+                    "activation",
+                    "learning_rate",
+                    "batch_size",
+                    "seed",
+                    "dropout",
+                    "class_weights",
+                    "standardize",
+                    "holdout",
+                    "validate_every",
+                    "patience",
+                    "min_delta",
+                    "keep_versions",
+                    "geometry"));
 
     private static final List<String> OF_THE_NETWORK =
             concat(List.of("hidden", "activation", "dropout"), DesignOptions.NAMES);
 
     /** The rest would change the shape or the meaning of the weights, or the encoding. */
-    private static final List<String> ALTERABLE = concat(List.of("learning_rate"), OptimizerOptions.ALTERABLE, List.of(
-            "dropout",
-            "validate_every",
-            "patience",
-            "min_delta",
-            "keep_versions",
-            "geometry"));
+    private static final List<String> ALTERABLE = concat(
+            List.of("learning_rate"),
+            OptimizerOptions.ALTERABLE,
+            List.of("dropout", "validate_every", "patience", "min_delta", "keep_versions", "geometry"));
 
     private static final int BATCH_SIZE_MAX = 1 << 20;
     private static final int KEEP_VERSIONS_MAX = 10_000;
 
     /** The first release stored the optimizer and its decay only here, and had no design. */
     public record Network(
-            List<Integer> hidden, Activation activation, Optimizer optimizer, double weightDecay, double dropout, NetworkDesign design) {
+            List<Integer> hidden,
+            Activation activation,
+            Optimizer optimizer,
+            double weightDecay,
+            double dropout,
+            NetworkDesign design) {
         public Network {
             design = Objects.requireNonNullElse(design, NetworkDesign.PLAIN);
         }
@@ -101,7 +105,8 @@ public record ModelOptions(
                 values.choice("task", Task.class).orElse(Task.CLASSIFICATION),
                 ownProgram ? Optional.empty() : Optional.of(network(values)),
                 !ownProgram || OptimizerOptions.NAMES.stream().anyMatch(values::has)
-                        ? Optional.of(OptimizerOptions.from(values)) : Optional.empty(),
+                        ? Optional.of(OptimizerOptions.from(values))
+                        : Optional.empty(),
                 values.number("learning_rate", rate -> rate >= 0, "a number of at least 0")
                         .orElse(0.001),
                 values.count("batch_size", BATCH_SIZE_MAX).orElse(256),

@@ -1,8 +1,8 @@
 package dev.weft.training.model;
 
-import java.util.ArrayList;
 import static dev.weft.training.model.ModelException.invalid;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;

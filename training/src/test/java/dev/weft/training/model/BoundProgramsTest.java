@@ -1,11 +1,11 @@
 package dev.weft.training.model;
 
-import dev.weft.language.compile.ProgramCompiler;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.language.Cancellation;
 import dev.weft.language.Signature;
+import dev.weft.language.compile.ProgramCompiler;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -15,7 +15,8 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 final class BoundProgramsTest {
-    private static final BoundPrograms.Text TEXT = new BoundPrograms.Text("""
+    private static final BoundPrograms.Text TEXT =
+            new BoundPrograms.Text("""
             w[0] AS (SELECT r, c, m FROM TABLE(random_blocks(4, 4))),
             w[i:1...] AS (SELECT r, c, tanh(m) AS m FROM w[i-1])""", new Signature(4, 1, 0, 7, Map.of()), ProgramCompiler.PLAIN_DESCENT);
 

@@ -1,7 +1,5 @@
 package dev.weft.language.bind;
 
-import io.trino.sql.tree.Expression;
-import io.trino.sql.tree.Query;
 import dev.weft.language.Signature;
 import dev.weft.language.syntax.IndexBracket;
 import dev.weft.language.syntax.IndexedName;
@@ -13,6 +11,8 @@ import dev.weft.language.template.FromItem;
 import dev.weft.language.template.IndexExpression;
 import dev.weft.language.template.Template;
 import dev.weft.language.template.Template.Pattern;
+import io.trino.sql.tree.Expression;
+import io.trino.sql.tree.Query;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,12 +1,10 @@
 package dev.weft.language.bind;
 
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import dev.weft.language.syntax.MatrixFunction;
 import dev.weft.language.ProgramException;
 import dev.weft.language.bind.BlockFunctions.Contraction;
 import dev.weft.language.bind.BoundExpression.Block;
 import dev.weft.language.bind.BoundExpression.Numeric;
+import dev.weft.language.syntax.MatrixFunction;
 import dev.weft.language.syntax.TextPosition;
 import dev.weft.language.template.IndexExpression;
 import dev.weft.language.template.Term;
@@ -20,13 +18,16 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Finds what the operators, functions and aggregates in one scope's expressions mean. */
 final class CallBinder {
     private static final IndexExpression TWO = new IndexExpression.Constant(2);
 
     private static final Set<String> ALL_NAMES = Stream.concat(
-                    BlockFunctions.NAMES.stream(), Stream.of(MatrixFunction.values()).map(MatrixFunction::sqlName))
+                    BlockFunctions.NAMES.stream(),
+                    Stream.of(MatrixFunction.values()).map(MatrixFunction::sqlName))
             .collect(Collectors.toUnmodifiableSet());
 
     private final ExpressionBinder expressions;

@@ -1,15 +1,15 @@
 package dev.weft.language.bind;
 
-import io.trino.sql.tree.Expression;
-import java.util.Optional;
 import dev.weft.language.syntax.IndexedName;
 import dev.weft.language.syntax.RecursiveDefinition;
 import dev.weft.language.syntax.TextPosition;
+import io.trino.sql.tree.Expression;
 import io.trino.sql.tree.Node;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** What all the SELECTs of one definition share. */
 final class DefinitionContext {

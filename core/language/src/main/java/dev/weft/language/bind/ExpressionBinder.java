@@ -1,12 +1,12 @@
 package dev.weft.language.bind;
 
-import dev.weft.language.syntax.MatrixFunction;
 import dev.weft.language.Cancellation;
 import dev.weft.language.ProgramException;
 import dev.weft.language.bind.BoundExpression.Block;
 import dev.weft.language.bind.BoundExpression.Key;
 import dev.weft.language.bind.BoundExpression.Numeric;
 import dev.weft.language.bind.BoundExpression.Type;
+import dev.weft.language.syntax.MatrixFunction;
 import dev.weft.language.syntax.TextPosition;
 import dev.weft.language.template.IndexExpression;
 import dev.weft.language.template.Term;
@@ -85,7 +85,8 @@ final class ExpressionBinder {
             case LongLiteral literal -> VisibleNames.constant(literal.getParsedValue(), Type.INTEGER);
             case DoubleLiteral literal -> VisibleNames.constant(literal.getValue(), Type.REAL);
             case DecimalLiteral literal -> decimal(literal);
-            case Identifier identifier -> tables.flatMap(whole -> whole.table(identifier)).orElseGet(() -> name(identifier));
+            case Identifier identifier ->
+                tables.flatMap(whole -> whole.table(identifier)).orElseGet(() -> name(identifier));
             case DereferenceExpression qualified -> qualified(qualified);
             case ArithmeticUnaryExpression signed -> signed(signed);
             case ArithmeticBinaryExpression binary ->
@@ -188,9 +189,10 @@ final class ExpressionBinder {
                 .orElseThrow(() -> error(
                         identifier,
                         MatrixFunction.named(name).isPresent()
-                        ? name + " takes whole tables, so in a query it stands after FROM or JOIN"
-                        : "unknown name " + name
-                                + VisibleNames.hint(name, names.numbers().keySet())));
+                                ? name + " takes whole tables, so in a query it stands after FROM or JOIN"
+                                : "unknown name " + name
+                                        + VisibleNames.hint(
+                                                name, names.numbers().keySet())));
     }
 
     private BoundExpression qualified(DereferenceExpression expression) {

@@ -172,13 +172,13 @@ final class FromBinder {
         TextPosition position = context.position(table);
         Optional<Expression> call = context.callAt(position);
         if (call.isPresent()) {
-            return add(TableExpressionBinder.bind(call.get(), position, context), alias.orElse(family), OutputColumn.BLOCKS);
+            return add(
+                    TableExpressionBinder.bind(call.get(), position, context),
+                    alias.orElse(family),
+                    OutputColumn.BLOCKS);
         }
         ReferenceBinder.Bound bound = ReferenceBinder.bind(
-                context.reference(position, family),
-                context.names(),
-                context.arities(),
-                context::newVariable);
+                context.reference(position, family), context.names(), context.arities(), context::newVariable);
         loops.addAll(bound.loops());
         if (loops.size() > TABLES_MAX) {
             throw position.error("a query may have at most " + TABLES_MAX + " unions");

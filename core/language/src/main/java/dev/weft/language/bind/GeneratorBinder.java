@@ -1,15 +1,14 @@
 package dev.weft.language.bind;
 
-import io.trino.sql.tree.Node;
-import io.trino.sql.tree.Identifier;
-import io.trino.sql.tree.FunctionCall;
 import dev.weft.language.syntax.TextPosition;
 import dev.weft.language.template.FromItem;
 import dev.weft.language.template.IndexExpression;
 import dev.weft.tensor.Formula.Distribution;
 import io.trino.sql.tree.Expression;
+import io.trino.sql.tree.FunctionCall;
+import io.trino.sql.tree.Identifier;
+import io.trino.sql.tree.Node;
 import io.trino.sql.tree.StringLiteral;
-import io.trino.sql.tree.TableFunctionArgument;
 import io.trino.sql.tree.TableFunctionInvocation;
 import java.util.HashMap;
 import java.util.List;
@@ -41,18 +40,22 @@ final class GeneratorBinder {
     static FromItem.Generated bind(TableFunctionInvocation call, DefinitionContext context) {
         String function = call.getName().toString().toLowerCase(Locale.ROOT);
         if (!knows(function)) {
-            throw context.position(call).error("unknown table function " + function
-                    + "; there are random_blocks, constant_blocks and zero_blocks");
+            throw context.position(call)
+                    .error("unknown table function " + function
+                            + "; there are random_blocks, constant_blocks and zero_blocks");
         }
         GeneratorBinder generator = new GeneratorBinder(context.position(call), function);
-        call.getArguments().forEach(argument -> generator.add(context.position(argument), argument.getName(), argument.getValue()));
+        call.getArguments()
+                .forEach(
+                        argument -> generator.add(context.position(argument), argument.getName(), argument.getValue()));
         return generator.source(ExpressionBinder.ofNumbers(context::position, context.names()));
     }
 
     /** In an expression over whole tables, which was parsed from the text that starts at {@code start}. */
     static FromItem.Generated bind(FunctionCall call, TextPosition start, VisibleNames names) {
         GeneratorBinder generator = new GeneratorBinder(start.of(call), CallBinder.lowerCaseName(call));
-        call.getArguments().forEach(argument -> generator.add(start.of(argument), argument.getName(), argument.getValue()));
+        call.getArguments()
+                .forEach(argument -> generator.add(start.of(argument), argument.getName(), argument.getValue()));
         return generator.source(ExpressionBinder.ofNumbers(start::of, names));
     }
 
@@ -60,7 +63,9 @@ final class GeneratorBinder {
         List<String> parameters = PARAMETERS.get(function);
         String next = arguments.size() < parameters.size() ? parameters.get(arguments.size()) : "";
         String name = givenName.map(VisibleNames::of).orElse(next);
-        if (!parameters.contains(name) || !(argument instanceof Expression value) || arguments.put(name, value) != null) {
+        if (!parameters.contains(name)
+                || !(argument instanceof Expression value)
+                || arguments.put(name, value) != null) {
             throw at.error(function + " takes " + String.join(", ", parameters) + ", once each");
         }
     }

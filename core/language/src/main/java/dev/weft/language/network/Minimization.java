@@ -57,13 +57,12 @@ public final class Minimization {
                 .forEach(bracket -> variableOf(bracket).ifPresent(indexNames::add));
         this.iteration = unusedName("i");
         this.lines = Stream.of(Optional.of(clause.families().getLast()), program.loss(), program.predict())
-                        .flatMap(Optional::stream)
-                        .flatMap(name -> Stream.concat(
-                                Stream.of(name.position()),
-                                name.brackets().stream().map(IndexBracket::position)))
-                        .mapToInt(TextPosition::line)
-                        .max()
-                        .orElseThrow();
+                .flatMap(Optional::stream)
+                .flatMap(name -> Stream.concat(
+                        Stream.of(name.position()), name.brackets().stream().map(IndexBracket::position)))
+                .mapToInt(TextPosition::line)
+                .max()
+                .orElseThrow();
     }
 
     /**
@@ -113,14 +112,18 @@ public final class Minimization {
 
         // The added definitions are parsed as if they followed the program, so that no two things have one position.
         List<RecursiveDefinition> definitions = new ArrayList<>(program.definitions());
-        definitions.addAll(ProgramParser.parseAfter(linesBefore, text.toString()).definitions());
+        definitions.addAll(
+                ProgramParser.parseAfter(linesBefore, text.toString()).definitions());
         Set<String> written = program.definitions().stream()
                 .map(definition -> definition.head().family())
                 .collect(Collectors.toSet());
-        for (RecursiveDefinition added : definitions.subList(program.definitions().size(), definitions.size())) {
+        for (RecursiveDefinition added :
+                definitions.subList(program.definitions().size(), definitions.size())) {
             String family = added.head().family();
             if (written.contains(family) && trained.stream().noneMatch(tables -> tables.family.equals(family))) {
-                throw added.head().position().error("MINIMIZE defines " + family + ", so give your own table another name");
+                throw added.head()
+                        .position()
+                        .error("MINIMIZE defines " + family + ", so give your own table another name");
             }
         }
         return new ProgramText(
@@ -132,8 +135,7 @@ public final class Minimization {
 
     private String loss() {
         List<IndexBracket> brackets = clause.loss().brackets();
-        if (brackets.isEmpty()
-                || !(brackets.getFirst() instanceof IndexBracket.Single(var _, Identifier _))) {
+        if (brackets.isEmpty() || !(brackets.getFirst() instanceof IndexBracket.Single(var _, Identifier _))) {
             throw clause.loss().position().error("MINIMIZE needs the loss of the current iteration, such as cost[i]");
         }
         return clause.loss().family() + "[" + iteration + "]"
@@ -146,7 +148,8 @@ public final class Minimization {
         if (!name.brackets().isEmpty()) {
             throw position.error("OVER takes the names of tables without their indices, as in OVER w, b");
         }
-        if (clause.families().stream().anyMatch(other -> other != name && other.family().equals(family))) {
+        if (clause.families().stream()
+                .anyMatch(other -> other != name && other.family().equals(family))) {
             throw position.error(family + " is named twice after OVER");
         }
         List<IndexedName> heads = program.definitions().stream()
@@ -165,7 +168,8 @@ public final class Minimization {
                 || !(brackets.getFirst() instanceof IndexBracket.Single(var _, LongLiteral first))
                 || first.getParsedValue() != 0) {
             throw head.position()
-                    .error("MINIMIZE defines " + head.family() + " from iteration 1 on, so define only " + head.family() + "[0]");
+                    .error("MINIMIZE defines " + head.family() + " from iteration 1 on, so define only " + head.family()
+                            + "[0]");
         }
         StringBuilder patterns = new StringBuilder();
         StringBuilder indices = new StringBuilder();
@@ -190,7 +194,10 @@ public final class Minimization {
         String squares = trained.stream()
                 .map(tables -> fill(tables, "        SELECT sum(total(m * m)) AS m FROM $W_gradient[$I]$P"))
                 .collect(Collectors.joining(" UNION ALL\n"));
-        define(trained.getFirst(), "\n-- Clipping\ngradient_norm[$I:1...] AS (\n    SELECT sqrt(sum(m)) AS m FROM (\n%s))", squares);
+        define(
+                trained.getFirst(),
+                "\n-- Clipping\ngradient_norm[$I:1...] AS (\n    SELECT sqrt(sum(m)) AS m FROM (\n%s))",
+                squares);
         define(
                 trained.getFirst(),
                 "gradient_scale[$I:1...] AS (SELECT minimum(1, %s / (m + 1e-6)) AS m FROM gradient_norm[$I])",

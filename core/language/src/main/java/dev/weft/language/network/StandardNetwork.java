@@ -67,7 +67,14 @@ public final class StandardNetwork {
                 double weightDecay,
                 double dropout,
                 boolean weighted) {
-            this(task, hidden, activation, dropout, weighted, NetworkDesign.PLAIN, Optimization.of(optimizer, weightDecay));
+            this(
+                    task,
+                    hidden,
+                    activation,
+                    dropout,
+                    weighted,
+                    NetworkDesign.PLAIN,
+                    Optimization.of(optimizer, weightDecay));
         }
     }
 
@@ -152,9 +159,13 @@ public final class StandardNetwork {
 
     private void normalizationState(String family, int value) {
         trained.add(family);
-        defineByLayer(family + "[0]", layers - 1, layer -> Optional.of(layer)
-                .filter(design::normalizes)
-                .map(_ -> "constant_blocks(1, %d, %d)".formatted(options.hidden().get(layer - 1), value)));
+        defineByLayer(
+                family + "[0]",
+                layers - 1,
+                layer -> Optional.of(layer)
+                        .filter(design::normalizes)
+                        .map(_ -> "constant_blocks(1, %d, %d)"
+                                .formatted(options.hidden().get(layer - 1), value)));
     }
 
     private void forward() {
@@ -167,12 +178,20 @@ public final class StandardNetwork {
                     SELECT a.r, w.c, sum(matmul(a.m, w.m)) AS m
                     FROM a[i][l-1] a JOIN weights[i-1][l] w ON a.c = w.r GROUP BY a.r, w.c)""");
         List<Integer> blockEnds = design.blockEnds(options.hidden());
-        defineByLayer("z[i:1...]", layers, layer -> Optional.of(blockEnds.contains(layer)
-                ? "z[i][l-%d] + (weighted[i][l] + biases[i-1][l])".formatted(design.blockLayers())
-                : "\n    SELECT s.r, s.c, s.m + b.m AS m FROM weighted[i][l] s JOIN biases[i-1][l] b ON s.c = b.c"));
-        defineByLayer("a[i:1...]", layers - 1, layer -> Optional.of(design.normalizes(layer)
-                ? activated(normalized())
-                : "SELECT r, c, %s AS m FROM z[i][l]".formatted(activated("m"))));
+        defineByLayer(
+                "z[i:1...]",
+                layers,
+                layer -> Optional.of(
+                        blockEnds.contains(layer)
+                                ? "z[i][l-%d] + (weighted[i][l] + biases[i-1][l])".formatted(design.blockLayers())
+                                : "\n    SELECT s.r, s.c, s.m + b.m AS m FROM weighted[i][l] s JOIN biases[i-1][l] b ON s.c = b.c"));
+        defineByLayer(
+                "a[i:1...]",
+                layers - 1,
+                layer -> Optional.of(
+                        design.normalizes(layer)
+                                ? activated(normalized())
+                                : "SELECT r, c, %s AS m FROM z[i][l]".formatted(activated("m"))));
     }
 
     private String normalized() {
@@ -196,11 +215,11 @@ public final class StandardNetwork {
         define("""
 
                 -- %s
-                miss[i:1...] AS (SELECT r, c, z.m - y.m AS m FROM z[i][$L] z JOIN labels[i] y USING (r, c))""",
-                design.quantile() > 0 ? "The quantile loss" : "Mean squared error");
-        cost(design.quantile() > 0
-                ? "maximum(-%1$s * miss[i], (1 - %1$s) * miss[i])".formatted(design.quantile())
-                : "miss[i] * miss[i]");
+                miss[i:1...] AS (SELECT r, c, z.m - y.m AS m FROM z[i][$L] z JOIN labels[i] y USING (r, c))""", design.quantile() > 0 ? "The quantile loss" : "Mean squared error");
+        cost(
+                design.quantile() > 0
+                        ? "maximum(-%1$s * miss[i], (1 - %1$s) * miss[i])".formatted(design.quantile())
+                        : "miss[i] * miss[i]");
         return "z[i][" + layers + "]";
     }
 

@@ -20,7 +20,8 @@ public sealed interface IndexBracket {
             implements IndexBracket {
         @Override
         public String toString() {
-            return "[" + variable.map(name -> name + ":").orElse("") + from + "..." + to.map(Expression::toString).orElse("") + "]";
+            return "[" + variable.map(name -> name + ":").orElse("") + from + "..."
+                    + to.map(Expression::toString).orElse("") + "]";
         }
     }
 }

@@ -1,7 +1,7 @@
 package dev.weft.language.syntax;
 
-import java.util.stream.Collectors;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /**
  * A family's name with its brackets: the head of a definition, or a reference.

@@ -1,18 +1,17 @@
 package dev.weft.language.syntax;
 
 import dev.weft.language.ProgramException;
-import java.util.regex.Pattern;
-import io.trino.sql.tree.Node;
 import io.trino.sql.parser.ParsingException;
 import io.trino.sql.parser.SqlParser;
 import io.trino.sql.tree.Expression;
-import io.trino.sql.tree.Query;
+import io.trino.sql.tree.Node;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 
 /**
  * <pre>
@@ -47,7 +46,8 @@ public final class ProgramParser {
     /** Looks for the clause without parsing the definitions. It does not say whether the text is right. */
     public static boolean hasMinimize(String text) {
         try {
-            return MINIMIZE.matcher(new TextCursor(text).slice(0, text.length())).find();
+            return MINIMIZE.matcher(new TextCursor(text).slice(0, text.length()))
+                    .find();
         } catch (ProgramException _) {
             return false;
         }
@@ -65,12 +65,17 @@ public final class ProgramParser {
         do {
             definitions.add(definition());
         } while (cursor.accept(','));
-        Optional<ProgramText.Minimize> minimize = cursor.accept("minimize") ? Optional.of(minimize()) : Optional.empty();
+        Optional<ProgramText.Minimize> minimize =
+                cursor.accept("minimize") ? Optional.of(minimize()) : Optional.empty();
         Optional<IndexedName> loss = cursor.accept("loss") ? Optional.of(indexed()) : Optional.empty();
         Optional<IndexedName> predict = cursor.accept("predict") ? Optional.of(indexed()) : Optional.empty();
         cursor.accept(';');
         if (!cursor.atEnd()) {
-            String expected = predict.isPresent() ? "" : loss.isPresent() ? "PREDICT or " : minimize.isPresent() ? "',', LOSS, PREDICT or " : "',', MINIMIZE, LOSS, PREDICT or ";
+            String expected = predict.isPresent()
+                    ? ""
+                    : loss.isPresent()
+                            ? "PREDICT or "
+                            : minimize.isPresent() ? "',', LOSS, PREDICT or " : "',', MINIMIZE, LOSS, PREDICT or ";
             throw cursor.position().error("expected " + expected + "the end of the program");
         }
         return new ProgramText(List.copyOf(definitions), minimize, loss, predict);
@@ -104,7 +109,14 @@ public final class ProgramParser {
         Node body = isQuery ? parse(SQL::createStatement, start, end) : expression(start, end);
         cursor.moveTo(end + 1);
         return new RecursiveDefinition(
-                head, body, cursor.slice(start, end), cursor.position(start), references, calls, source.substring(first, end + 1), comments);
+                head,
+                body,
+                cursor.slice(start, end),
+                cursor.position(start),
+                references,
+                calls,
+                source.substring(first, end + 1),
+                comments);
     }
 
     /** Finds each function of whole tables in a query, with or without {@code TABLE(...)}, and leaves only its name behind. */

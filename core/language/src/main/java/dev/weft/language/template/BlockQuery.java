@@ -47,7 +47,15 @@ public record BlockQuery(
     /** The query of a {@link FromItem.TableExpression}. */
     public static BlockQuery of(TextPosition position, List<FromItem> sources, Term value) {
         return new BlockQuery(
-                position, List.copyOf(sources), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(value));
+                position,
+                List.copyOf(sources),
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(value));
     }
 
     /** {@code SELECT r, c, sum(m) FROM union GROUP BY r, c}, or the same with {@code max}. */

@@ -90,13 +90,17 @@ public sealed interface IndexExpression extends Scalar {
     default String text(String iteration) {
         return switch (this) {
             case Constant(double value) -> {
-                String digits = value == (int) value ? String.valueOf((int) value) : "%se0".formatted(value).replaceAll("(E.*)e0", "$1");
+                String digits = value == (int) value
+                        ? String.valueOf((int) value)
+                        : "%se0".formatted(value).replaceAll("(E.*)e0", "$1");
                 yield value < 0 ? "(" + digits + ")" : digits;
             }
             case Iteration() -> iteration;
-            case Call(var function, var left, var right) -> function.format.formatted(left.text(iteration), right.text(iteration));
+            case Call(var function, var left, var right) ->
+                function.format.formatted(left.text(iteration), right.text(iteration));
             case If(var condition, var then, var otherwise) ->
-                "if(%s <> 0, %s, %s)".formatted(condition.text(iteration), then.text(iteration), otherwise.text(iteration));
+                "if(%s <> 0, %s, %s)"
+                        .formatted(condition.text(iteration), then.text(iteration), otherwise.text(iteration));
             case Variable _, Element _ -> throw new IllegalStateException("the variables are not filled in: " + this);
         };
     }

@@ -1,12 +1,12 @@
 package dev.weft.language.template;
 
-import java.util.List;
-import dev.weft.language.syntax.TextPosition;
-import dev.weft.language.syntax.MatrixFunction;
 import dev.weft.language.Operator.Axis;
+import dev.weft.language.syntax.MatrixFunction;
+import dev.weft.language.syntax.TextPosition;
 import dev.weft.tensor.Fold;
 import dev.weft.tensor.Formula.BinaryFunction;
 import dev.weft.tensor.Formula.UnaryFunction;
+import java.util.List;
 
 /** An expression over whole matrices. */
 public sealed interface Term {

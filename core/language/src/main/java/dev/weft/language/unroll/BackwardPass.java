@@ -80,7 +80,8 @@ final class BackwardPass {
             MatrixNode part = use.rule().backward().apply(gradients.get(use.reader()));
             sum = rules.small(sum == null ? part : algebra.plus(sum, part));
         }
-        // Where the forward pass has an operator, so has the backward pass. The planner fuses those that have one reader.
+        // Where the forward pass has an operator, so has the backward pass. The planner fuses those that have one
+        // reader.
         return node.isPending() || MatrixAlgebra.asNumber(sum).isPresent() ? sum : algebra.lowered(sum);
     }
 }

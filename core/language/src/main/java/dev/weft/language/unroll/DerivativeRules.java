@@ -22,8 +22,10 @@ record DerivativeRules(MatrixAlgebra algebra) {
 
     List<Rule> of(MatrixNode node) {
         return switch (node.operation()) {
-            case MatrixOperation.Past _, MatrixOperation.Given _, MatrixOperation.Generated _, MatrixOperation.Numeric _ ->
-                List.of();
+            case MatrixOperation.Past _,
+                    MatrixOperation.Given _,
+                    MatrixOperation.Generated _,
+                    MatrixOperation.Numeric _ -> List.of();
             case MatrixOperation.Named(var _, var definition) -> List.of(new Rule(definition, g -> g));
             case MatrixOperation.Composite(var _, var rules) -> rules;
             case MatrixOperation.Unary(var function, var x) -> unary(function, x, node);
@@ -31,7 +33,8 @@ record DerivativeRules(MatrixAlgebra algebra) {
             case MatrixOperation.Power(var x, double n) ->
                 n == 0
                         ? List.of()
-                        : List.of(new Rule(x, g -> chain(g, algebra.times(algebra.number(n), algebra.power(x, n - 1)))));
+                        : List.of(new Rule(
+                                x, g -> chain(g, algebra.times(algebra.number(n), algebra.power(x, n - 1)))));
             case MatrixOperation.Dropout dropout -> List.of(dropout(dropout, node));
             case MatrixOperation.Product(var x, var y) ->
                 List.of(
@@ -107,8 +110,7 @@ record DerivativeRules(MatrixAlgebra algebra) {
 
     /** Elements that tie for the maximum get equal shares. */
     private MatrixNode shareAmongMaxima(MatrixNode g, Axis over, MatrixNode x, MatrixNode maxima) {
-        MatrixNode isMaximum =
-                algebra.lowered(complement(algebra.unary(UnaryFunction.STEP, algebra.minus(maxima, x))));
+        MatrixNode isMaximum = algebra.lowered(complement(algebra.unary(UnaryFunction.STEP, algebra.minus(maxima, x))));
         return algebra.gate(algebra.over(g, algebra.reduce(Fold.SUM, over, isMaximum)), isMaximum);
     }
 

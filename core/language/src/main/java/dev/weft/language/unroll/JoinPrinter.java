@@ -17,7 +17,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -111,7 +110,9 @@ final class JoinPrinter {
     private String reference(MatrixNode node) {
         return switch (node.operation()) {
             case MatrixOperation.Named(Slot member, var _) ->
-                timelessFamilies.contains(member.family()) ? member.family() : pattern(member).formatted(bracket(0));
+                timelessFamilies.contains(member.family())
+                        ? member.family()
+                        : pattern(member).formatted(bracket(0));
             case MatrixOperation.Past(ReferenceTarget.Lagged(Slot member, int lag)) ->
                 pattern(member).formatted(bracket(lag));
             case MatrixOperation.Past(ReferenceTarget.Pinned(Slot member, long fixed)) ->
@@ -131,7 +132,9 @@ final class JoinPrinter {
 
     private static String flat(Slot member) {
         return member.family()
-                + member.indices().stream().map(index -> "_" + Math.abs((long) index)).collect(Collectors.joining());
+                + member.indices().stream()
+                        .map(index -> "_" + Math.abs((long) index))
+                        .collect(Collectors.joining());
     }
 
     private static MatrixNode skipComposites(MatrixNode node) {
@@ -172,12 +175,17 @@ final class JoinPrinter {
             case MatrixOperation.Reduced(var fold, var over, var operand) -> {
                 String aggregate = fold == Fold.SUM ? "sum(%s_sums(m))" : "max(%s_maxima(m))";
                 yield over == Axis.COLS
-                        ? "SELECT r, 0 AS c, %s AS m FROM %s GROUP BY r".formatted(aggregate.formatted("row"), table(operand))
-                        : "SELECT 0 AS r, c, %s AS m FROM %s GROUP BY c".formatted(aggregate.formatted("col"), table(operand));
+                        ? "SELECT r, 0 AS c, %s AS m FROM %s GROUP BY r"
+                                .formatted(aggregate.formatted("row"), table(operand))
+                        : "SELECT 0 AS r, c, %s AS m FROM %s GROUP BY c"
+                                .formatted(aggregate.formatted("col"), table(operand));
             }
             case MatrixOperation.Product(var left, var right) -> product(left, right);
             case MatrixOperation.Unary _, MatrixOperation.Binary _, MatrixOperation.Power _ -> elementwise(node);
-            case MatrixOperation.Named _, MatrixOperation.Past _, MatrixOperation.Given _, MatrixOperation.Composite _ ->
+            case MatrixOperation.Named _,
+                    MatrixOperation.Past _,
+                    MatrixOperation.Given _,
+                    MatrixOperation.Composite _ ->
                 throw new IllegalStateException("this has no query of its own: " + node.operation());
         };
     }
@@ -188,8 +196,7 @@ final class JoinPrinter {
 
     /** The table that an operand of a product reads, since its transposition is written inside {@code matmul}. */
     private static MatrixNode factor(MatrixNode operand) {
-        return skipComposites(
-                operand.operation() instanceof MatrixOperation.Transposed(var inner) ? inner : operand);
+        return skipComposites(operand.operation() instanceof MatrixOperation.Transposed(var inner) ? inner : operand);
     }
 
     private String product(MatrixNode left, MatrixNode right) {
@@ -243,8 +250,8 @@ final class JoinPrinter {
             return aliases.computeIfAbsent(skipComposites(term), _ -> "x" + (aliases.size() + 1)) + ".m";
         }
         Function<MatrixNode, String> plain = operand -> formula(operand, owner, aliases);
-        Function<MatrixNode, String> enclosed =
-                operand -> isInfix(operand) && !operand.isInputOf(owner) ? "(" + plain.apply(operand) + ")" : plain.apply(operand);
+        Function<MatrixNode, String> enclosed = operand ->
+                isInfix(operand) && !operand.isInputOf(owner) ? "(" + plain.apply(operand) + ")" : plain.apply(operand);
         return switch (term.operation()) {
             case MatrixOperation.Numeric(var value) -> number(value);
             case MatrixOperation.Power(var base, double exponent) ->

@@ -97,7 +97,10 @@ final class MatrixAlgebra {
         Optional<IndexExpression> first = asNumber(left);
         Optional<IndexExpression> second = asNumber(right);
         return first.isPresent() && second.isPresent() && ARITHMETIC.containsKey(function)
-                ? number(new IndexExpression.Call(ARITHMETIC.get(function), first.get().given(NO_VARIABLES), second.get().given(NO_VARIABLES)))
+                ? number(new IndexExpression.Call(
+                        ARITHMETIC.get(function),
+                        first.get().given(NO_VARIABLES),
+                        second.get().given(NO_VARIABLES)))
                 : pending(new MatrixOperation.Binary(function, left, right));
     }
 

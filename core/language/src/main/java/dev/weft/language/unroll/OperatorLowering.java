@@ -1,9 +1,5 @@
 package dev.weft.language.unroll;
 
-import java.util.SequencedMap;
-import java.util.LinkedHashMap;
-import java.util.Collection;
-import java.util.Optional;
 import dev.weft.language.Operator;
 import dev.weft.language.ProgramException;
 import dev.weft.language.Shape;
@@ -16,12 +12,15 @@ import dev.weft.language.template.ShapeCheck;
 import dev.weft.language.template.Template;
 import dev.weft.language.unroll.MatrixValue.Extent;
 import dev.weft.tensor.Fold;
-import dev.weft.tensor.Formula;
 import dev.weft.tensor.Formula.BinaryFunction;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.function.Function;
 
 /** Turns the instances of an era into operators, and checks their shapes on the way. */
@@ -54,7 +53,8 @@ final class OperatorLowering {
         this.mode = mode;
         this.past = past;
         this.budget = budget;
-        this.algebra = new MatrixAlgebra(matrixGraphBuilder, budget, mode.signature().seed());
+        this.algebra =
+                new MatrixAlgebra(matrixGraphBuilder, budget, mode.signature().seed());
     }
 
     MatrixGraphBuilder matrices() {
@@ -90,7 +90,9 @@ final class OperatorLowering {
         KeyedLowering.misuse(matrixGraphBuilder.graph(), before).ifPresent(problem -> {
             throw error(template.position(), instance, problem);
         });
-        tables.put(instance.member(), algebra.named(instance.member(), table.values().getFirst()));
+        tables.put(
+                instance.member(),
+                algebra.named(instance.member(), table.values().getFirst()));
     }
 
     MatrixNode gradient(TextPosition position, TemplateInstance instance, MatrixNode loss, MatrixNode table) {
@@ -185,17 +187,24 @@ final class OperatorLowering {
                 yield Table.of(
                         target instanceof ReferenceTarget.Current
                                 ? tables.get(target.member())
-                                : pastTables.computeIfAbsent(target, _ -> algebra.node(new MatrixOperation.Past(target), matrixGraphBuilder.add(past.apply(target)))));
+                                : pastTables.computeIfAbsent(
+                                        target,
+                                        _ -> algebra.node(
+                                                new MatrixOperation.Past(target),
+                                                matrixGraphBuilder.add(past.apply(target)))));
             }
             case FromItem.Batch(var part, int first, int width) ->
-                Table.of(algebra.node(new MatrixOperation.Given(), matrixGraphBuilder.add(new Operator.Batch(new Shape(mode.rows(), width, true), part, first))));
+                Table.of(algebra.node(
+                        new MatrixOperation.Given(),
+                        matrixGraphBuilder.add(new Operator.Batch(new Shape(mode.rows(), width, true), part, first))));
             case FromItem.Generated generated ->
                 Table.of(terms(instance, List.of(), List.of()).generate(generated));
             case FromItem.TableExpression(var query) -> {
                 List<MatrixNode> operands = query.sources().stream()
                         .map(operand -> source(operand, instance).values().getFirst())
                         .toList();
-                TermLowering terms = new TermLowering(this, instance, Optional.of(query.position()), operands, List.of());
+                TermLowering terms =
+                        new TermLowering(this, instance, Optional.of(query.position()), operands, List.of());
                 yield Table.of(terms.lower(query.values().getFirst()));
             }
             case FromItem.Subquery(var query) -> query(query, instance);

@@ -35,7 +35,8 @@ final class RowFunctions {
         MatrixNode shares = algebra.over(algebra.unary(UnaryFunction.EXP, shifted), mass);
         return algebra.composite(
                 shares,
-                new Rule(logits, g -> algebra.times(shares, algebra.minus(g, algebra.rowSums(rules.chain(g, shares))))));
+                new Rule(
+                        logits, g -> algebra.times(shares, algebra.minus(g, algebra.rowSums(rules.chain(g, shares))))));
     }
 
     MatrixNode logSoftmax(MatrixNode logits) {

@@ -1,9 +1,6 @@
 package dev.weft.language.unroll;
 
 import dev.weft.language.KeyedTable;
-import java.util.function.UnaryOperator;
-import dev.weft.language.syntax.RecursiveDefinition;
-import dev.weft.language.syntax.ProgramText;
 import dev.weft.language.Operator;
 import dev.weft.language.OperatorGraph;
 import dev.weft.language.Program;
@@ -13,6 +10,8 @@ import dev.weft.language.Signature;
 import dev.weft.language.Slot;
 import dev.weft.language.Step;
 import dev.weft.language.TableVersionRef;
+import dev.weft.language.syntax.ProgramText;
+import dev.weft.language.syntax.RecursiveDefinition;
 import dev.weft.language.syntax.TextPosition;
 import dev.weft.language.template.Template;
 import java.util.ArrayList;
@@ -32,6 +31,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 
 /** A program whose every era is unrolled and checked when it is made, so that no step can fail later. */
 public final class UnrolledProgram implements Program {
@@ -181,13 +181,16 @@ public final class UnrolledProgram implements Program {
                 if (template.query().hasTableExpression() && !(once && printed.containsKey(template.position()))) {
                     printed.computeIfAbsent(template.position(), _ -> new ArrayList<>())
                             .addAll((once ? constant : indexed)
-                                    .print(lowering.nodeOf(instance.member()), definitions.get(template.position()).head()));
+                                    .print(
+                                            lowering.nodeOf(instance.member()),
+                                            definitions.get(template.position()).head()));
                 }
             }
         }
         return text.printWith(text.definitions().stream()
                 .map(definition -> printed.containsKey(definition.head().position())
-                        ? definition.comments() + String.join(",", printed.get(definition.head().position()))
+                        ? definition.comments()
+                                + String.join(",", printed.get(definition.head().position()))
                         : definition.source())
                 .toList());
     }

@@ -31,7 +31,8 @@ final class Float64Interpreter {
         return switch (operator) {
             case Operator.Read read -> (row, col) -> state.get(read.slot())[row][col];
             case Operator.Batch given ->
-                (row, col) -> (given.part() == Operator.BatchPart.FEATURES ? batch.features() : batch.labels())[row][col];
+                (row, col) ->
+                        (given.part() == Operator.BatchPart.FEATURES ? batch.features() : batch.labels())[row][col];
             case Operator.Apply apply -> (row, col) -> evaluate(apply, apply.formula(), row, col);
             case Operator.Transpose transpose -> (row, col) -> valueOf(transpose.input())[col][row];
             case Operator.Product product -> {
@@ -66,7 +67,9 @@ final class Float64Interpreter {
             }
             case Formula.Random _ -> {
                 Matrix drawn = Matrix.zeros(1, 1);
-                double[] keys = apply.parameters().stream().mapToDouble(key -> key.at(1)).toArray();
+                double[] keys = apply.parameters().stream()
+                        .mapToDouble(key -> key.at(1))
+                        .toArray();
                 Elementwise.compile(formula).apply(new Matrix[0], keys, drawn, row, col);
                 yield drawn.get(0, 0);
             }

@@ -139,7 +139,9 @@ final class GradientTest {
         Random random = new Random(1);
         for (int iteration = 1; iteration <= 5; iteration++) {
             Run.Batch batch = batch(random);
-            assertThat(Double.valueOf(twin.step(batch))).as(text + "\n" + derived).isEqualTo(Double.valueOf(run.step(batch)));
+            assertThat(Double.valueOf(twin.step(batch)))
+                    .as(text + "\n" + derived)
+                    .isEqualTo(Double.valueOf(run.step(batch)));
             run.assertSameBits(twin);
         }
     }

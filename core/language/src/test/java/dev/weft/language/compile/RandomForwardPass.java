@@ -19,13 +19,37 @@ final class RandomForwardPass {
     private static final List<Integer> WIDTHS = List.of(1, 2, 3, 5);
 
     private static final List<String> UNARY = List.of(
-            "-(%s)", "abs(%s)", "relu(%s)", "sigmoid(%s)", "tanh(%s)", "gelu(tanh(%s))", "gelu_slope(tanh(%s))", "exp(tanh(%s))",
-            "sqrt(1 + pow(%s, 2))", "ln(2 + tanh(%s))", "pow(tanh(%s), 3)", "pow(1 + sigmoid(%s), -1.5)", "pow(%s, 1)",
-            "%s / 3", "%s * (2.0 / i)", "dropout(%s, 0.3, 5)", "dropout(relu(%s), 0.25, 6)", "softmax(%s)", "log_softmax(%s)",
-            "layer_norm(%s)", "rms_norm(%s)", "l2_normalize(0.3 + %s)");
+            "-(%s)",
+            "abs(%s)",
+            "relu(%s)",
+            "sigmoid(%s)",
+            "tanh(%s)",
+            "gelu(tanh(%s))",
+            "gelu_slope(tanh(%s))",
+            "exp(tanh(%s))",
+            "sqrt(1 + pow(%s, 2))",
+            "ln(2 + tanh(%s))",
+            "pow(tanh(%s), 3)",
+            "pow(1 + sigmoid(%s), -1.5)",
+            "pow(%s, 1)",
+            "%s / 3",
+            "%s * (2.0 / i)",
+            "dropout(%s, 0.3, 5)",
+            "dropout(relu(%s), 0.25, 6)",
+            "softmax(%s)",
+            "log_softmax(%s)",
+            "layer_norm(%s)",
+            "rms_norm(%s)",
+            "l2_normalize(0.3 + %s)");
     private static final List<String> BINARY = List.of(
-            "%s + %s", "%s - %s", "%s * %s", "%s / (2 + tanh(%s))", "maximum(%s, %s)", "minimum(%s, %s)",
-            "%1$s * step(%2$s) + %2$s", "%1$s * sign(%2$s) - %2$s");
+            "%s + %s",
+            "%s - %s",
+            "%s * %s",
+            "%s / (2 + tanh(%s))",
+            "maximum(%s, %s)",
+            "minimum(%s, %s)",
+            "%1$s * step(%2$s) + %2$s",
+            "%1$s * sign(%2$s) - %2$s");
 
     private record Table(String reference, int rows, int cols) {}
 
@@ -48,12 +72,14 @@ final class RandomForwardPass {
         List<String> losses = new ArrayList<>(List.of("mean(cross_entropy(" + last.reference + ", labels[i]))"));
         for (int count = 3 + random.nextInt(6); count > 0; count--) {
             last = grow(random.nextInt(3) == 0 ? pick(tables) : last);
-            losses.add(pick(List.of("mean(%s)", "total(%s) / 7", "mean(tanh(%s))", "norm(1 + sigmoid(%s))")).formatted(last.reference));
+            losses.add(pick(List.of("mean(%s)", "total(%s) / 7", "mean(tanh(%s))", "norm(1 + sigmoid(%s))"))
+                    .formatted(last.reference));
         }
         definitions.add("fit[i:1...] AS (" + String.join(" + ", losses) + ")");
-        definitions.add(secondOrder
-                ? "cost[i:1...] AS (fit[i] + mean(tanh(GRADIENT(fit[i], p0[i-1]))))"
-                : "cost[i:1...] AS (fit[i])");
+        definitions.add(
+                secondOrder
+                        ? "cost[i:1...] AS (fit[i] + mean(tanh(GRADIENT(fit[i], p0[i-1]))))"
+                        : "cost[i:1...] AS (fit[i])");
         IntStream.range(0, parameters)
                 .forEach(number -> definitions.add(
                         "p%1$d[i:1...] AS (SELECT r, c, m FROM GRADIENT(cost[i], p%1$d[i-1]))".formatted(number)));
@@ -68,7 +94,9 @@ final class RandomForwardPass {
             case 3, 4 -> {
                 String other = operand(random.nextBoolean() ? x.rows : 1, random.nextBoolean() ? x.cols : 1);
                 yield define(
-                        random.nextBoolean() ? pick(BINARY).formatted(name, other) : pick(BINARY).formatted(other, name),
+                        random.nextBoolean()
+                                ? pick(BINARY).formatted(name, other)
+                                : pick(BINARY).formatted(other, name),
                         x.rows,
                         x.cols);
             }
@@ -85,7 +113,8 @@ final class RandomForwardPass {
                 String family = "u" + tables.size();
                 definitions.add("%s[i:1...][k:1...3] AS (tanh(%s * (k - 1.5)))".formatted(family, name));
                 yield define(
-                        pick(List.of("sum(%s[i][1...3])", "SELECT r, c, max(m) FROM %s[i][1...3] GROUP BY r, c")).formatted(family),
+                        pick(List.of("sum(%s[i][1...3])", "SELECT r, c, max(m) FROM %s[i][1...3] GROUP BY r, c"))
+                                .formatted(family),
                         x.rows,
                         x.cols);
             }

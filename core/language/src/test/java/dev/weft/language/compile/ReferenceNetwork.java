@@ -1,7 +1,7 @@
 package dev.weft.language.compile;
 
-import dev.weft.language.network.StandardNetwork.Optimizer;
 import dev.weft.language.Slot;
+import dev.weft.language.network.StandardNetwork.Optimizer;
 import dev.weft.language.network.StandardNetwork.Options;
 import dev.weft.language.network.StandardNetwork.Task;
 import java.util.Arrays;

@@ -33,7 +33,8 @@ final class PlainQueriesTest {
         Options options =
                 new Options(Task.CLASSIFICATION, List.of(131), Activation.RELU, Optimizer.ADAM, 0.01, 0, false);
         Signature signature = new Signature(ROWS, FEATURES, 3, 7, Map.of("learning_rate", RATE));
-        String derived = ProgramCompiler.derived(StandardNetwork.forwardPass(options), signature, options.optimization());
+        String derived =
+                ProgramCompiler.derived(StandardNetwork.forwardPass(options), signature, options.optimization());
         compare("plain_adam", "label = 'y',", "id % 3", 3, derived, 2);
     }
 

@@ -1,15 +1,13 @@
 package dev.weft.sql.models.files;
 
-import dev.weft.language.network.Minimization;
 import dev.weft.language.Shape;
 import dev.weft.language.Slot;
-import dev.weft.language.network.StandardNetwork;
+import dev.weft.language.network.Minimization;
 import dev.weft.tensor.Rect;
 import dev.weft.tensor.Span;
 import dev.weft.training.model.Model;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
@@ -32,7 +30,8 @@ record Parameter(Slot slot, Shape shape, boolean optimizers) {
     }
 
     private static boolean isMoment(Slot slot) {
-        return Minimization.parameterOf(slot.family(), 1).isPresent() || Minimization.parameterOf(slot.family(), 2).isPresent();
+        return Minimization.parameterOf(slot.family(), 1).isPresent()
+                || Minimization.parameterOf(slot.family(), 2).isPresent();
     }
 
     /** The matrix's name in a safetensors file: {@code weights.2} for {@code weights[2]}. */

@@ -1,7 +1,5 @@
 package dev.weft.sql.models.statement;
 
-import java.util.ArrayList;
-import dev.weft.training.model.OptionValues;
 import static io.trino.spi.type.VarcharType.VARCHAR;
 
 import com.google.common.base.Stopwatch;
@@ -18,8 +16,10 @@ import dev.weft.training.job.records.TrainRequest;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.ModelRef;
 import dev.weft.training.model.Models;
+import dev.weft.training.model.OptionValues;
 import dev.weft.training.version.Versions;
 import io.trino.spi.connector.ColumnMetadata;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
@@ -73,9 +73,10 @@ final class Explanations {
     private String logical(Model model, ModelStatement.Train train, Context context) {
         List<String> known = new ArrayList<>(TrainingStatements.OPTIONS);
         known.add("derived");
-        String program = new OptionValues(train.options(), known).flag("derived").orElse(true)
-                ? limits.plan(context.session().getUser(), model::derivedProgram)
-                : model.definition().program();
+        String program =
+                new OptionValues(train.options(), known).flag("derived").orElse(true)
+                        ? limits.plan(context.session().getUser(), model::derivedProgram)
+                        : model.definition().program();
         return ModelPrinter.createModel(model.name(), model.definition().writtenAs(program));
     }
 

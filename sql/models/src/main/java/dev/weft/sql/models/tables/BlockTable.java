@@ -1,6 +1,5 @@
 package dev.weft.sql.models.tables;
 
-import dev.weft.language.network.Minimization;
 import static dev.weft.sql.models.matrix.MatrixType.MATRIX;
 import static dev.weft.sql.models.tables.Predicates.admits;
 import static io.trino.spi.type.BigintType.BIGINT;
@@ -10,7 +9,7 @@ import com.google.common.collect.Iterables;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.membership.Member;
 import dev.weft.language.Slot;
-import dev.weft.language.network.StandardNetwork;
+import dev.weft.language.network.Minimization;
 import dev.weft.sql.models.matrix.MatrixValues;
 import dev.weft.sql.models.tables.RowSource.Row;
 import dev.weft.sql.spi.statement.WorkUnit;
@@ -60,7 +59,10 @@ final class BlockTable {
     record Moment(String parameter, long number) {
         static Optional<Moment> of(Slot slot) {
             return Stream.of(1, 2)
-                    .flatMap(number -> Minimization.parameterOf(slot.family(), number).map(parameter -> new Moment(parameter, number)).stream())
+                    .flatMap(
+                            number -> Minimization.parameterOf(slot.family(), number)
+                                    .map(parameter -> new Moment(parameter, number))
+                                    .stream())
                     .findFirst();
         }
     }

@@ -1,6 +1,5 @@
 package dev.weft.sql.models.tables;
 
-import dev.weft.language.network.StandardNetwork;
 import static io.trino.spi.type.BigintType.BIGINT;
 import static io.trino.spi.type.BooleanType.BOOLEAN;
 import static io.trino.spi.type.DoubleType.DOUBLE;
@@ -11,6 +10,7 @@ import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.language.Program;
 import dev.weft.language.Slot;
+import dev.weft.language.network.StandardNetwork;
 import dev.weft.sql.models.input.UserErrors;
 import dev.weft.sql.spi.function.TableFunction;
 import dev.weft.sql.spi.statement.StatementScope;
@@ -125,9 +125,10 @@ public final class ModelTables implements TableProvider {
     /** A program without MINIMIZE names its state as it likes, so only the standard network's names count as moments there. */
     private static String tableOf(Model model, Slot slot) {
         return BlockTable.Moment.of(slot)
-                .filter(moment -> model.options().optimization().isPresent()
-                        || List.of(StandardNetwork.WEIGHTS, StandardNetwork.BIASES).contains(moment.parameter()))
-                .isPresent()
+                        .filter(moment -> model.options().optimization().isPresent()
+                                || List.of(StandardNetwork.WEIGHTS, StandardNetwork.BIASES)
+                                        .contains(moment.parameter()))
+                        .isPresent()
                 ? OPTIMIZER_STATE
                 : slot.family().toLowerCase(Locale.ROOT);
     }
@@ -170,7 +171,8 @@ public final class ModelTables implements TableProvider {
 
     private ProvidedTable blocks(Model model, String table, long version, VersionManifest versionManifest) {
         boolean manyIndices = slotsOf(model)
-                .anyMatch(slot -> tableOf(model, slot).equals(table) && slot.indices().size() > 1);
+                .anyMatch(slot ->
+                        tableOf(model, slot).equals(table) && slot.indices().size() > 1);
         List<ColumnMetadata> plain = manyIndices ? BlockTable.INDEXED_COLUMNS : BlockTable.COLUMNS;
         return BlockTable.of(
                 store,
