@@ -30,7 +30,7 @@ CREATE MODEL refused WITH (label = 'above', hidden_units = ARRAY[4]) AS SELECT *
 CREATE MODEL refused WITH (label = 'above', hidden = ARRAY[4, 0]) AS SELECT * FROM points;
 > ERROR: Option 'hidden' must be an array of positive whole numbers, such as ARRAY[256, 64]
 CREATE MODEL refused WITH (label = 'above', optimizer = 'lion') AS SELECT * FROM points;
-> ERROR: Option 'optimizer' must be one of 'sgd', 'momentum', 'adam'
+> ERROR: Option 'optimizer' must be one of 'sgd', 'momentum', 'adam', 'adamw'
 CREATE MODEL refused WITH (label = 'above', dropout = 1) AS SELECT * FROM points;
 > ERROR: Option 'dropout' must be at least 0 and below 1
 CREATE MODEL refused WITH (label = 'above', batch_size = 0) AS SELECT * FROM points;
@@ -87,7 +87,7 @@ DELETE FROM refused.weights;
 > ERROR: Table 'refused.weights' is read-only
 
 ALTER MODEL refused SET (hidden = ARRAY[4]);
-> ERROR: Option 'hidden' cannot be altered; these can: learning_rate, weight_decay, dropout, validate_every, patience, min_delta, keep_versions, geometry
+> ERROR: Option 'hidden' cannot be altered; these can: learning_rate, weight_decay, clip_norm, warmup_iterations, decay_iterations, decay_shape, decay_to, dropout, validate_every, patience, min_delta, keep_versions, geometry
 ALTER MODEL refused SET (learning_rate = 'fast');
 > ERROR: Option 'learning_rate' must be a number of at least 0
 TRAIN MODEL refused FOR 1 ITERATION WITH (commit_evry = 1);

@@ -144,6 +144,7 @@ final class JoinPrinter {
     /** The nodes that the query of this one reads as tables. */
     private List<MatrixNode> inputsOf(MatrixNode node) {
         return switch (node.operation()) {
+            case MatrixOperation.Reduced reduced when isTotal(reduced) -> inputsOf(reduced.operand());
             case MatrixOperation.Product(var left, var right) -> List.of(factor(left), factor(right));
             case MatrixOperation.Unary _, MatrixOperation.Binary _, MatrixOperation.Power _ -> {
                 SequencedMap<MatrixNode, String> aliases = new LinkedHashMap<>();
@@ -172,6 +173,9 @@ final class JoinPrinter {
                 "SELECT r, c, dropout(m, %s, %s) AS m FROM %s".formatted(number(rate), number(stream), table(operand));
             case MatrixOperation.Transposed(var operand) ->
                 "SELECT c AS r, r AS c, transpose(m) AS m FROM " + table(operand);
+            case MatrixOperation.Reduced reduced
+            when isTotal(reduced) ->
+                "SELECT sum(total(m)) AS m FROM " + reference(inputsOf(node).getFirst());
             case MatrixOperation.Reduced(var fold, var over, var operand) -> {
                 String aggregate = fold == Fold.SUM ? "sum(%s_sums(m))" : "max(%s_maxima(m))";
                 yield over == Axis.COLS
@@ -188,6 +192,16 @@ final class JoinPrinter {
                     MatrixOperation.Composite _ ->
                 throw new IllegalStateException("this has no query of its own: " + node.operation());
         };
+    }
+
+    /** Whether it is the second of the two sums that {@link MatrixAlgebra#total} makes. */
+    private static boolean isTotal(MatrixOperation.Reduced reduced) {
+        return reduced.fold() == Fold.SUM
+                && reduced.over() == Axis.ROWS
+                && reduced.operand().operation() instanceof MatrixOperation.Reduced(var fold, var over, var operand)
+                && fold == Fold.SUM
+                && over == Axis.COLS
+                && !operand.value().transposed();
     }
 
     private String table(MatrixNode node) {
