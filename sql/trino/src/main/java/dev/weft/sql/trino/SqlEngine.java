@@ -177,7 +177,7 @@ public final class SqlEngine implements AutoCloseable {
                 TimeUnit.MILLISECONDS);
     }
 
-    private <T> T part(Class<T> type) {
+    <T> T part(Class<T> type) {
         return trino.getInstance(type);
     }
 

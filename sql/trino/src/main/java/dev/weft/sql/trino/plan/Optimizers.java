@@ -21,12 +21,6 @@ import java.util.stream.IntStream;
 
 /** Trino's optimizers, with ours among them. */
 public final class Optimizers implements PlanOptimizersFactory {
-    /**
-     * How many of Trino's optimizers clean the plan up. The first two remove syntactic sugar, prune columns and merge
-     * each LIMIT with its sort.
-     */
-    private static final int CLEANING_OPTIMIZERS = 2;
-
     private final PlanOptimizers trinos;
     private final List<PlanOptimizer> all;
 
@@ -55,7 +49,7 @@ public final class Optimizers implements PlanOptimizersFactory {
         optimizers.add(indexOf("ReorderJoins", optimizers), new WhenRepeatable(new SeparateTwins(twins)));
         optimizers.add(
                 indexOf("ImplementSetOperationsAsUnion", optimizers) + 1, new WhenRepeatable(new OrderTwins(twins)));
-        optimizers.add(CLEANING_OPTIMIZERS, new WhenRepeatable(new BreakTies()));
+        optimizers.add(indexOf("InitialPlanCleanup", optimizers) + 1, new WhenRepeatable(new BreakTies()));
         all = List.of(
                 new CheckAssignments(planner),
                 new WhenRepeatable(new RefuseNondeterminism()),

@@ -17,7 +17,7 @@ import java.util.List;
 
 /**
  * Stands in for Trino's factory of table function operators. Trino has no seam for that, so this reads the factory's
- * private fields. A Trino that renames one fails every test that trains or scores.
+ * private fields. {@code TrinoOverridesTest} checks that they are there.
  */
 record StreamingFunctionFactory(TableFunctionOperatorFactory original) implements OperatorFactory {
     static OperatorFactory replacing(OperatorFactory factory) {
