@@ -205,7 +205,7 @@ We broke the code under each test, to see whether it noticed.
 | A drained node leaves before its files have | `DurabilityTest` | Failed |
 | A recovery begins no new lineage | `RecoveryTest` | All five cases failed |
 | A folder's format, and a peer's, are not checked | `StartingTest` | Both cases failed |
-| A backup does not keep its files from being collected | `BackupTest` | **Passed.** `UpkeepTest` has a new case, which fails |
+| A backup does not keep its files from being collected | `BackupTest` | **Passed.** `StoreMaintenanceTest` has a new case, which fails |
 
 Nothing tested that a restore brings back users and grants, or that a drain waits for a lost file. Both are tested now, and held.
 `BackupTest`'s check of "one moment" is weak: two snapshots taken in quick succession would mostly pass it. No test then signed in with a restored password; `NodeOptionsTest` now does.

@@ -23,10 +23,10 @@ export function showMap(nodes, tiles, links) {
     return;
   }
   const matrices = matricesOf(tiles);
-  const seated = inLayoutOrder(nodes, links);
-  const roomy = seated.length <= RING_NODES_MAX;
-  const boxes = roomy ? ring(seated.length) : grid(seated.length);
-  const boxOf = new Map(seated.map((node, index) => [node.node_id, boxes[index]]));
+  const ordered = inLayoutOrder(nodes, links);
+  const roomy = ordered.length <= RING_NODES_MAX;
+  const boxes = roomy ? ring(ordered.length) : grid(ordered.length);
+  const boxOf = new Map(ordered.map((node, index) => [node.node_id, boxes[index]]));
   const known = links.filter(link => boxOf.has(link.sender) && boxOf.has(link.receiver));
   const heaviest = known.toSorted((a, b) => b.bytes_per_second - a.bytes_per_second);
   const held = Map.groupBy(tiles.flatMap(tile => tile.nodes.map(id => ({id, tile}))), copy => copy.id);
@@ -34,7 +34,7 @@ export function showMap(nodes, tiles, links) {
 
   const model = svg('g', {class: 'model'});
   const wires = svg('g', {});
-  const cards = seated.map((node, index) => drawNode(node, boxes[index], matrices, heldBy(node), roomy));
+  const cards = ordered.map((node, index) => drawNode(node, boxes[index], matrices, heldBy(node), roomy));
   const picture = svg('svg', {viewBox: `0 0 ${WIDTH} ${NODES_TOP + NODES_HEIGHT}`},
     model, roomy ? [wires, ...cards] : [...cards, wires]);
 
@@ -49,7 +49,7 @@ export function showMap(nodes, tiles, links) {
     find('#map .caption').textContent = node ? describeNode(node, own, shown) : describeAll(shown);
   }
 
-  cards.forEach((card, index) => card.addEventListener('mouseenter', () => focus(seated[index])));
+  cards.forEach((card, index) => card.addEventListener('mouseenter', () => focus(ordered[index])));
   picture.addEventListener('mouseleave', () => focus(null));
   focus(null);
   find('#map .picture').replaceChildren(picture);

@@ -14,7 +14,8 @@ record CommitCost(double seconds, double error, int commits) {
     private static final int COMMITS_MIN = 5;
 
     /**
-     * Saving must be over within half of the iterations between two commits. Empty if the job was too short.
+     * Measures the cost, or returns nothing if the job was too short. Saving must be over within half of the iterations
+     * between two commits.
      *
      * @param iterations the seconds that each took, from iteration 1
      */

@@ -32,7 +32,7 @@ final class Peak implements Runnable {
                 .sum();
     }
 
-    /** In the order in which {@code weft local start} gives them to its nodes. */
+    /** The cores that this process may use, in the order in which {@code weft local start} gives them to its nodes. */
     static List<Integer> allowedCores() {
         try {
             String list = Files.readAllLines(Path.of("/proc/self/status")).stream()
@@ -51,7 +51,10 @@ final class Peak implements Runnable {
         }
     }
 
-    /** For an OpenBLAS that is older than the processor, and would fall back on its slowest kernel. */
+    /**
+     * Names the kernel for OpenBLAS to use. One that is older than the processor would otherwise fall back on its
+     * slowest.
+     */
     static String kernel() {
         try {
             return Files.readString(Path.of("/proc/cpuinfo")).contains("avx512f") ? "SkylakeX" : "Haswell";

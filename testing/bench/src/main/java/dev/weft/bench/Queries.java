@@ -62,7 +62,7 @@ final class Queries implements Callable<Integer> {
         return 0;
     }
 
-    /** With the settings that a newcomer gets. */
+    /** Times the start of a cluster with the settings that a newcomer gets, and reports its idle memory. */
     private void startAndIdle() throws InterruptedException {
         long start = System.nanoTime();
         try (LocalCluster cluster = LocalCluster.start(nodes);

@@ -19,7 +19,10 @@ final class Resources {
         }
     }
 
-    /** A copy under its own name, for another program to read. It goes when this one ends. */
+    /**
+     * Copies a resource to a file of the same name, for another program to read. The file is deleted when this one
+     * ends.
+     */
     static Path file(String name) {
         try {
             Path folder = Files.createTempDirectory("weft-bench-");

@@ -7,7 +7,10 @@ import java.util.function.Predicate;
 
 /** Waits for a condition. An exception from the probe counts as "not yet", and is the cause if time runs out. */
 public final class Await {
-    /** Long enough for two busy cores. It guards against hangs and is no speed target. */
+    /**
+     * The usual limit on a wait, which is long enough for two busy cores. It guards against hangs and is no speed
+     * target.
+     */
     public static final Duration PATIENCE = Duration.ofMinutes(3);
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);

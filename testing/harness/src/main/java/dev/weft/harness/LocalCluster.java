@@ -69,7 +69,7 @@ public final class LocalCluster implements AutoCloseable {
         return size;
     }
 
-    /** The gateways are the nodes from 0 up to this number. */
+    /** The number of gateways, which are the nodes from 0 on. */
     public int gateways() {
         return gateways;
     }
@@ -126,7 +126,7 @@ public final class LocalCluster implements AutoCloseable {
         localStart();
     }
 
-    /** {@code kill -9} of every node at once. */
+    /** Kills every node at once, as {@code kill -9} does. */
     public void killAll() {
         nodes().stream()
                 .filter(LocalNode::isRunning)
@@ -208,12 +208,12 @@ public final class LocalCluster implements AutoCloseable {
             return this;
         }
 
-        /** The gateways store and compute nothing. */
+        /** Makes the gateways store and compute nothing. */
         public Builder dedicatedGateways() {
             return options("--dedicated");
         }
 
-        /** All that each process may use, such as {@code 2G}. */
+        /** Sets all that each process may use, such as {@code 2G}. */
         public Builder memory(String size) {
             return options("--memory", size);
         }

@@ -35,7 +35,10 @@ public final class LocalNode {
         return pid.isEmpty() ? -1 : Long.parseLong(pid);
     }
 
-    /** Looks at the command line, because the id of a dead process may have been given to another. */
+    /**
+     * Whether the node runs. This looks at the command line, because the id of a dead process may have been given to
+     * another.
+     */
     public boolean isRunning() {
         long pid = pid();
         return pid > 0
@@ -49,7 +52,7 @@ public final class LocalNode {
         return status(pid()).contains("State:\tT");
     }
 
-    /** {@code kill -9}. Returns when the ports and files are free. */
+    /** Kills the node as {@code kill -9} does, and returns when its ports and files are free. */
     public void kill() {
         if (isRunning()) {
             ProcessHandle.of(pid()).ifPresent(ProcessHandle::destroyForcibly);
@@ -57,7 +60,7 @@ public final class LocalNode {
         awaitExit();
     }
 
-    /** {@code kill -TERM}. */
+    /** Stops the node as {@code kill -TERM} does. */
     public void stop() {
         signal("TERM");
         awaitExit();
@@ -125,7 +128,7 @@ public final class LocalNode {
         return memoryBytes("VmHWM:");
     }
 
-    /** Of the living threads whose names begin so. */
+    /** The processor time of the living threads whose names begin with the prefix. */
     public double cpuSecondsOfThreads(String prefix) {
         try (Stream<Path> threads = Files.list(Path.of("/proc/" + pid() + "/task"))) {
             return threads.filter(thread -> readIfThere(thread.resolve("comm")).startsWith(prefix))
@@ -153,7 +156,10 @@ public final class LocalNode {
         Command.run("bash", "-c", "kill -" + name + " " + pid()).orThrow();
     }
 
-    /** A dying process loses its command line first, and its sockets only with its last thread. */
+    /**
+     * Waits until the process is gone. A dying one loses its command line first, and its sockets only with its last
+     * thread.
+     */
     private void awaitExit() {
         long pid = pid();
         Await.until(this + " has exited", () -> {

@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
  * one block of a thousand. A range is claimed, against other processes too, by listening on the port after its last.
  */
 public final class PortRange implements AutoCloseable {
-    /** Below the ports that Linux hands out to outgoing connections. */
+    /** These lie below the ports that Linux hands out to outgoing connections. */
     private static final String DEFAULT_PORTS = "10000-19999";
 
     /** Browsers refuse to connect to this port, so the console of a node that listened there could not be opened. */
@@ -31,7 +31,7 @@ public final class PortRange implements AutoCloseable {
         this.claim = claim;
     }
 
-    /** Has room for at least 9 nodes, so that a small cluster can grow. */
+    /** Claims ports with room for at least 9 nodes, so that a small cluster can grow. */
     public static PortRange claim(int nodes) {
         String ports = System.getenv().getOrDefault("WEFT_TEST_PORTS", DEFAULT_PORTS);
         String[] bounds = ports.split("-");
@@ -46,7 +46,7 @@ public final class PortRange implements AutoCloseable {
                 try {
                     return claim(first, width);
                 } catch (IOException _) {
-                    // Taken: try the next.
+                    // Those ports are taken, so try the next.
                 }
             }
         }

@@ -19,7 +19,7 @@ public final class Sql implements AutoCloseable {
         }
     }
 
-    /** A statement that returns no rows has no columns. */
+    /** What a statement returned. One that returns no rows has no columns. */
     public record Result(List<String> columns, List<List<Object>> rows, long updateCount) {}
 
     private final Connection connection;
@@ -55,7 +55,7 @@ public final class Sql implements AutoCloseable {
         }
     }
 
-    /** Returns the number of rows changed. */
+    /** Runs a statement, and returns the number of rows changed. */
     public long execute(String sql) {
         return run(sql).updateCount();
     }

@@ -31,7 +31,7 @@ public final class MemoryCatalog implements Catalog {
 
     @Override
     public TransactionOutcome commit(Transaction transaction) {
-        transaction.encode(); // Refuses one that is too large for the real log.
+        transaction.encode(); // Encoding refuses a transaction that is too large for the real log.
         TransactionOutcome outcome;
         synchronized (state) {
             outcome = state.apply(transaction).orElseThrow(CatalogState::forgotten);

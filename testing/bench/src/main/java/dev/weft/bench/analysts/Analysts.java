@@ -170,7 +170,9 @@ public final class Analysts implements Callable<Integer> {
         }
     }
 
-    /** Doubles the rate until it fails, and then halves the gap. There are no bursts. */
+    /**
+     * Finds the highest rate that holds, without bursts. It doubles the rate until that fails, and then halves the gap.
+     */
     private void findRate(Crowd crowd) {
         double held = 0;
         double failed = rate;
@@ -200,7 +202,10 @@ public final class Analysts implements Callable<Integer> {
         return report;
     }
 
-    /** The ids run from 1, so their sum is known. The text differs each time, so that no answer can be reused. */
+    /**
+     * Times an aggregate. The ids run from 1, so their sum is known, and the text differs each time, so that no answer
+     * can be reused.
+     */
     private int aggregate(Sql sql) {
         double[] times = new double[AGGREGATES];
         for (int round = 0; round < AGGREGATES; round++) {

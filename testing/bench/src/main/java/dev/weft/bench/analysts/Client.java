@@ -70,7 +70,10 @@ final class Client implements AutoCloseable {
         connections.values().forEach(Sql::close);
     }
 
-    /** One limit is for a gateway that is silent. The other is for one that is gone, which would be tried for two minutes. */
+    /**
+     * Connects with two time limits: one for a gateway that is silent, and one for a gateway that is gone, which would
+     * be tried for two minutes.
+     */
     private Sql connect(int index) {
         Sql sql = Sql.connect(url(gateways.get(index)) + "?timeout=5s", user);
         try {
@@ -93,7 +96,7 @@ final class Client implements AutoCloseable {
         }
     }
 
-    /** Only errors that come from the server have an error code. */
+    /** What an error tells the client to do. Only errors that come from the server have an error code. */
     private static Advice advice(Sql.Failure failure) {
         SQLException cause = (SQLException) failure.getCause();
         if (cause.getErrorCode() == 0 && !String.valueOf(cause.getMessage()).startsWith("Query failed")) {

@@ -21,7 +21,7 @@ record Outcome(Question question, double seconds, Verdict verdict, Optional<Fail
         DID_NOT_SAY_TO_RETRY
     }
 
-    /** The first attempt's. */
+    /** The failure of the first attempt. */
     record Failure(String message, Advice advice, double seconds) {}
 
     double latency() {

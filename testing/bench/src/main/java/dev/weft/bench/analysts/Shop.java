@@ -91,7 +91,9 @@ final class Shop {
                 List.of(row)::equals);
     }
 
-    /** Must show every batch acknowledged before it was sent, and only whole batches. */
+    /**
+     * A question whose answer must show every batch that was acknowledged before it was sent, and only whole batches.
+     */
     private Question recentOrders() {
         long from = Math.max(0, nextBatch.get() - RECENT_BATCHES);
         Set<Long> required = Set.copyOf(acknowledged.tailSet(from));

@@ -19,9 +19,14 @@ import picocli.CommandLine.Option;
         name = "jit",
         description = "Times the product in many fresh JVMs, and fails if it is far slower in one of them.")
 public final class CompilationSpread implements Callable<Integer> {
-    /** A bad compilation has cost a half or more. A busy sibling of the core costs less. */
+    /**
+     * A JVM counts as slow below this share of the best. A bad compilation has cost a half or more, whereas a busy
+     * sibling of the core costs less.
+     */
     private static final double SLOW = 0.55;
-    /** The best of these counts, since other work on the machine passes and bad code stays. */
+    /**
+     * How often each JVM is timed. The best reading counts, since other work on the machine passes and bad code stays.
+     */
     private static final int READINGS = 20;
 
     private static final List<String> NODE_FLAGS = List.of(

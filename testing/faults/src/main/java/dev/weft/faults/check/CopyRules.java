@@ -14,7 +14,10 @@ import java.util.function.Consumer;
 final class CopyRules {
     private static final int COPIES = 2;
 
-    /** A copy can be synced, then destroyed, and only then be named in a commit. */
+    /**
+     * How long a commit may come after its files were synced. A copy can be synced, then destroyed, and only then be
+     * named in a commit.
+     */
     private static final long SYNC_TO_COMMIT_MILLIS = 30_000;
 
     private CopyRules() {}
@@ -63,7 +66,10 @@ final class CopyRules {
         return said;
     }
 
-    /** Kills and power losses excuse nothing: a copy that counts has been synced. */
+    /**
+     * How many copies the faults may have destroyed. Kills and power losses excuse nothing, since a copy that counts
+     * has been synced.
+     */
     private static long copiesDestroyed(History history, long committed, long looked) {
         return history.faults().stream()
                 .filter(fault ->
@@ -72,7 +78,10 @@ final class CopyRules {
                 .sum();
     }
 
-    /** The first count is from before anything was written, and the last from after all of it was dropped. */
+    /**
+     * Checks that dropped files are deleted. The first count is from before anything was written, and the last from
+     * after all of it was dropped.
+     */
     static void spaceReturns(History history, Consumer<String> violation) {
         List<Long> counts = history.answers(Ask.FILES).stream()
                 .flatMap(call -> call.rows().stream())
@@ -84,7 +93,10 @@ final class CopyRules {
         }
     }
 
-    /** The documents allow one false alarm: to a statement on a gateway that has been out of touch for a minute. */
+    /**
+     * Checks that no statement reports a lost file. The documents allow one false alarm: to a statement on a gateway
+     * that has been out of touch for a minute.
+     */
     static void nothingLost(History history, Consumer<String> violation) {
         for (Call call : history.calls()) {
             if (!call.succeeded()

@@ -40,7 +40,10 @@ final class ErrorRules {
         return !write.succeeded() && REFUSALS.contains(Advice.in(write.error()));
     }
 
-    /** Nothing is wrong with the workload's queries, so each failure comes from a fault and will pass. */
+    /**
+     * Checks that every failed query says to retry. Nothing is wrong with the workload's queries, so each failure comes
+     * from a fault and will pass.
+     */
     static void failuresSayRetry(History history, Consumer<String> violation) {
         for (Call call : history.calls()) {
             if (!call.succeeded() && call.ask().isQuery() && Advice.in(call.error()) == Advice.NONE) {

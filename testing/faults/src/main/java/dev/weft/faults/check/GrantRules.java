@@ -45,7 +45,10 @@ final class GrantRules {
         }
     }
 
-    /** A gateway without a majority checks passwords against what it last knew, and so may not know a new user. */
+    /**
+     * Whether a refusal is allowed. A gateway without a majority checks passwords against what it last knew, and so may
+     * not know a new user.
+     */
     private static boolean isExcused(Refusal refusal, Call visit, History history) {
         return refusal == Refusal.PASSWORD
                 && history.faults().stream()

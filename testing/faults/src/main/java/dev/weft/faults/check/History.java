@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** A record, sorted by start. */
+/** The record of a run, with its events sorted by their start. */
 public record History(Setup setup, List<Call> calls, List<Fault> faults, List<Trouble> troubles) {
     /** What a read of a model without versions sees. */
     static final long NO_VERSION = -1;
@@ -82,7 +82,10 @@ public record History(Setup setup, List<Call> calls, List<Fault> faults, List<Tr
         return times;
     }
 
-    /** The same, unless clocks were tampered with: then when each version was first seen. */
+    /**
+     * The times of {@link #commitTimes}, unless clocks were tampered with, in which case each version counts from when
+     * it was first seen.
+     */
     Map<Commit, Long> trustedCommitTimes() {
         if (faults.stream().noneMatch(fault -> fault.effect() == Effect.WRONG_TIME)) {
             return commitTimes();

@@ -16,12 +16,18 @@ import java.util.function.Consumer;
 
 /** Rules about when versions appear. */
 final class OrderRules {
-    /** A commit that had its majority's word just before a cut may land just after it. Also covers clocks that differ. */
+    /**
+     * How long after a cut a commit may still land, because it had its majority's word just before. This also covers
+     * clocks that differ.
+     */
     private static final long IN_FLIGHT_MILLIS = 5_000;
 
     private OrderRules() {}
 
-    /** Stronger than the promise to one client: no read is older than what any client had seen before it began. */
+    /**
+     * Checks that no read is older than what any client had seen before it began. That is stronger than the promise to
+     * one client.
+     */
     static void neverBackwards(History history, Consumer<String> violation) {
         List<Call> byStart = history.sightings();
         List<Call> byEnd =
@@ -96,7 +102,7 @@ final class OrderRules {
                     violation.accept(commit + " was committed at " + at + during);
                 }
             });
-            // The same by the clients' eyes, without trusting the cluster's clock.
+            // Check the same by what the clients saw, without trusting the cluster's clock.
             Map<String, Set<Long>> seen = new HashMap<>();
             sightings.stream()
                     .filter(call -> call.start() > from && call.end() < fault.end())

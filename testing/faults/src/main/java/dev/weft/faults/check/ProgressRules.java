@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** Rules about getting on, which hold on any machine. Speed is reported by {@link Recoveries}, and not judged. */
+/** Rules about making progress, which hold on any machine. Speed is reported by {@link Recoveries}, and not judged. */
 final class ProgressRules {
     private static final long SILENT_STALL_MILLIS = 30_000;
     private static final long POLL_GAP_MILLIS = 10_000;

@@ -37,7 +37,10 @@ final class Recoveries {
     private final NavigableSet<Long> commits;
     private final Map<String, NavigableSet<Long>> reads = new HashMap<>();
 
-    /** From each job's last commit to when the next was asked for. A client that a fault holds up is no stalled job. */
+    /**
+     * The times without a job: from each job's last commit to when the next was asked for. A client that a fault holds
+     * up is no stalled job.
+     */
     private final NavigableMap<Long, Long> idle = new TreeMap<>();
 
     private Recoveries(History history) {

@@ -17,7 +17,7 @@ public final class Report {
 
     private Report() {}
 
-    /** Returns whether every promise was kept. */
+    /** Prints the report, and returns whether every promise was kept. */
     public static boolean print(History history, PrintStream out) {
         out.printf(
                 "%nSeed %d, %d nodes: %d statements, of which %d failed; %d commits seen%n",

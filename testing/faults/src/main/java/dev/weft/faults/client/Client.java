@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 
 /** Sends statements one at a time, to each of its gateways in turn, and records every outcome. */
 public final class Client {
-    /** Longer than any fault and the recovery from it. A statement that takes this long hangs. */
+    /** A statement that takes this long hangs, since that is longer than any fault and the recovery from it. */
     private static final Duration STATEMENT_LIMIT = Duration.ofMinutes(3);
 
     private static final Duration INSISTING_LIMIT = Duration.ofMinutes(15);
@@ -68,7 +68,7 @@ public final class Client {
         return call;
     }
 
-    /** The driver hides a gateway's HTTP error among the causes of its own. */
+    /** Describes a failure. The driver hides a gateway's HTTP error among the causes of its own. */
     private static String describe(Throwable failure) {
         String message = String.valueOf(failure.getMessage());
         return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
@@ -93,7 +93,7 @@ public final class Client {
         }
     }
 
-    /** For statements that have no excuse to fail. */
+    /** Sends a statement that has no excuse to fail, and throws if it does. */
     public Call demand(Statement statement) {
         Call call = send(statement);
         if (!call.succeeded()) {

@@ -67,7 +67,10 @@ public final class Crew {
                 .start(work);
     }
 
-    /** For steps that create or drop models or users, or count on a row. The clients cannot cope with a catalog that forgets those. */
+    /**
+     * Runs a step that creates or drops models or users, or counts on a row. The clients cannot cope with a catalog
+     * that forgets those, so no recovery that loses changes may overlap it.
+     */
     public void redefine(Runnable step) {
         definitions.readLock().lock();
         try {

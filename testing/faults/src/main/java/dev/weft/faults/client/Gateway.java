@@ -23,15 +23,21 @@ import okhttp3.Response;
 
 /** A gateway, under the name by which faults refer to it, and the three ways to talk to it: JDBC, HTTP and {@code weft}. */
 public record Gateway(String name, URI url, Optional<Login> login) {
-    /** Left alone, the driver tries a dead or frozen gateway for two minutes. */
+    /** The time limit for connecting. Left alone, the driver tries a dead or frozen gateway for two minutes. */
     private static final Duration CONNECTING = Duration.ofSeconds(8);
 
     private static final int PROBE_SECONDS = 5;
 
-    /** For half of the statements, since ours are so small that a gateway would run them alone, out of most faults' way. */
+    /**
+     * The setting for half of the statements. Ours are so small that a gateway would otherwise run them alone, out of
+     * most faults' way.
+     */
     private static final String ON_ALL_NODES = "&sessionProperties=small_queries_on_gateway:false";
 
-    /** It has no limit on reading and never asks twice, so a gateway that lives and does not answer shows as a hang. */
+    /**
+     * This client has no limit on reading and never asks twice, so a gateway that lives and does not answer shows as a
+     * hang.
+     */
     private static final OkHttpClient HTTP = new OkHttpClient.Builder()
             .protocols(List.of(Protocol.HTTP_1_1))
             .connectTimeout(CONNECTING)
@@ -84,7 +90,10 @@ public record Gateway(String name, URI url, Optional<Login> login) {
         }
     }
 
-    /** A machine without power closes no connection. Its kernel answers these probes for as long as the connection exists. */
+    /**
+     * Turns on TCP's keep-alive probes, since a machine without power closes no connection. A kernel answers them for
+     * as long as the connection exists.
+     */
     private static Response probing(Interceptor.Chain chain) throws IOException {
         Socket socket = chain.connection().socket();
         socket.setKeepAlive(true);

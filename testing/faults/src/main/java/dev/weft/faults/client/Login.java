@@ -15,7 +15,7 @@ import okhttp3.OkHttpClient;
 
 /** What a client needs where passwords are asked. */
 public record Login(String user, String password, Path certificate) {
-    /** That of the first administrator, with the certificate kept in the folder. */
+    /** The login of the first administrator, with the certificate kept in the folder. */
     public static Login fromSecret(Path secret, Path folder) throws IOException {
         return new Login(
                 "admin",

@@ -6,9 +6,9 @@ public enum Ask {
     BLOCKS,
     /** {@code version, part, count, checksum} of the predictions for some fixed rows. */
     PREDICT,
-    /** The same, of one block of the weights. */
+    /** The columns of {@link #PREDICT}, for one block of the weights. */
     BLOCK,
-    /** The same, of the tensors in an exported file. */
+    /** The columns of {@link #PREDICT}, for the tensors in an exported file. */
     EXPORT,
     /** {@code version, fingerprint, min_copies, committed_at} of every kept version; if nightly, {@code best_version, stopped_early}. */
     VERSIONS,
@@ -26,7 +26,7 @@ public enum Ask {
     START,
     /** TRAIN with waiting: {@code model, version, iterations, loss, seconds, samples_per_second, fingerprint, job_id}. */
     TRAIN,
-    /** STOP TRAINING: the same, if it stopped a job. */
+    /** STOP TRAINING: the columns of {@link #TRAIN}, if it stopped a job. */
     STOP,
     /** {@code job_id, state, query_id, start_version, committed_version, error} of a nightly model's jobs. */
     RUNS,

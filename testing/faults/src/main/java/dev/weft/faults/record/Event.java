@@ -50,7 +50,7 @@ public sealed interface Event {
             return subject.contains(Nights.INFIX);
         }
 
-        /** As if the client had heard nothing. */
+        /** This call as it would be if the client had heard nothing. */
         public Call unanswered() {
             return new Call(client, gateway, ask, subject, argument, sql, start, end, List.of(), "No answer");
         }

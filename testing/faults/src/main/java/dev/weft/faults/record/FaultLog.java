@@ -41,7 +41,10 @@ public final class FaultLog {
         return closed;
     }
 
-    /** Only the number at the end of a name counts. The gateways have the first numbers. */
+    /**
+     * The name of a node in the record. Only the number at the end of the given name counts, and the gateways have the
+     * first numbers.
+     */
     private static String nameOf(String node, List<String> gateways) {
         if (!node.matches(".*[0-9]")) {
             throw new IllegalArgumentException("A node's name in the fault log must end in its number: " + node);

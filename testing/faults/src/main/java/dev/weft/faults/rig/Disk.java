@@ -41,17 +41,17 @@ public final class Disk {
         return root.resolve("data");
     }
 
-    /** The logs are kept elsewhere, so that they outlive whatever happens here. */
+    /** Empties the disk. The logs are kept elsewhere, so that they outlive whatever happens here. */
     public synchronized void wipe() {
         shell("rm -rf '%1$s'; mkdir '%1$s'; ln -s '%2$s' '%1$s/logs'", data(), logs);
     }
 
-    /** Keeps the node's identity and its files. */
+    /** Deletes the catalog, but keeps the node's identity and its files. */
     public synchronized void loseCatalog() {
         shell("rm -r '%s/cluster/raft'", data());
     }
 
-    /** The node must be still meanwhile. */
+    /** Copies the disk. The node must be still meanwhile. */
     public void backUp() {
         shell("rm -rf '%2$s'; cp -a '%1$s' '%2$s'", data(), backup);
     }
@@ -83,7 +83,7 @@ public final class Disk {
         shell("rm '%s/filler'", root);
     }
 
-    /** 0 if there is no such file, and unknown while the disk is halted. */
+    /** The length of a file in the store. It is 0 if there is no such file, and unknown while the disk is halted. */
     synchronized OptionalLong lengthOf(String file) {
         return halted
                 ? OptionalLong.empty()
@@ -102,7 +102,7 @@ public final class Disk {
                 .count();
     }
 
-    /** Unlike {@link Files#walk}, this puts up with files that vanish. */
+    /** Lists the files under a path. Unlike {@link Files#walk}, this puts up with files that vanish. */
     private static void list(Path path, List<Path> files) {
         String[] names = path.toFile().list();
         if (names == null) {

@@ -69,7 +69,7 @@ public final class Node {
         try {
             var builder = new ProcessBuilder(command);
             builder.environment().putAll(environment);
-            // Or each of the JVMs would size its thread pools for the whole machine.
+            // Otherwise each of the JVMs would size its thread pools for the whole machine.
             builder.environment()
                     .merge("WEFT_JAVA_OPTS", "-XX:ActiveProcessorCount=3", (theirs, ours) -> ours + " " + theirs);
             process = builder.redirectErrorStream(true)

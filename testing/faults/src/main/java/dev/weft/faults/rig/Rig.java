@@ -63,7 +63,7 @@ public final class Rig implements AutoCloseable {
                 + (Sandbox.isInside() ? Network.address(node) : "127.0.0.1") + ":" + (ports.first() + node));
     }
 
-    /** The gateways come first. */
+    /** All nodes, with the gateways first. */
     public List<Node> nodes() {
         return List.copyOf(nodes);
     }
@@ -80,7 +80,10 @@ public final class Rig implements AutoCloseable {
         Distribution.weft(words, Map.of()).orThrow();
     }
 
-    /** A copy that is shorter than another does not count. A disk that cannot be looked at does, until it is back. */
+    /**
+     * How many disks hold a file. A copy that is shorter than another does not count. A disk that cannot be looked at
+     * does, until it is back.
+     */
     public int disksHolding(String file) {
         List<OptionalLong> lengths =
                 nodes.stream().map(node -> node.disk().lengthOf(file)).toList();

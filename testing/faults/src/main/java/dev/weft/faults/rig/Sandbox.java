@@ -19,7 +19,7 @@ public final class Sandbox {
         return System.getenv(MARK) != null;
     }
 
-    /** Takes root, and the packages nftables, iproute2, e2fsprogs and xfsprogs. */
+    /** Whether a sandbox can be made. That takes root, and the packages nftables, iproute2, e2fsprogs and xfsprogs. */
     public static boolean isPossible() {
         return Command.run("sh", "-c", """
                 unshare --net --mount sh -ec 'nft add table inet t; ip link add name one type veth peer name two

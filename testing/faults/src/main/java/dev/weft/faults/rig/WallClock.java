@@ -14,12 +14,12 @@ public final class WallClock {
         setOffset(0);
     }
 
-    /** The node notices within a second. */
+    /** Sets the clock off by so many seconds. The node notices within a second. */
     public void setOffset(long seconds) {
         Sandbox.shell("echo %+d > '%2$s.new'; mv '%2$s.new' '%2$s'", seconds, file);
     }
 
-    /** The dynamic linker expands $LIB. */
+    /** The variables that load libfaketime into a node. The dynamic linker expands $LIB. */
     Map<String, String> environment() {
         return Map.of(
                 "LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1",
@@ -30,7 +30,7 @@ public final class WallClock {
                 "NO_FAKE_STAT", "1");
     }
 
-    /** Without the library the linker only warns, and no clock would ever jump. */
+    /** Fails unless the clock can be set. Without the library the linker only warns, and no clock would ever jump. */
     void checkWorks() {
         setOffset(-System.currentTimeMillis() / 2000);
         long seen = Long.parseLong(

@@ -9,7 +9,10 @@ import dev.weft.faults.client.Gateway;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 
-/** Read the model that is being trained, and watch its job: one at each gateway, and one that roams. Another exports. */
+/**
+ * Clients that read the model that is being trained, and watch its job: one at each gateway, and one that roams.
+ * Another exports the model.
+ */
 final class Analysts {
     private record Sighting(Model model, long version) {}
 
@@ -57,7 +60,7 @@ final class Analysts {
         }
     }
 
-    /** Some of these expire while they are read. */
+    /** Picks a recent version to read. Some of these expire while they are read. */
     private long recentVersion(Model model) {
         Sighting seen = newest;
         int step = model.shape().commitEvery();

@@ -95,7 +95,7 @@ final class Backups {
                         null)));
     }
 
-    /** A restored schedule may have started a job. */
+    /** Empties a restored cluster, in which a restored schedule may have started a job. */
     private static void empty(Gateway gateway) {
         for (String model : names(gateway, "SHOW MODELS")) {
             Await.value(model + " is dropped", () -> gateway.query("DROP MODEL " + model));

@@ -53,7 +53,10 @@ final class Chores {
         crew.repeat(PAUSE, () -> exporter.send(Exports.byCommand(rounds.current(), Call.NO_ARGUMENT, folder)));
     }
 
-    /** Only what is confirmed is deleted: a write without an answer might yet land after its deletion. */
+    /**
+     * Marks a confirmed batch for deletion. A write without an answer is never deleted, since it might yet land after
+     * its deletion.
+     */
     private void note(Call write) {
         if (write.succeeded() && write.argument() % DELETED_EVERY == 0) {
             doomed.add(write.argument());

@@ -56,7 +56,10 @@ final class Exports {
         }
     }
 
-    /** A file that is cut short shows as other bits, and one without a header as a version that does not exist. */
+    /**
+     * Summarises an exported file. One that is cut short shows as other bits, and one without a header as a version
+     * that does not exist.
+     */
     private static List<List<String>> digest(byte[] file) {
         try {
             int start = Long.BYTES

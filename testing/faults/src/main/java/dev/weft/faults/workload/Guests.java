@@ -21,7 +21,7 @@ final class Guests {
     private static final Duration BETWEEN_SIGNATURES = Duration.ofSeconds(2);
     private static final String PASSWORD = "let-me-in";
 
-    /** Each takes the user, the table and the role. */
+    /** The ways to give a right and take it away. Each statement takes the user, the table and the role. */
     private enum Way {
         PRIVILEGE("GRANT SELECT, INSERT ON %2$s TO %1$s", "REVOKE SELECT, INSERT ON %2$s FROM %1$s"),
         ROLE("GRANT %3$s TO %1$s", "REVOKE %3$s FROM %1$s"),
@@ -63,7 +63,7 @@ final class Guests {
                     guest.set(admitted);
                 }
             });
-            // Without waiting for the last, so that one is at every stage when a gateway regains its majority.
+            // Writes do not wait for the last one, so that one is at every stage when a gateway regains its majority.
             crew.repeat(BETWEEN_SIGNATURES, () -> crew.once(() -> sign(gateway, guest.get())));
         }
     }
@@ -75,7 +75,10 @@ final class Guests {
         client.insist(book.drop());
     }
 
-    /** A user whose admission fails is abandoned, since it might yet land after the expulsion. */
+    /**
+     * Admits one user, and later expels them. A user whose admission fails is abandoned, since it might yet land after
+     * the expulsion.
+     */
     private void entertain(Client host, int guest) {
         String user = user(guest);
         Way way = Way.values()[guest % Way.values().length];

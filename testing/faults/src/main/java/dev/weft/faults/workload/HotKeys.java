@@ -84,7 +84,7 @@ final class HotKeys {
                 .mapToObj(number -> crew.client("crowd-" + number, gateway))
                 .map(client -> crew.spawn("crowd", () -> {
                     while (client.send(question.get()).succeeded() && !done.get() && System.nanoTime() - leaveAt < 0) {
-                        // Without a pause, so that some lookup is always under way.
+                        // There is no pause, so that some lookup is always under way.
                     }
                 }))
                 .toList();

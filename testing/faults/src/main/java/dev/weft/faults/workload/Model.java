@@ -58,7 +58,9 @@ record Model(Table source, int round, Shape shape) {
         return new Statement(Ask.TRAIN, name(), train(nodes, true));
     }
 
-    /** No rule reads the plan. It is in the record to show what kind of training was tried. */
+    /**
+     * Explains the training. No rule reads the plan, which is in the record to show what kind of training was tried.
+     */
     Statement explain(int nodes) {
         return other("EXPLAIN " + train(nodes, true));
     }

@@ -59,7 +59,7 @@ final class Rounds {
         });
     }
 
-    /** Returns when the first round's job has started. */
+    /** Starts training, and returns when the first round's job has started. */
     void start() {
         Client client = crew.client("trainer");
         begin(client, reference.next());
@@ -74,7 +74,7 @@ final class Rounds {
                 return;
             }
             crew.redefine(() -> {
-                // Once more, since a catalog that was recovered meanwhile may have lost the job's end.
+                // Finish once more, since a catalog that was recovered meanwhile may have lost the job's end.
                 client.insist(trained.finish(nodes));
                 begin(client, trained.next());
                 trained.readsOfEverything().forEach(client::insist);

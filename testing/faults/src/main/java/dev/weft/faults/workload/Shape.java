@@ -4,7 +4,7 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /** The size of the model, of one round of training, and of the part of its source that only training reads. */
 public record Shape(int width, int batchSize, int target, int commitEvery, int bulkRows) {
-    /** One of those that a round commits. */
+    /** A random version among those that a round commits. */
     long anyVersion() {
         return ThreadLocalRandom.current().nextLong(target / commitEvery + 1) * commitEvery;
     }

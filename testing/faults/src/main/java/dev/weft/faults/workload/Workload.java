@@ -28,7 +28,9 @@ import java.util.stream.Stream;
 public final class Workload {
     private static final int RECENT_BATCHES = 60;
 
-    /** A gateway may keep the files of a client that has vanished for up to 200 s. */
+    /**
+     * How long to wait for dropped files to go. A gateway may keep those of a client that has vanished for up to 200 s.
+     */
     private static final Duration COLLECTING_LIMIT = Duration.ofMinutes(4);
 
     private final Recorder recorder;
@@ -89,7 +91,7 @@ public final class Workload {
         tables.add(table);
     }
 
-    /** Returns when the first round's job has started. */
+    /** Starts all clients, and returns when the first round's job has started. */
     public void start() {
         rounds.start();
         new Analysts(crew, rounds).start();

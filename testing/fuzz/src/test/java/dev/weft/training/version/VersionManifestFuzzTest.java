@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The store's checksums stand before this reader, so any exception will do, but no hang and no great allocation. */
-final class ContentsFuzzTest {
+final class VersionManifestFuzzTest {
     @Test
     void tilesAndHistory(@TempDir Path directory) throws Exception {
         try (var stored = OneFileStore.of(directory, ByteBuffer.allocate(6 * 10 * Float.BYTES))) {

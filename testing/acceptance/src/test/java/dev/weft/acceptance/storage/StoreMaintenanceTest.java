@@ -23,7 +23,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** Damages only the files of its own tables, so it can share a cluster. */
-final class UpkeepTest {
+final class StoreMaintenanceTest {
     private final LocalCluster cluster = LocalCluster.shared();
     private final Disks disks = new Disks(cluster);
     private final Sql sql = cluster.connect();
