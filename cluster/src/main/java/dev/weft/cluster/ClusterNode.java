@@ -5,10 +5,12 @@ import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.Membership;
+import dev.weft.cluster.membership.NodeTrouble;
 import dev.weft.cluster.rpc.Handshake;
 import dev.weft.cluster.rpc.Rpc;
 import dev.weft.cluster.rpc.Secret;
 import java.net.InetAddress;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 
 /** This process as a member of a cluster: the way to its catalog, its membership and its calls to other nodes. */
@@ -41,6 +43,11 @@ public interface ClusterNode extends AutoCloseable {
     Clock clock();
 
     Secret secret();
+
+    /** Why this node's disk cannot be written, if it cannot. It is found out within about a second. */
+    default Optional<NodeTrouble> diskTrouble() {
+        return Optional.empty();
+    }
 
     /** The handshake for links that other modules open themselves, such as the executor's. */
     default Handshake handshake() {

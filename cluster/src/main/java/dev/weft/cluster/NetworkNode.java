@@ -12,6 +12,7 @@ import dev.weft.cluster.membership.Liveness;
 import dev.weft.cluster.membership.LocalReports;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.Membership;
+import dev.weft.cluster.membership.NodeTrouble;
 import dev.weft.cluster.membership.WorkerLiveness;
 import dev.weft.cluster.raft.RaftCatalog;
 import dev.weft.cluster.rpc.Address;
@@ -40,6 +41,7 @@ final class NetworkNode implements ClusterNode {
     private final Closer parts = Closer.create();
     private final String bootId = Identity.randomId();
     private final Identity identity;
+    private final DiskMonitor disk;
     private final Handshake handshake;
     private final SocketRpc rpc;
     private final Catalog catalog;
@@ -53,6 +55,8 @@ final class NetworkNode implements ClusterNode {
             Path directory = settings.directory().resolve("cluster");
             identity = Identity.open(directory);
             parts.register(identity::close);
+            disk = new DiskMonitor(settings.directory());
+            parts.register(disk::close);
             handshake = new Handshake(settings.secret(), identity.nodeId(), settings.encrypt());
             rpc = new SocketRpc(handshake, Address::rpcPort);
             parts.register(rpc::close);
@@ -78,6 +82,10 @@ final class NetworkNode implements ClusterNode {
             }
             LocalReports reports = new LocalReports(self.id(), bootId);
             membership = new CatalogMembership(self, catalog, rpc, liveness, reports, Thread::startVirtualThread);
+            NodeTrouble.Part.DISK.publish(membership, disk::trouble);
+            if (catalog instanceof RaftCatalog replicated) {
+                parts.register(new LeaderHandover(replicated, membership)::close);
+            }
             parts.register(new HeartbeatSender(clusterId(), reports, catalog, rpc, workerLiveness)::close);
             log.info("Node %s at %s has joined cluster %s", self.id(), self.address(), clusterId());
         } catch (RuntimeException e) {
@@ -183,6 +191,11 @@ final class NetworkNode implements ClusterNode {
     @Override
     public Secret secret() {
         return settings.secret();
+    }
+
+    @Override
+    public Optional<NodeTrouble> diskTrouble() {
+        return disk.trouble();
     }
 
     @Override

@@ -41,6 +41,7 @@ import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 
 /** The catalog on a gateway. Commits go to the leader; reads are served from the local replica, behind a barrier. */
 public final class RaftCatalog implements Catalog, AutoCloseable {
@@ -95,6 +96,10 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
         serve(
                 RatisTransport.INSTALL,
                 (replica, in) -> replica.install(InstallSnapshotRequestProto.parseFrom(in))
+                        .toByteArray());
+        serve(
+                RatisTransport.TAKE_LEAD,
+                (replica, in) -> replica.takeLead(StartLeaderElectionRequestProto.parseFrom(in))
                         .toByteArray());
         serve(ReplicaStatus.ASK, (replica, _) -> Json.toBytes(replica.status(clusterId.get())));
         rpc.handle(READ_INDEX, _ -> confirmedCommitIndex());
@@ -213,6 +218,16 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     /** The gateway that leads, as far as this one knows. */
     public Optional<Address> leader() {
         return replica().leader();
+    }
+
+    /** @throws ClusterException if this gateway does not lead, or the other does not soon after */
+    public void handLeadTo(Address successor) {
+        try {
+            replica().handLeadTo(successor, Deadline.after(LEADER_TIMEOUT.multipliedBy(2)));
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new ClusterException("Interrupted while handing over the lead", e);
+        }
     }
 
     private Address requireLeader() {

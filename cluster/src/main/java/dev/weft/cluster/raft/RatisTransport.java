@@ -46,6 +46,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 final class RatisTransport implements ServerFactory, RaftServerRpc {
     static final Endpoint<Stamp, Stamp> VOTE = QuorumCaller.endpoint("raft.vote");
     static final Endpoint<Stamp, Stamp> APPEND = QuorumCaller.endpoint("raft.append");
+    static final Endpoint<Stamp, Stamp> TAKE_LEAD = QuorumCaller.endpoint("raft.take-lead");
     static final Endpoint<Stamp, Stamp> INSTALL = QuorumCaller.endpoint("raft.install");
 
     /** A vote counts only if it arrives this soon after its election began. See {@link Rejoiner}. */
@@ -184,7 +185,8 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
     @Override
     public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
             throws IOException {
-        throw new IOException("Leadership is never handed over");
+        return StartLeaderElectionReplyProto.parseFrom(
+                send(request.getServerRequest(), TAKE_LEAD, request, ELECTION_WINDOW));
     }
 
     private ByteBuffer send(

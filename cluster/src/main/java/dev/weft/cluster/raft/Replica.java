@@ -36,12 +36,15 @@ import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -198,6 +201,25 @@ final class Replica implements AutoCloseable {
         SetConfigurationRequest request =
                 new SetConfigurationRequest(clientId, server.getId(), GROUP, CallId.getAndIncrement(), arguments);
         await(() -> server.setConfigurationAsync(request), deadline);
+    }
+
+    /** On the leader, brings another voter up to date and has it call an election, which is held by the usual rules. */
+    void handLeadTo(Address successor, Deadline deadline) throws InterruptedException {
+        TransferLeadershipRequest request = new TransferLeadershipRequest(
+                clientId,
+                server.getId(),
+                GROUP,
+                CallId.getAndIncrement(),
+                Voters.id(successor),
+                deadline.remaining().toMillis());
+        await(() -> server.transferLeadershipAsync(request), deadline);
+    }
+
+    StartLeaderElectionReplyProto takeLead(StartLeaderElectionRequestProto request) throws IOException {
+        if (!isCaughtUp()) {
+            throw new IOException("This gateway has not caught up");
+        }
+        return server.startLeaderElection(request);
     }
 
     private interface Request {

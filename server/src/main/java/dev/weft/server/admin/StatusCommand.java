@@ -37,19 +37,25 @@ public final class StatusCommand implements Callable<Integer> {
                 Statement statement = connection.createStatement()) {
             boolean healthy =
                     printNodes(statement.executeQuery("SELECT * FROM weft.system.nodes ORDER BY NOT gateway, address"));
-            printJobs(statement.executeQuery("SELECT * FROM weft.system.jobs WHERE ended_at IS NULL ORDER BY model"));
-            return healthy;
+            boolean progressing = printJobs(
+                    statement.executeQuery("SELECT * FROM weft.system.jobs WHERE ended_at IS NULL ORDER BY model"));
+            return healthy && progressing;
         }
     }
 
     private boolean printNodes(ResultSet nodes) throws SQLException {
         List<List<Object>> rows = new ArrayList<>();
+        List<String> troubles = new ArrayList<>();
         int up = 0;
         long missingCopies = 0;
         while (nodes.next()) {
             up += nodes.getBoolean("serving") ? 1 : 0;
             missingCopies += nodes.getLong("missing_copies");
             rows.add(describe(nodes));
+            if (nodes.getString("trouble") != null) {
+                troubles.add("Work avoids %s, because %s."
+                        .formatted(nodes.getString("address"), nodes.getString("trouble")));
+            }
         }
         new AlignedTable(NODE_COLUMNS, rows).print(out);
         out.printf(
@@ -57,15 +63,19 @@ public final class StatusCommand implements Callable<Integer> {
                 up,
                 rows.size(),
                 missingCopies == 0 ? "No copies are missing." : missingCopies + " copies of files are missing.");
-        return up == rows.size() && missingCopies == 0;
+        troubles.forEach(out::println);
+        return up == rows.size() && missingCopies == 0 && troubles.isEmpty();
     }
 
-    private void printJobs(ResultSet jobs) throws SQLException {
+    private boolean printJobs(ResultSet jobs) throws SQLException {
+        boolean progressing = true;
         while (jobs.next()) {
+            progressing &= jobs.getString("stalled_because") == null;
             out.printf(
                     "Training %s: %d%%, %s%n",
                     jobs.getString("model"), (int) (100 * jobs.getDouble("progress")), TrainingWatch.describe(jobs));
         }
+        return progressing;
     }
 
     private static List<Object> describe(ResultSet node) throws SQLException {

@@ -6,6 +6,7 @@ import com.google.common.base.Suppliers;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.membership.NodeTrouble;
 import dev.weft.sql.spi.Extension;
 import dev.weft.sql.spi.web.Probe;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
@@ -17,6 +18,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** Answers {@code /health}, {@code /ready} and {@code /metrics}. */
 public final class Monitor implements Extension {
@@ -26,6 +28,7 @@ public final class Monitor implements Extension {
     private final ClusterNode cluster;
     private final PrometheusRegistry registry = new PrometheusRegistry();
     private volatile Optional<String> notServing = Optional.of("starting");
+    private volatile Supplier<List<NodeTrouble>> troubles = List::of;
 
     public Monitor(ClusterNode cluster) {
         this.cluster = cluster;
@@ -34,6 +37,7 @@ public final class Monitor implements Extension {
 
     public void serving(NodeMetrics nodeMetrics) {
         registry.register(nodeMetrics);
+        troubles = nodeMetrics::troubles;
         notServing = Optional.empty();
     }
 
@@ -54,7 +58,7 @@ public final class Monitor implements Extension {
      * next gateway may then be restarted.
      */
     private Probe.Answer readiness() {
-        Optional<String> obstacle = notServing;
+        Optional<String> obstacle = notServing.or(this::troubleWithQueries);
         if (obstacle.isPresent()) {
             return text(false, obstacle.get());
         }
@@ -66,6 +70,14 @@ public final class Monitor implements Extension {
         } catch (ClusterException _) {
             return text(false, "cannot reach a majority of the gateways");
         }
+    }
+
+    /** A node with a full disk still answers queries, and must, so that someone can drop a table. */
+    private Optional<String> troubleWithQueries() {
+        return troubles.get().stream()
+                .filter(trouble -> trouble != NodeTrouble.DISK_FULL)
+                .findFirst()
+                .map(NodeTrouble::description);
     }
 
     private Probe.Answer metrics() {

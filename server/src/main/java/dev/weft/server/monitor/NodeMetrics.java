@@ -4,6 +4,7 @@ import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.membership.NodeTrouble;
 import dev.weft.sql.trino.SqlEngine;
 import dev.weft.store.Store;
 import dev.weft.store.StoreStatus;
@@ -17,7 +18,10 @@ import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 
 /**
  * Weft's own metrics, read when they are asked for. Only the leading gateway reports on the whole cluster, so that a sum
@@ -48,6 +52,12 @@ public record NodeMetrics(
         return metricsScrape.finish();
     }
 
+    List<NodeTrouble> troubles() {
+        return Stream.of(engine.trouble(), cluster.diskTrouble())
+                .flatMap(Optional::stream)
+                .toList();
+    }
+
     private void readNode(MetricsScrape metricsScrape) {
         Member self = cluster.self();
         metricsScrape.gauge(
@@ -66,6 +76,14 @@ public record NodeMetrics(
                 "leader_known",
                 "Whether this node knows of a leading gateway.",
                 cluster.membership().leader().isPresent());
+        for (NodeTrouble trouble : NodeTrouble.values()) {
+            metricsScrape.flag(
+                    "node_trouble",
+                    "What keeps this node from its work.",
+                    troubles().contains(trouble),
+                    "trouble",
+                    trouble.name().toLowerCase(Locale.ROOT));
+        }
         metricsScrape.gauge(
                 "disk_free_bytes",
                 "Room on the disk of the node's folder.",
@@ -148,12 +166,12 @@ public record NodeMetrics(
                 "The latest version of a job's model.",
                 Versions.latestNumber(snapshot, job.recipe().orElseThrow().model()),
                 label);
-        status.iterationMillis()
-                .ifPresent(millis -> metricsScrape.gauge(
-                        "job_samples_per_second",
-                        "A job's recent speed.",
-                        job.terms().batchSize() * 1e3 / millis,
-                        label));
+        status.samplesPerSecond(job.terms().batchSize())
+                .ifPresent(
+                        speed -> metricsScrape.gauge("job_samples_per_second", "A job's recent speed.", speed, label));
+        status.stalledIn()
+                .ifPresent(step -> metricsScrape.gauge(
+                        "job_stalled_in", "Where a stalled job is held up.", 1, label[0], label[1], "step", step));
     }
 
     private static void readSchedules(MetricsScrape metricsScrape, Snapshot snapshot) {

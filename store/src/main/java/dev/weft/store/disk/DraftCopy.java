@@ -40,6 +40,11 @@ public final class DraftCopy implements AutoCloseable {
         this.chunk = CopyFormat.startChunk(id, 0);
     }
 
+    /** Whether it can become this node's copy. */
+    public boolean isOnDisk() {
+        return !(copies.disk() instanceof MemoryDrafts);
+    }
+
     public long size() {
         return written + pending.position();
     }

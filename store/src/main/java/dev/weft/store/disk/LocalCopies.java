@@ -1,5 +1,6 @@
 package dev.weft.store.disk;
 
+import dev.weft.cluster.DiskMonitor;
 import dev.weft.store.FileId;
 import dev.weft.store.FileRef;
 import dev.weft.store.StoreException;
@@ -18,10 +19,7 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** The copies on this node's disk. A copy is listed only once it is synced, and only until a read finds it bad. */
 public final class LocalCopies {
-    /**
-     * The space that is left free for the catalog's log, so that a table can still be dropped when the disk is full.
-     */
-    public static final long RESERVE_BYTES = 256 << 20;
+    public static final long RESERVE_BYTES = DiskMonitor.RESERVE_BYTES;
 
     private static final Logger log = Logger.get(LocalCopies.class);
     private static final String DRAFT_PREFIX = "draft-";

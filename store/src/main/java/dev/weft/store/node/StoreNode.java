@@ -3,6 +3,7 @@ package dev.weft.store.node;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.base.Heap;
 import dev.weft.cluster.membership.Member;
 import dev.weft.store.CopyPlacement;
 import dev.weft.store.FileId;
@@ -18,6 +19,7 @@ import dev.weft.store.StoredFile;
 import dev.weft.store.disk.DirectoryDisk;
 import dev.weft.store.disk.Disk;
 import dev.weft.store.disk.LocalCopies;
+import dev.weft.store.disk.MemoryDrafts;
 import dev.weft.store.group.GroupView;
 import dev.weft.store.lease.OpenLeases;
 import dev.weft.store.lease.SnapshotPins;
@@ -48,8 +50,10 @@ public final class StoreNode implements Store {
     private static final Duration ROUND_PAUSE = Duration.ofSeconds(2);
     private static final Duration GRACE = Duration.ofMinutes(1);
 
+    private final ClusterNode cluster;
     private final RandomGenerator random;
     private final LocalCopies copies;
+    private final LocalCopies draftsInMemory;
     private final OpenLeases leases;
     private final SnapshotPins pins;
     private final CopyReceiver copyReceiver;
@@ -63,9 +67,12 @@ public final class StoreNode implements Store {
 
     /** Starts no thread of its own, so that a simulation can run the {@link #periodicTasks}. */
     public StoreNode(ClusterNode cluster, Disk disk, Executor executor, RandomGenerator random) {
+        this.cluster = cluster;
         this.random = random;
         var view = new GroupView(cluster.catalog());
         copies = new LocalCopies(disk, cluster.self().machine());
+        draftsInMemory = new LocalCopies(
+                new MemoryDrafts(Heap.BYTES / 32), cluster.self().machine());
         leases = new OpenLeases(cluster);
         pins = new SnapshotPins(cluster, leases);
         copyReceiver = new CopyReceiver(cluster, copies, view);
@@ -171,6 +178,7 @@ public final class StoreNode implements Store {
 
     private FileWriter create(Lease lease, CopyPlacement placement, boolean manifest) {
         var id = new FileId(lease.number(), random.nextLong());
-        return new ReplicatingWriter(replicator, copies.draft(id), id, placement, manifest);
+        LocalCopies drafts = cluster.diskTrouble().isPresent() ? draftsInMemory : copies;
+        return new ReplicatingWriter(replicator, drafts.draft(id), id, placement, manifest);
     }
 }

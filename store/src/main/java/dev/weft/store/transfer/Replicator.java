@@ -72,6 +72,14 @@ public final class Replicator {
             this.draftCopy = draftCopy;
             this.sealed = sealed;
             this.placement = placement;
+            if (!draftCopy.isOnDisk()) {
+                avoided.add(cluster.self().id());
+                full.add(cluster.self().id());
+                setback = new Receipt(
+                        Verdict.DISK_FULL,
+                        "The disk of machine %s is full or failing"
+                                .formatted(cluster.self().machine()));
+            }
         }
 
         StoredFile run() throws InterruptedException {

@@ -4,6 +4,7 @@ import com.google.inject.Injector;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.membership.Membership;
+import dev.weft.cluster.membership.NodeTrouble;
 import dev.weft.sql.spi.Extension;
 import dev.weft.sql.spi.function.TableFunction;
 import dev.weft.sql.spi.query.InternalQueries;
@@ -18,6 +19,7 @@ import dev.weft.sql.trino.guard.SessionProperties;
 import dev.weft.sql.trino.guard.SystemGuard;
 import dev.weft.sql.trino.internal.GatewayQueries;
 import dev.weft.sql.trino.nodes.LiveNodes;
+import dev.weft.sql.trino.nodes.StuckThreads;
 import dev.weft.sql.trino.task.host.TaskService;
 import dev.weft.sql.trino.task.placed.RunningTasks;
 import dev.weft.store.Store;
@@ -41,6 +43,7 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -115,6 +118,7 @@ public final class SqlEngine implements AutoCloseable {
         // The pause meter wakes a hundred times a second, for a figure that nothing here reads.
         engine.part(PauseMeter.class).stop();
         engine.part(StartupStatus.class).startupComplete();
+        NodeTrouble.Part.QUERIES.publish(node.membership(), engine::trouble);
         LiveNodes.announce(node.membership());
         return engine;
     }
@@ -122,6 +126,11 @@ public final class SqlEngine implements AutoCloseable {
     /** Whether a member is alive and has finished starting, so that statements use it. Only a gateway can tell. */
     public static boolean isServing(Membership membership, String nodeId) {
         return LiveNodes.isServing(membership, nodeId);
+    }
+
+    /** Why queries cannot run on this node, if they cannot. */
+    public Optional<NodeTrouble> trouble() {
+        return part(StuckThreads.class).trouble();
     }
 
     /**

@@ -36,6 +36,7 @@ import dev.weft.sql.trino.internal.InternalSessions;
 import dev.weft.sql.trino.nodes.LiveNodes;
 import dev.weft.sql.trino.nodes.NodeWarmup;
 import dev.weft.sql.trino.nodes.SmallStatements;
+import dev.weft.sql.trino.nodes.StuckThreads;
 import dev.weft.sql.trino.nodes.WarmNodeSelector;
 import dev.weft.sql.trino.plan.BarrierStatistics;
 import dev.weft.sql.trino.plan.Optimizers;
@@ -115,6 +116,7 @@ final class TrinoModules {
             binder.install(new TaskModule(node.self().gateway()));
             binder.bind(TokenBucketQuota.class).toInstance(ration);
             binder.bind(AbandonedQueryReaper.OfTasks.class).in(Singleton.class);
+            binder.bind(StuckThreads.class).in(Singleton.class);
             binder.bind(HeapGuard.class).in(Singleton.class);
             binder.bind(TpchTextRelease.class).in(Singleton.class);
             binder.bind(FunctionManager.class).to(GuardedFunctions.class).in(Singleton.class);

@@ -27,6 +27,8 @@ enum Harm {
     RECOVER_BEHIND(Effect.ERASED, false),
     FILL(Effect.DEGRADED, true),
     FAIL_DISK(Effect.CORRUPTED, true),
+    /** The disk stays full until the rest of the cluster has committed a version. */
+    FILL_UNTIL_COMMIT(Effect.DEGRADED, true),
     CUT(Effect.CUT_OFF, true),
     /**
      * A cut in steps. After a plain cut the minority nearly always lacks some block, and stalls whether it is fenced
@@ -46,9 +48,9 @@ enum Harm {
         this.needsSandbox = needsSandbox;
     }
 
-    /** The operator must know which gateways run, so no other fault may come meanwhile. */
+    /** No other fault may come meanwhile if the operator must know which gateways run, or if a commit is expected. */
     boolean comesAlone() {
-        return this == RECOVER || this == RECOVER_BEHIND;
+        return this == RECOVER || this == RECOVER_BEHIND || this == FILL_UNTIL_COMMIT;
     }
 
     boolean isInNetwork() {

@@ -103,6 +103,7 @@ final class Strike {
                 hold(() -> onDisks(Disk::fill));
                 onDisks(Disk::unfill);
             }
+            case FILL_UNTIL_COMMIT -> fillUntilCommit(operator);
             case PAUSE -> {
                 Node.pause(victims);
                 hold(() -> {});
@@ -135,6 +136,23 @@ final class Strike {
                     sleep(random.nextLong(200, 1500));
                 });
         }
+    }
+
+    private void fillUntilCommit(Operator operator) {
+        long start = recorder.now();
+        onDisks(Disk::fill);
+        long full = recorder.now();
+        boolean committed = false;
+        while (!committed && recorder.now() < full + Await.PATIENCE.toMillis()) {
+            onDisks(Disk::fill);
+            sleep(400);
+            committed = operator.hasCommittedSince(full + SETTLING_MILLIS);
+        }
+        if (!committed) {
+            recorder.trouble("Nothing was committed for as long as the leader's disk was full");
+        }
+        holdFrom(start, () -> onDisks(Disk::fill));
+        onDisks(Disk::unfill);
     }
 
     private void losePower(Runnable meanwhile) {

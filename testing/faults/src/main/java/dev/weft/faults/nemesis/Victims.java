@@ -14,6 +14,7 @@ enum Victims {
     GATEWAY,
     FOLLOWER,
     LEADER,
+    LEADER_AND_WORKER,
     MOST_GATEWAYS,
     ALL_GATEWAYS_BUT_ONE,
     ANY,
@@ -34,6 +35,7 @@ enum Victims {
             case GATEWAY -> gateways.limit(1);
             case FOLLOWER -> gateways.filter(node -> node != leader).limit(1);
             case LEADER -> Stream.of(leader);
+            case LEADER_AND_WORKER -> Stream.concat(Stream.of(leader), workers.limit(1));
             case MOST_GATEWAYS -> gateways.limit(count / 2 + 1);
             case ALL_GATEWAYS_BUT_ONE -> gateways.limit(count - 1);
             case ANY -> shuffled.stream().limit(1);

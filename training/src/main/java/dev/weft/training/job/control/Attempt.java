@@ -70,6 +70,7 @@ final class Attempt {
     private OptionalLong committingSince = OptionalLong.empty();
     private OptionalDouble lastLoss = OptionalDouble.empty();
     private long progressAt;
+    private long forgivenAt = Long.MIN_VALUE;
 
     /** @param failuresBefore how many attempts in a row have broken down since the last commit */
     Attempt(OpenedAttempt openedAttempt, JobGoal goal, int failuresBefore, long now) {
@@ -175,7 +176,8 @@ final class Attempt {
         }
         if (!isWaitingForSpool()
                 && !isValidating()
-                && now - progressAt > patience * Math.max(PATIENCE_MILLIS, 20 * iterationMillis())) {
+                && now - Math.max(progressAt, forgivenAt)
+                        > patience * Math.max(PATIENCE_MILLIS, 20 * iterationMillis())) {
             fail(NodeFailure.of(Kind.CLUSTER, waitingFor()), now);
         }
     }
@@ -191,7 +193,7 @@ final class Attempt {
     /** The driver itself was held up, so the nodes' silence means nothing. */
     void forgiveSilence(long now) {
         nodes.values().forEach(node -> node.heardAt = now);
-        progressAt = now;
+        forgivenAt = now;
     }
 
     private void lose(Node node, String reason, long now) {

@@ -18,6 +18,13 @@ final class BannedNodes {
     /** For each node that has only one strike against it, the process that earned it. */
     private final Map<String, String> firstOffenders = new HashMap<>();
 
+    private Set<NodeProcessId> troubled = Set.of();
+
+    /** These are banned for as long as they themselves say that they could not save their shares. */
+    void setTroubled(Set<NodeProcessId> troubled) {
+        this.troubled = troubled;
+    }
+
     void ban(NodeProcessId worker, long now) {
         if (bans.ban(worker.id(), now) == 1) {
             firstOffenders.put(worker.id(), worker.boot());
@@ -28,8 +35,11 @@ final class BannedNodes {
 
     /** Whether the job must do without this process. A new process is not held to account for the first death on its node. */
     boolean isBanned(NodeProcessId worker, long now) {
-        return bans.isBanned(worker.id(), now)
-                && firstOffenders.getOrDefault(worker.id(), worker.boot()).equals(worker.boot());
+        return troubled.contains(worker)
+                || (bans.isBanned(worker.id(), now)
+                        && firstOffenders
+                                .getOrDefault(worker.id(), worker.boot())
+                                .equals(worker.boot()));
     }
 
     /**

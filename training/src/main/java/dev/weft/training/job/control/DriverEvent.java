@@ -11,8 +11,10 @@ public sealed interface DriverEvent {
      * Comes several times a second.
      *
      * @param cold those of the living that have only just started, and whose kernels are not compiled yet
+     * @param troubled those of the living whose disks cannot be written
      */
-    record Tick(List<NodeProcessId> alive, Set<NodeProcessId> cold) implements DriverEvent {}
+    record Tick(List<NodeProcessId> alive, Set<NodeProcessId> cold, Set<NodeProcessId> troubled)
+            implements DriverEvent {}
 
     record StopRequested() implements DriverEvent {}
 

@@ -60,6 +60,12 @@ public final class JobStateMachine {
                 .filter(_ -> inherited);
     }
 
+    /** Says that earlier drivers tried for long and committed nothing, so that changes of leader do not hide a stall. */
+    public void inheritStall(String reason) {
+        setback = Optional.of("Recovering: " + reason);
+        failuresInARow = FAILURES_THAT_ARE_A_STALL;
+    }
+
     public List<DriverCommand> handle(DriverEvent event, long now) {
         List<DriverCommand> commands = new ArrayList<>();
         if (phase instanceof Ended) {
@@ -77,7 +83,8 @@ public final class JobStateMachine {
 
     private void learn(DriverEvent event, long now, List<DriverCommand> commands) {
         switch (event) {
-            case DriverEvent.Tick(var workers, var cold) -> {
+            case DriverEvent.Tick(var workers, var cold, var troubled) -> {
+                bannedNodes.setTroubled(troubled);
                 if (phase instanceof Running(var attempt)) {
                     if (now - tickedAt > PAUSE_MILLIS) {
                         attempt.forgiveSilence(now);

@@ -26,6 +26,23 @@ public record JobStatus(
         return idle(Optional.of(activity), Optional.empty());
     }
 
+    /** A job that is stalled has no speed, whatever it had before. */
+    public OptionalDouble samplesPerSecond(long batchSize) {
+        return iterationMillis.stream()
+                .map(millis -> stalledBecause.isPresent() ? 0 : batchSize * 1e3 / millis)
+                .findFirst();
+    }
+
+    /** Where a stalled job is held up. Unlike the reason, it is one of a few fixed phrases, which anyone may be told. */
+    public Optional<String> stalledIn() {
+        return stalledBecause.map(_ -> activity.orElse(nodes == 0 ? "opening an attempt" : "computing or saving"));
+    }
+
+    /** With this reason in place of any other. */
+    public JobStatus withStall(String reason) {
+        return new JobStatus(iteration, loss, iterationMillis, millisLeft, nodes, activity, Optional.of(reason));
+    }
+
     JobStatus orStalledBecause(Optional<String> reason) {
         return new JobStatus(
                 iteration, loss, iterationMillis, millisLeft, nodes, activity, stalledBecause.or(() -> reason));

@@ -33,6 +33,7 @@ import dev.weft.training.model.ModelException;
 import dev.weft.training.scoring.Validator;
 import dev.weft.training.version.HoldoutTrend;
 import dev.weft.training.version.Version;
+import dev.weft.training.version.Versions;
 import io.airlift.log.Logger;
 import java.time.Duration;
 import java.time.Instant;
@@ -51,6 +52,7 @@ import java.util.function.Supplier;
  */
 final class Driver implements AutoCloseable {
     private static final Logger LOG = Logger.get(Driver.class);
+    private static final Duration COMMIT_OVERDUE = Duration.ofSeconds(90);
 
     /** An attempt's means of acting. */
     private record RunningAttempt(
@@ -70,6 +72,7 @@ final class Driver implements AutoCloseable {
 
     private final JobGoal goal;
     private final JobStateMachine jobStateMachine;
+    private final ActivityWatch activityWatch;
     /** Not virtual threads: planning would keep a small gateway's only carrier, and with it the heartbeats, for seconds. */
     private final ExecutorService errands = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("job-driver").factory());
@@ -103,6 +106,22 @@ final class Driver implements AutoCloseable {
                         .map(checks -> (long) checks.every())
                         .orElse(JobGoal.NONE));
         this.jobStateMachine = new JobStateMachine(goal, job.attempt() > 0);
+        this.activityWatch = new ActivityWatch(cluster.clock());
+        noteEarlierStall();
+    }
+
+    /** A job that chooses its own commits makes one at least every minute. The wall clock affects only what is shown. */
+    private void noteEarlierStall() {
+        Instant lastProgress = job.recipe()
+                .flatMap(recipe -> Versions.latest(cluster.catalog().latest(), recipe.model()))
+                .map(Version::committedAt)
+                .filter(job.terms().startedAt()::isBefore)
+                .orElse(job.terms().startedAt());
+        boolean overdue = lastProgress.plus(COMMIT_OVERDUE).isBefore(Instant.now());
+        if (job.attempt() > 1 && job.terms().commitEvery() == 0 && overdue) {
+            jobStateMachine.inheritStall(
+                    "nothing has been committed since %s, and the leader has changed".formatted(lastProgress));
+        }
     }
 
     synchronized void handle(DriverEvent event) {
@@ -120,7 +139,16 @@ final class Driver implements AutoCloseable {
         return running != null && running.run.equals(report.run());
     }
 
-    synchronized JobStatus status() {
+    JobStatus status() {
+        return activityWatch.amend(statusOfAttempts());
+    }
+
+    /** It asks the SQL engine, and so runs outside this object's lock. */
+    void watchActivity() {
+        activityWatch.observe(statusOfAttempts());
+    }
+
+    private synchronized JobStatus statusOfAttempts() {
         return jobStateMachine.status(now());
     }
 
@@ -157,7 +185,7 @@ final class Driver implements AutoCloseable {
     /** Tells failures that the cluster may get over from those that it never will. */
     private DriverEvent outcomeOf(Supplier<DriverEvent> errand, Function<String, DriverEvent> setback) {
         try {
-            return errand.get();
+            return activityWatch.during(errand);
         } catch (ModelException | FeedException | EncodingException | ProgramException e) {
             return new DriverEvent.Doomed(e.getMessage());
         } catch (ClusterException | FencedException e) {
@@ -236,7 +264,7 @@ final class Driver implements AutoCloseable {
         long until = goal.lastReachable(from, millis.getAsDouble(), now());
         errands.execute(() -> {
             try {
-                jobFeeds.spool(footing.recipe(), from, until);
+                activityWatch.during(() -> jobFeeds.spool(footing.recipe(), from, until));
             } catch (RuntimeException _) {
                 // The attempt's request will meet the same failure, and has someone to tell.
             }

@@ -5,12 +5,14 @@ import com.google.common.cache.CacheBuilder;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.Registration;
 import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.membership.NodeTrouble;
 import dev.weft.cluster.rpc.Endpoint;
 import dev.weft.cluster.rpc.RpcException;
 import dev.weft.store.Store;
 import dev.weft.training.input.Feeds;
 import dev.weft.training.job.control.DriverEvent;
 import dev.weft.training.job.control.JobStatus;
+import dev.weft.training.job.control.NodeProcessId;
 import dev.weft.training.job.layout.ClusterPlanner;
 import dev.weft.training.job.layout.NodeProfile;
 import dev.weft.training.job.protocol.JobCalls;
@@ -24,10 +26,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
+import java.util.stream.Collectors;
 
 /**
  * Keeps a driver for every active job while this gateway leads. Leadership is only a hint: should two gateways drive a
@@ -140,7 +144,13 @@ public final class Drivers implements AutoCloseable {
         if (active.isEmpty()) {
             return;
         }
-        DriverEvent tick = new DriverEvent.Tick(clusterPlanner.workers(), clusterPlanner.coldWorkers());
+        List<NodeProcessId> workers = clusterPlanner.workers();
+        Set<NodeProcessId> troubled = workers.stream()
+                .filter(worker -> NodeTrouble.Part.DISK
+                        .troubleOf(cluster.membership(), worker.id())
+                        .isPresent())
+                .collect(Collectors.toSet());
+        DriverEvent tick = new DriverEvent.Tick(workers, clusterPlanner.coldWorkers(), troubled);
         for (Job job : active) {
             Driver driver = drivers.computeIfAbsent(
                     job.id(), _ -> new Driver(cluster, store, feeds, validator, clusterPlanner, job));
@@ -148,6 +158,7 @@ public final class Drivers implements AutoCloseable {
                 driver.handle(new DriverEvent.StopRequested());
             }
             driver.handle(tick);
+            driver.watchActivity();
         }
     }
 

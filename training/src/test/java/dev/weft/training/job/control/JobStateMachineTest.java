@@ -72,6 +72,36 @@ final class JobStateMachineTest {
     }
 
     @Test
+    void aNodeWithABadDiskIsLeftOutForAsLongAsThatLasts() {
+        World world = new World(3, ENDLESS);
+        world.runFor(5_000);
+        world.troubled.add(world.alive.getLast());
+        world.breakLink(world.alive.getFirst(), world.alive.getLast());
+        world.runFor(600_000);
+        assertThat(world.crew).hasSize(2);
+        assertThat(world.attempt).isEqualTo(2);
+
+        world.troubled.clear();
+        world.runFor(5_000);
+        assertThat(world.crew).hasSize(3);
+    }
+
+    @Test
+    void aStallThatBeganUnderAnotherDriverLastsUntilTheNextCommit() {
+        var machine = new JobStateMachine(ENDLESS, true);
+        machine.inheritStall("nothing has been committed");
+        World world = new World(2, machine);
+        world.commitMillis = 3_000;
+        world.runUntil(() -> world.iteration > 0);
+        assertThat(world.status().stalledBecause()).contains("Recovering: nothing has been committed");
+        assertThat(world.status().samplesPerSecond(100).orElse(0)).isZero();
+
+        world.runFor(10_000);
+        assertThat(world.status().stalledBecause()).isEmpty();
+        assertThat(world.status().samplesPerSecond(100).orElse(0)).isPositive();
+    }
+
+    @Test
     void bansGrowWhileANodeKeepsFailingAndAreForgottenWhenItHasBeenWell() {
         World world = new World(3, ENDLESS);
         world.iterationMillis = 1_000;

@@ -32,6 +32,7 @@ final class World {
     final List<NodeProcessId> alive = new ArrayList<>();
     final Set<NodeProcessId> frozen = new HashSet<>();
     final Set<NodeProcessId> cold = new HashSet<>();
+    final Set<NodeProcessId> troubled = new HashSet<>();
     /** Those that the planner has no use for. */
     final Set<NodeProcessId> spares = new HashSet<>();
 
@@ -58,7 +59,11 @@ final class World {
     private long idleSince;
 
     World(int nodes, JobGoal goal) {
-        jobStateMachine = new JobStateMachine(goal, false);
+        this(nodes, new JobStateMachine(goal, false));
+    }
+
+    World(int nodes, JobStateMachine jobStateMachine) {
+        this.jobStateMachine = jobStateMachine;
         IntStream.range(0, nodes).forEach(node -> alive.add(new NodeProcessId("n" + node, "first", "node " + node)));
         tick();
     }
@@ -104,7 +109,7 @@ final class World {
     }
 
     private void tick() {
-        tell(new DriverEvent.Tick(List.copyOf(alive), Set.copyOf(cold)));
+        tell(new DriverEvent.Tick(List.copyOf(alive), Set.copyOf(cold), Set.copyOf(troubled)));
         crew.stream().filter(this::isWell).forEach(node -> tell(report(node, List.of(), List.of(), Optional.empty())));
         after(100, this::tick);
     }

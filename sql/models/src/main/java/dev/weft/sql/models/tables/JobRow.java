@@ -78,9 +78,7 @@ final class JobRow {
         values.put("nodes", (long) status.nodes());
         status.iteration().ifPresent(iteration -> values.put("iteration", iteration));
         status.loss().ifPresent(loss -> values.put("loss", loss));
-        status.iterationMillis()
-                .ifPresent(
-                        millis -> values.put("samples_per_second", job.terms().batchSize() * 1e3 / millis));
+        status.samplesPerSecond(job.terms().batchSize()).ifPresent(speed -> values.put("samples_per_second", speed));
         status.millisLeft().ifPresent(millis -> values.put("seconds_left", millis / 1e3));
         status.activity().ifPresent(activity -> values.put("activity", activity));
         status.stalledBecause().ifPresent(reason -> values.put("stalled_because", reason));

@@ -10,6 +10,7 @@ import static java.util.stream.Collectors.toMap;
 import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.Membership;
+import dev.weft.cluster.membership.NodeTrouble;
 import dev.weft.sql.spi.statement.StatementScope;
 import dev.weft.sql.spi.table.ProvidedTable;
 import dev.weft.sql.spi.table.TableProvider;
@@ -44,7 +45,8 @@ record NodesTable(Membership membership, Store store, Predicate<String> isServin
             new ColumnMetadata("files", BIGINT),
             new ColumnMetadata("stored_bytes", BIGINT),
             new ColumnMetadata("free_bytes", BIGINT),
-            new ColumnMetadata("missing_copies", BIGINT));
+            new ColumnMetadata("missing_copies", BIGINT),
+            new ColumnMetadata("trouble", VARCHAR));
 
     @Override
     public String name() {
@@ -114,7 +116,10 @@ record NodesTable(Membership membership, Store store, Predicate<String> isServin
                 disk.map(StoreStatus.Node::files).orElse(null),
                 disk.map(StoreStatus.Node::bytes).orElse(null),
                 disk.map(StoreStatus.Node::freeBytes).orElse(null),
-                disk.map(StoreStatus.Node::missingCopies).orElseGet(() -> copiesDue(member, status)));
+                disk.map(StoreStatus.Node::missingCopies).orElseGet(() -> copiesDue(member, status)),
+                NodeTrouble.of(membership, member.id())
+                        .map(NodeTrouble::description)
+                        .orElse(null));
     }
 
     /** How many copies a node should have. For a node that does not report, all of them count as missing. */

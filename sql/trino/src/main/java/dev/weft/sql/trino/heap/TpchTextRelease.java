@@ -40,6 +40,7 @@ public final class TpchTextRelease {
 
     @PostConstruct
     public void start() {
+        OffHeapTextPool.install();
         loop = BackgroundLoop.start("sample-text", () -> PERIOD, this::releaseIfIdle);
     }
 

@@ -4,6 +4,8 @@ import static io.trino.spi.StandardErrorCode.NOT_SUPPORTED;
 
 import com.google.inject.Inject;
 import com.google.inject.Injector;
+import dev.weft.cluster.base.ProgressWatch;
+import dev.weft.cluster.base.Registration;
 import dev.weft.sql.spi.query.InternalQueries;
 import dev.weft.sql.spi.query.InternalQuery;
 import dev.weft.sql.tables.connector.WeftConnector;
@@ -52,6 +54,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Runs the system's own queries through the same dispatcher, limits and access checks as a client's. */
 public final class GatewayQueries implements InternalQueries {
@@ -129,12 +132,10 @@ public final class GatewayQueries implements InternalQueries {
                 trino.getInstance(DirectExchangeClientSupplier.class),
                 trino.getInstance(BlockEncodingSerde.class));
         DispatchQuery done = scopes.withToken(query, token -> {
-            try {
+            try (Registration _ = ProgressWatch.follow(() -> progressOf(token))) {
                 return client.execute(context(query, token), query.sql(), new Results(consumer));
             } catch (RuntimeException e) {
-                dispatcher.getQueryTracker().getAllQueries().stream()
-                        .filter(each -> each.getSession().getTraceToken().equals(Optional.of(token)))
-                        .forEach(DispatchQuery::cancel);
+                queriesWith(token).forEach(DispatchQuery::cancel);
                 throw e;
             }
         });
@@ -145,6 +146,18 @@ public final class GatewayQueries implements InternalQueries {
                     .map(message -> new TrinoException(failure::errorCode, message))
                     .orElseGet(() -> new TrinoException(failure::errorCode, failure.message(), failure.toException()));
         }
+    }
+
+    private ProgressWatch.Reading progressOf(String token) {
+        return queriesWith(token)
+                .findFirst()
+                .map(QueryProgress::of)
+                .orElse(new ProgressWatch.Reading(0, "a query that has not been dispatched"));
+    }
+
+    private Stream<DispatchQuery> queriesWith(String token) {
+        return dispatcher.getQueryTracker().getAllQueries().stream()
+                .filter(each -> each.getSession().getTraceToken().equals(Optional.of(token)));
     }
 
     private static SessionContext context(InternalQuery query, String token) {

@@ -6,6 +6,7 @@ import dev.weft.cluster.base.Registration;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.Membership;
 import dev.weft.cluster.membership.NodeReport;
+import dev.weft.cluster.membership.NodeTrouble;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.sql.trino.guard.ListenerSettings;
 import io.trino.node.AllNodes;
@@ -66,6 +67,14 @@ public final class LiveNodes implements InternalNodeManager {
         return Optional.ofNullable(bootIds.get(nodeId));
     }
 
+    /** Whether the node's tasks get no turns, and new ones go elsewhere. */
+    public boolean isAvoidedAsStuck(InternalNode each) {
+        return view.inactiveNodes().contains(each)
+                && NodeTrouble.Part.QUERIES
+                        .troubleOf(node.membership(), each.getNodeIdentifier())
+                        .isPresent();
+    }
+
     public Address self() {
         return node.self().address();
     }
@@ -106,6 +115,7 @@ public final class LiveNodes implements InternalNodeManager {
             down.add(each);
         };
         cold(active, boots).forEach(setAside);
+        troubled(active).forEach(setAside);
         toAvoid(active).forEach(setAside);
         Set<InternalNode> gateways =
                 active.stream().filter(InternalNode::isCoordinator).collect(Collectors.toSet());
@@ -149,6 +159,19 @@ public final class LiveNodes implements InternalNodeManager {
                 .filter(each -> !nodeWarmup.isReady(addressOf(each), boots.get(each.getNodeIdentifier()), each))
                 .toList();
         return cold.size() < computing(active).size() ? cold : List.of();
+    }
+
+    /**
+     * A task may have to spill or write, so it avoids a node with a bad disk too. Trino cannot do without the gateway
+     * itself, and when most nodes are in trouble, the others could not do all the work.
+     */
+    private List<InternalNode> troubled(Set<InternalNode> active) {
+        List<InternalNode> troubled = computing(active).stream()
+                .filter(each -> each instanceof Other
+                        && NodeTrouble.of(node.membership(), each.getNodeIdentifier())
+                                .isPresent())
+                .toList();
+        return 2 * troubled.size() <= computing(active).size() ? troubled : List.of();
     }
 
     private List<InternalNode> computing(Set<InternalNode> nodes) {

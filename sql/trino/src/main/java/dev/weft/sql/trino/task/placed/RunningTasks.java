@@ -5,6 +5,7 @@ import com.google.inject.Inject;
 import com.google.inject.Singleton;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.sql.tables.catalog.WeftError;
+import dev.weft.sql.trino.admission.QueryOrigin;
 import dev.weft.sql.trino.nodes.LiveNodes;
 import dev.weft.sql.trino.task.host.TaskHosts;
 import dev.weft.sql.trino.task.host.TaskLocations;
@@ -52,7 +53,7 @@ public final class RunningTasks implements RemoteTaskFactory {
                     Thread.ofPlatform().daemon().name("task-listener-", 0).factory()),
             LISTENER_THREADS_MAX);
 
-    private record Start(InternalNode node, Optional<String> bootId, long nanos) {}
+    private record Start(InternalNode node, Optional<String> bootId, long nanos, boolean ofSystem) {}
 
     @Inject
     RunningTasks(LiveNodes nodes, TaskHosts hosts, DynamicFilterService filters) {
@@ -84,23 +85,26 @@ public final class RunningTasks implements RemoteTaskFactory {
                 speculative,
                 Optional.empty(),
                 new TaskStats(Instant.now(), null));
+        boolean ofSystem = QueryOrigin.isSystem(session);
         PlacedTask task = new PlacedTask(
                 new TaskAssignment(id, session, fragment, summary, filters),
                 hosts.at(address),
-                new TaskStatusTracker(initial, listeners, failure -> noteBrokenLink(address, failure)),
+                new TaskStatusTracker(initial, listeners, failure -> learnFrom(address, failure, ofSystem)),
                 new Outbox(fragment::isPartitionedSources, buffers),
                 new SplitQueue(
                         splitsOfNode, SystemSessionProperties.getMaxUnacknowledgedSplitsPerTask(session), listeners));
         task.addSplits(splits);
         filters.registerDynamicFilterConsumer(id.queryId(), id.attemptId(), filtersWanted, task::addFilters);
-        tasks.put(task, new Start(node, nodes.bootId(node.getNodeIdentifier()), System.nanoTime()));
+        tasks.put(task, new Start(node, nodes.bootId(node.getNodeIdentifier()), System.nanoTime(), ofSystem));
         task.addFinalTaskInfoListener(_ -> tasks.remove(task));
         return task;
     }
 
     public void failThoseOfDeadNodes() {
         tasks.forEach((task, start) -> {
-            if (start.bootId().isEmpty() || !start.bootId().equals(nodes.bootId(task.getNodeId()))) {
+            boolean dead = start.bootId().isEmpty() || !start.bootId().equals(nodes.bootId(task.getNodeId()));
+            // A client's task may be what keeps the threads, and would do the same to the next node.
+            if (dead || (start.ofSystem() && nodes.isAvoidedAsStuck(start.node()))) {
                 task.failLocallyImmediately(WeftError.NODE_FAILED.because(
                         "Node %s failed; the statement can be retried".formatted(nodes.addressOf(start.node())), null));
             }
@@ -113,6 +117,15 @@ public final class RunningTasks implements RemoteTaskFactory {
                 .filter(start -> now - start.nanos() >= duration.toNanos())
                 .map(Start::node)
                 .collect(Collectors.toSet());
+    }
+
+    /** Training repeats a query that failed, and must not send it again to a node whose heap had no room for it. */
+    private void learnFrom(Address host, ExecutionFailureInfo failure, boolean ofSystem) {
+        if (ofSystem && failure.type().equals(OutOfMemoryError.class.getName())) {
+            nodes.noteBrokenLink(nodes.self(), host);
+        } else {
+            noteBrokenLink(host, failure);
+        }
     }
 
     /**

@@ -1,0 +1,79 @@
+package dev.weft.cluster;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.weft.cluster.base.BackgroundLoop;
+import dev.weft.cluster.base.Deadline;
+import dev.weft.cluster.membership.NodeTrouble;
+import io.airlift.log.Logger;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+
+/** Finds out whether the node's disk can be written, by writing to it, so that work can go elsewhere before it fails. */
+public final class DiskMonitor implements AutoCloseable {
+    /** The store leaves this much free for the catalog's log, so that a table can be dropped when the disk is full. */
+    public static final long RESERVE_BYTES = 256 << 20;
+
+    /** A full disk needs this much more to count as well again, so that one at the limit does not change at every look. */
+    private static final long MARGIN_BYTES = 32 << 20;
+
+    private static final Logger LOG = Logger.get(DiskMonitor.class);
+    private static final Duration PERIOD = Duration.ofSeconds(1);
+
+    /** A sync may wait for seconds behind a large model's tiles. */
+    private static final Duration ANSWER_TIME_MAX = Duration.ofSeconds(30);
+
+    private final Path directory;
+    private final BackgroundLoop loop;
+    private volatile Optional<NodeTrouble> found = Optional.empty();
+    private volatile Optional<Deadline> answerDue = Optional.empty();
+
+    DiskMonitor(Path directory) {
+        this.directory = directory;
+        loop = BackgroundLoop.start("disk-monitor", () -> PERIOD, this::look);
+    }
+
+    Optional<NodeTrouble> trouble() {
+        return answerDue.filter(Deadline::passed).isPresent() ? Optional.of(NodeTrouble.DISK_FAILING) : found;
+    }
+
+    private void look() {
+        answerDue = Optional.of(Deadline.after(ANSWER_TIME_MAX));
+        Optional<NodeTrouble> now = probe();
+        answerDue = Optional.empty();
+        if (!now.equals(found) && !Thread.currentThread().isInterrupted()) {
+            found = now;
+            now.ifPresentOrElse(
+                    trouble -> LOG.warn("Work will avoid this node, because %s", trouble.description()),
+                    () -> LOG.info("This node's disk is well again"));
+        }
+    }
+
+    private Optional<NodeTrouble> probe() {
+        try {
+            long needed = RESERVE_BYTES + (found.equals(Optional.of(NodeTrouble.DISK_FULL)) ? MARGIN_BYTES : 0);
+            if (Files.getFileStore(directory).getUsableSpace() < needed) {
+                return Optional.of(NodeTrouble.DISK_FULL);
+            }
+            try (FileChannel file = FileChannel.open(directory.resolve("disk-probe"), CREATE, WRITE)) {
+                file.write(ByteBuffer.allocate(1));
+                file.force(false);
+            }
+            return Optional.empty();
+        } catch (IOException e) {
+            LOG.debug(e, "The disk failed its probe");
+            return Optional.of(NodeTrouble.DISK_FAILING);
+        }
+    }
+
+    @Override
+    public void close() {
+        loop.close();
+    }
+}

@@ -1,0 +1,70 @@
+package dev.weft.cluster;
+
+import dev.weft.cluster.base.BackgroundLoop;
+import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.base.Deadline;
+import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.membership.Membership;
+import dev.weft.cluster.membership.NodeTrouble;
+import dev.weft.cluster.raft.RaftCatalog;
+import io.airlift.log.Logger;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Passes the lead, and with it the jobs' drivers, from a gateway that is in trouble to one that is not. Raft would keep
+ * a leader for as long as it sends heartbeats. If every gateway is in trouble, the leader stays.
+ */
+final class LeaderHandover implements AutoCloseable {
+    private static final Logger LOG = Logger.get(LeaderHandover.class);
+    private static final Duration PERIOD = Duration.ofMillis(500);
+
+    /** Commits wait while a handover is tried, so one that fails is not repeated at once. */
+    private static final Duration RETRY_PAUSE = Duration.ofSeconds(10);
+
+    private final RaftCatalog catalog;
+    private final Membership membership;
+    private final BackgroundLoop loop;
+    private Deadline nextTry = Deadline.after(Duration.ZERO);
+    private int tries;
+
+    LeaderHandover(RaftCatalog catalog, Membership membership) {
+        this.catalog = catalog;
+        this.membership = membership;
+        loop = BackgroundLoop.start("leader-handover", () -> PERIOD, this::handOverIfNeeded);
+    }
+
+    /** Stuck queries are no reason: a new leader costs every job an attempt, and a client must not be able to cause that. */
+    private Optional<NodeTrouble> troubleOf(Member gateway) {
+        return NodeTrouble.Part.DISK.troubleOf(membership, gateway.id());
+    }
+
+    private void handOverIfNeeded() {
+        Optional<NodeTrouble> trouble = troubleOf(membership.self());
+        if (trouble.isEmpty() || !catalog.isLeader() || !nextTry.passed()) {
+            return;
+        }
+        List<Member> successors = membership.alive().stream()
+                .filter(member -> member.gateway() && troubleOf(member).isEmpty())
+                .toList();
+        if (successors.isEmpty()) {
+            return;
+        }
+        Member successor = successors.get(tries++ % successors.size());
+        nextTry = Deadline.after(RETRY_PAUSE);
+        LOG.warn(
+                "This gateway hands the lead to %s, because %s",
+                successor.address(), trouble.get().description());
+        try {
+            catalog.handLeadTo(successor.address());
+        } catch (ClusterException e) {
+            LOG.warn("%s did not take the lead: %s", successor.address(), e.getMessage());
+        }
+    }
+
+    @Override
+    public void close() {
+        loop.close();
+    }
+}

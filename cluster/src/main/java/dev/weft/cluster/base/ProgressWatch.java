@@ -1,0 +1,69 @@
+package dev.weft.cluster.base;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
+
+/**
+ * Tells long work that is getting on from work that stands still. Whoever wants to know runs the work {@link #during}
+ * the watch, and whatever that work waits for, such as a query, lets the watch {@link #follow} it.
+ */
+public final class ProgressWatch {
+    private static final ScopedValue<ProgressWatch> CURRENT = ScopedValue.newInstance();
+
+    /**
+     * @param work any count that changes while the work gets on
+     * @param waitingFor completes the phrase "waiting for"
+     */
+    public record Reading(long work, String waitingFor) {}
+
+    public record Standstill(Duration duration, Optional<String> waitingFor) {}
+
+    private final Clock clock;
+    private final List<Supplier<Reading>> followed = new CopyOnWriteArrayList<>();
+    private long lastWork;
+    private volatile long movedAtNanos;
+
+    public ProgressWatch(Clock clock) {
+        this.clock = clock;
+        moved();
+    }
+
+    public <T> T during(Supplier<T> work) {
+        return ScopedValue.where(CURRENT, this).call(work::get);
+    }
+
+    /** Does nothing unless the caller is being watched. */
+    public static Registration follow(Supplier<Reading> meter) {
+        if (!CURRENT.isBound()) {
+            return () -> {};
+        }
+        ProgressWatch watch = CURRENT.get();
+        watch.followed.add(meter);
+        watch.moved();
+        return () -> {
+            watch.followed.remove(meter);
+            watch.moved();
+        };
+    }
+
+    /** Notes progress that the caller has seen for itself. */
+    public void moved() {
+        movedAtNanos = clock.nanos();
+    }
+
+    /** Reads the meters, and says for how long none has been seen to move. */
+    public synchronized Standstill look() {
+        List<Reading> readings = followed.stream().map(Supplier::get).toList();
+        long work = readings.stream().mapToLong(Reading::work).sum();
+        if (work != lastWork) {
+            lastWork = work;
+            moved();
+        }
+        return new Standstill(
+                Duration.ofNanos(clock.nanos() - movedAtNanos),
+                readings.stream().findFirst().map(Reading::waitingFor));
+    }
+}

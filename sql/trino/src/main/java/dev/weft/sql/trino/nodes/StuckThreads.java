@@ -1,0 +1,24 @@
+package dev.weft.sql.trino.nodes;
+
+import com.google.inject.Inject;
+import dev.weft.cluster.membership.NodeTrouble;
+import io.airlift.units.Duration;
+import io.trino.execution.TaskManagerConfig;
+import io.trino.execution.executor.TaskExecutor;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Notices that no query can get a turn on this node. A split should give its thread back within a fraction of a second. */
+public record StuckThreads(TaskExecutor executor, TaskManagerConfig config) {
+    private static final Duration TURN_MAX = new Duration(10, TimeUnit.SECONDS);
+
+    @Inject
+    public StuckThreads {}
+
+    public Optional<NodeTrouble> trouble() {
+        var stuck = new AtomicInteger();
+        executor.getStuckSplitTaskIds(TURN_MAX, _ -> stuck.incrementAndGet() < 0);
+        return Optional.of(NodeTrouble.QUERIES_STUCK).filter(_ -> stuck.get() >= config.getMaxWorkerThreads());
+    }
+}

@@ -1,0 +1,63 @@
+package dev.weft.training.job.driver;
+
+import dev.weft.cluster.base.Clock;
+import dev.weft.cluster.base.Deadline;
+import dev.weft.cluster.base.ProgressWatch;
+import dev.weft.training.job.control.JobStatus;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/**
+ * Notices that a job which is busy with something other than iterations, such as sampling its source, has come to a
+ * standstill. Such work may rightly take an hour, so its duration says nothing; what counts is whether rows still move.
+ */
+final class ActivityWatch {
+    static final Duration STANDSTILL_MAX = Duration.ofSeconds(20);
+
+    /** Reading a query's statistics is not free. */
+    static final Duration LOOK_GAP = Duration.ofSeconds(2);
+
+    private final Clock clock;
+    private final ProgressWatch progress;
+    private Deadline nextLook;
+    private volatile Optional<String> activity = Optional.empty();
+    private volatile Optional<String> stall = Optional.empty();
+
+    ActivityWatch(Clock clock) {
+        this.clock = clock;
+        progress = new ProgressWatch(clock);
+        nextLook = Deadline.after(Duration.ZERO, clock);
+    }
+
+    <T> T during(Supplier<T> work) {
+        return progress.during(work);
+    }
+
+    /** For one thread, which calls it several times a second. */
+    void observe(JobStatus status) {
+        if (status.activity().isEmpty() || !status.activity().equals(activity)) {
+            stall = Optional.empty();
+            activity = status.activity();
+            progress.moved();
+        } else if (nextLook.passed()) {
+            nextLook = Deadline.after(LOOK_GAP, clock);
+            stall = Optional.of(progress.look())
+                    .filter(standstill -> standstill.duration().compareTo(STANDSTILL_MAX) >= 0)
+                    .map(standstill -> "No progress for %d s in %s%s"
+                            .formatted(
+                                    standstill.duration().toSeconds(),
+                                    activity.orElseThrow(),
+                                    standstill
+                                            .waitingFor()
+                                            .map(what -> ": waiting for " + what)
+                                            .orElse("")));
+        }
+    }
+
+    JobStatus amend(JobStatus status) {
+        return stall.filter(_ -> status.activity().equals(activity))
+                .map(status::withStall)
+                .orElse(status);
+    }
+}
