@@ -2,6 +2,7 @@ package dev.weft.executor.flow;
 
 import com.google.common.base.Suppliers;
 import dev.weft.language.Cancellation;
+import dev.weft.planner.cost.Estimator;
 import dev.weft.planner.frame.Frame;
 import dev.weft.planner.layout.Layout;
 import dev.weft.planner.schedule.Schedule;
@@ -35,6 +36,7 @@ public final class Dataflow {
 
     /**
      * @param entersBatch whether it is a first product, of the batch itself
+     * @param brief whether it takes so little time that one thread is quicker with many of its kind than several are
      * @param accesses the reads, and then the write if there is one
      * @param rank among the operations of an iteration that are ready, the lowest runs first
      */
@@ -44,6 +46,7 @@ public final class Dataflow {
             Span rows,
             boolean firstSlice,
             boolean entersBatch,
+            boolean brief,
             List<Access> accesses,
             long rank,
             List<Operation> followers) {
@@ -94,7 +97,8 @@ public final class Dataflow {
                 batchValues.add(task.write().orElseThrow().value());
             }
             List<Span> slices = task.slices(layout);
-            slices.forEach(rows -> add(task, rows, rows == slices.getFirst()));
+            boolean brief = Estimator.isBrief(task, slices.size());
+            slices.forEach(rows -> add(task, rows, rows == slices.getFirst(), brief));
         }
         waits = new int[operations.size()];
         operations.forEach(operation -> operation.followers().forEach(follower -> waits[follower.index()]++));
@@ -147,7 +151,7 @@ public final class Dataflow {
         return receiver;
     }
 
-    private void add(Task task, Span rows, boolean firstSlice) {
+    private void add(Task task, Span rows, boolean firstSlice, boolean brief) {
         Cancellation.pass();
         List<Access> accesses = new ArrayList<>();
         for (View view : task.views()) {
@@ -160,6 +164,7 @@ public final class Dataflow {
                 rows,
                 firstSlice,
                 entersBatch(task),
+                brief,
                 accesses,
                 rank(task, rows, operations.size()),
                 new ArrayList<>());

@@ -48,7 +48,8 @@ public final class FrameExecution {
         if (blocks[access.chunk()] == null) {
             hold(access, PooledMatrix.allocate(pool, whole));
         }
-        return matrices[access.chunk()].part(access.rect().within(whole));
+        PooledMatrix matrix = matrices[access.chunk()];
+        return whole.equals(access.rect()) ? matrix : matrix.part(access.rect().within(whole));
     }
 
     /** Uses a matrix made by an earlier pass as it is, if it is all that the chunk is to contain. */

@@ -32,14 +32,14 @@ final class InputPacer {
                 && held.add(readyOperation);
     }
 
-    void started(ReadyOperation readyOperation, long now) {
+    void started(ReadyOperation readyOperation) {
         if (readyOperation.operation().entersBatch()) {
-            startedAt.putIfAbsent(readyOperation.iteration(), now);
+            startedAt.putIfAbsent(readyOperation.iteration(), System.nanoTime());
         }
     }
 
     /** Hands over the firings that are due, and says how long it is until the next. */
-    long release(long now, Consumer<ReadyOperation> ready) {
+    long release(Consumer<ReadyOperation> ready) {
         while (!held.isEmpty()) {
             Long start = startedAt.get(held.peek().iteration());
             if (start == null) {
@@ -47,7 +47,7 @@ final class InputPacer {
             }
             Span all = held.peek().operation().task().rows();
             double part = (double) (held.peek().operation().rows().from() - all.from()) / all.length();
-            long wait = start + (long) (part * spreadNanos) - now;
+            long wait = start + (long) (part * spreadNanos) - System.nanoTime();
             if (wait > 0) {
                 return wait;
             }

@@ -20,6 +20,9 @@ import java.util.function.Consumer;
 /**
  * Decides what a node does next. There is no barrier between iterations or frames: a firing runs as soon as its inputs
  * are there, so early layers start the next iteration while late ones finish this one.
+ *
+ * <p>Only one thread at a time runs {@linkplain Operation#brief brief} operations. A small network has little else, and
+ * threads that shared those would spend more time on waking and locking than on arithmetic.
  */
 public final class ReadyQueue {
     /** How far a node may run ahead of its own oldest unfinished iteration, which bounds its memory. */
@@ -39,14 +42,20 @@ public final class ReadyQueue {
     private static final class Iteration {
         final List<Kept> tiles = new ArrayList<>();
         OptionalDouble loss = OptionalDouble.empty();
+        final long number;
         int firings;
+
+        Iteration(long number) {
+            this.number = number;
+        }
     }
 
-    private record Queue(PriorityQueue<ReadyOperation> firings, Condition changed) {}
-
     private final ReentrantLock lock = new ReentrantLock();
-    private final Queue computing = new Queue(new PriorityQueue<>(), lock.newCondition());
-    private final Queue feeding = new Queue(new PriorityQueue<>(), lock.newCondition());
+    private final PriorityQueue<ReadyOperation> brief = new PriorityQueue<>();
+    private final PriorityQueue<ReadyOperation> lengthy = new PriorityQueue<>();
+    private final PriorityQueue<ReadyOperation> feeding = new PriorityQueue<>();
+    private final Condition computable = lock.newCondition();
+    private final Condition feedable = lock.newCondition();
     private final Condition progressed = lock.newCondition();
     private final SlotTiles slotTiles = new SlotTiles();
     private final InputPacer inputPacer = new InputPacer();
@@ -60,6 +69,10 @@ public final class ReadyQueue {
     private long oldest;
     private long plannedBefore;
     private long allowed = -1;
+    private boolean briefIsRunning;
+
+    /** The one that was last looked up, which is nearly always the next to be. */
+    private Iteration latest;
 
     /**
      * @param spareVersions how many versions that training has left behind may still be held for saving
@@ -141,40 +154,92 @@ public final class ReadyQueue {
         });
     }
 
-    public ReadyOperation take(Lane lane) throws InterruptedException {
-        Queue queue = lane == Lane.FEED ? feeding : computing;
+    /**
+     * Blocks until there is an operation for this thread. It takes the most urgent one before any other thread is woken,
+     * since that is usually the follower of the last, whose result is still in this core's cache.
+     *
+     * @param finished the operation that the thread has just run, or null
+     */
+    public ReadyOperation next(Lane lane, ReadyOperation finished) throws InterruptedException {
+        if (finished != null) {
+            finished.pass().release(finished.operation());
+        }
         lock.lockInterruptibly();
         try {
-            while (true) {
-                long now = System.nanoTime();
-                long untilDue = lane == Lane.FEED ? Long.MAX_VALUE : inputPacer.release(now, this::enqueue);
-                if (!queue.firings().isEmpty() && mayRun(queue.firings().peek().iteration())) {
-                    inputPacer.started(queue.firings().peek(), now);
-                    return queue.firings().remove();
-                }
-                queue.changed().awaitNanos(untilDue);
+            if (finished != null) {
+                briefIsRunning &= !finished.operation().brief();
+                finish(finished);
             }
+            return lane == Lane.FEED ? takeFeeding() : takeComputing();
         } finally {
+            wakeThreads();
             lock.unlock();
         }
     }
 
+    /** Ends an operation whose thread has already gone on to another. */
     public void done(ReadyOperation readyOperation) {
         readyOperation.pass().release(readyOperation.operation());
-        locked(() -> {
-            if (readyOperation.work() instanceof Work.Import) {
-                readyOperation.cell().unclaim();
+        locked(() -> finish(readyOperation));
+    }
+
+    private ReadyOperation takeFeeding() throws InterruptedException {
+        while (!hasRunnable(feeding)) {
+            wakeThreads();
+            feedable.await();
+        }
+        return feeding.remove();
+    }
+
+    private ReadyOperation takeComputing() throws InterruptedException {
+        while (true) {
+            long untilDue = inputPacer.release(this::enqueue);
+            PriorityQueue<ReadyOperation> queue = mostUrgentQueue();
+            if (queue != null) {
+                briefIsRunning |= queue == brief;
+                inputPacer.started(queue.peek());
+                return queue.remove();
             }
-            for (Operation follower : readyOperation.operation().followers()) {
-                satisfy(new ReadyOperation(readyOperation.pass(), follower));
-            }
-            for (Operation admitted : readyOperation.pass().window.finish(readyOperation.operation())) {
-                offer(new ReadyOperation(readyOperation.pass(), admitted));
-            }
-            if (--iteration(readyOperation.iteration()).firings == 0) {
-                advance();
-            }
-        });
+            wakeThreads();
+            computable.awaitNanos(untilDue);
+        }
+    }
+
+    /** Null if a compute thread has nothing to do. */
+    private PriorityQueue<ReadyOperation> mostUrgentQueue() {
+        if (briefIsRunning || !hasRunnable(brief)) {
+            return hasRunnable(lengthy) ? lengthy : null;
+        }
+        return hasRunnable(lengthy) && lengthy.peek().compareTo(brief.peek()) < 0 ? lengthy : brief;
+    }
+
+    private boolean hasRunnable(PriorityQueue<ReadyOperation> queue) {
+        return !queue.isEmpty() && mayRun(queue.peek().iteration());
+    }
+
+    /** Wakes one thread of each lane that has work. That thread wakes the next, if it leaves any. */
+    private void wakeThreads() {
+        if (mostUrgentQueue() != null) {
+            computable.signal();
+        }
+        if (hasRunnable(feeding)) {
+            feedable.signal();
+        }
+    }
+
+    private void finish(ReadyOperation readyOperation) {
+        if (readyOperation.work() instanceof Work.Import) {
+            readyOperation.cell().unclaim();
+        }
+        for (Operation follower : readyOperation.operation().followers()) {
+            satisfy(new ReadyOperation(readyOperation.pass(), follower));
+        }
+        for (Operation admitted : readyOperation.pass().window.finish(readyOperation.operation())) {
+            offer(new ReadyOperation(readyOperation.pass(), admitted));
+        }
+        if (--iteration(readyOperation.iteration()).firings == 0) {
+            advance();
+        }
     }
 
     /** Holds on to a tile if its version was asked for. */
@@ -239,19 +304,20 @@ public final class ReadyQueue {
             return;
         }
         if (inputPacer.holds(readyOperation)) {
-            computing.changed().signal();
+            // A sleeping thread must set its timer.
+            computable.signal();
         } else {
             enqueue(readyOperation);
         }
     }
 
     private void enqueue(ReadyOperation readyOperation) {
-        Queue queue =
-                readyOperation.work() instanceof Work.Fetch || readyOperation.work() instanceof Work.RequestVectors
-                        ? feeding
-                        : computing;
-        queue.firings().add(readyOperation);
-        queue.changed().signal();
+        Work work = readyOperation.work();
+        if (work instanceof Work.Fetch || work instanceof Work.RequestVectors) {
+            feeding.add(readyOperation);
+        } else {
+            (readyOperation.operation().brief() ? brief : lengthy).add(readyOperation);
+        }
     }
 
     private boolean mayRun(long iteration) {
@@ -263,6 +329,7 @@ public final class ReadyQueue {
     private void advance() {
         while (oldest < plannedBefore && oldest <= allowed && iteration(oldest).firings == 0) {
             Iteration finished = iterations.remove(oldest);
+            latest = null;
             boolean kept = wanted.remove(oldest);
             if (kept) {
                 beingSaved.add(oldest);
@@ -274,19 +341,21 @@ public final class ReadyQueue {
                 .removeIf(frameExecution -> frameExecution.firstIteration
                                 + frameExecution.flow.frame().completes()
                         < oldest);
-        computing.changed().signalAll();
-        feeding.changed().signalAll();
         progressed.signalAll();
     }
 
     private Iteration iteration(long number) {
-        return iterations.computeIfAbsent(number, _ -> new Iteration());
+        if (latest == null || latest.number != number) {
+            latest = iterations.computeIfAbsent(number, Iteration::new);
+        }
+        return latest;
     }
 
     private void locked(Runnable action) {
         lock.lock();
         try {
             action.run();
+            wakeThreads();
         } finally {
             lock.unlock();
         }

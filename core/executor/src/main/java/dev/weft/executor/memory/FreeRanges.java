@@ -1,7 +1,6 @@
 package dev.weft.executor.memory;
 
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.Arrays;
 
 /** The parts of an address space that are not in use. Neighbours are always joined. */
 final class FreeRanges {
@@ -13,24 +12,27 @@ final class FreeRanges {
         }
     }
 
-    private final TreeMap<Long, Long> lengths = new TreeMap<>();
+    /** In ascending order. Nearly every operation takes or frees a range, and there are seldom more than a few hundred. */
+    private long[] offsets = new long[16];
+
+    private long[] lengths = new long[16];
+    private int count;
 
     FreeRanges copy() {
         FreeRanges copy = new FreeRanges();
-        copy.lengths.putAll(lengths);
+        copy.offsets = offsets.clone();
+        copy.lengths = lengths.clone();
+        copy.count = count;
         return copy;
     }
 
     /** Returns the offset, or {@link #NO_ROOM}. */
     long takeLowest(long length) {
-        for (Map.Entry<Long, Long> range : lengths.entrySet()) {
-            long offset = range.getKey();
-            long left = range.getValue() - length;
-            if (left >= 0) {
-                lengths.remove(offset);
-                if (left > 0) {
-                    lengths.put(offset + length, left);
-                }
+        for (int index = 0; index < count; index++) {
+            if (lengths[index] >= length) {
+                long offset = offsets[index];
+                offsets[index] += length;
+                shorten(index, length);
                 return offset;
             }
         }
@@ -38,15 +40,11 @@ final class FreeRanges {
     }
 
     long takeHighest(long length) {
-        for (Map.Entry<Long, Long> range : lengths.descendingMap().entrySet()) {
-            long offset = range.getKey();
-            long left = range.getValue() - length;
-            if (left >= 0) {
-                lengths.remove(offset);
-                if (left > 0) {
-                    lengths.put(offset, left);
-                }
-                return offset + left;
+        for (int index = count - 1; index >= 0; index--) {
+            if (lengths[index] >= length) {
+                long offset = offsets[index] + lengths[index] - length;
+                shorten(index, length);
+                return offset;
             }
         }
         return NO_ROOM;
@@ -54,13 +52,45 @@ final class FreeRanges {
 
     /** Returns the free range that it is now a part of. */
     Range add(long offset, long length) {
-        Long after = lengths.remove(offset + length);
-        Range joined = new Range(offset, length + (after == null ? 0 : after));
-        Map.Entry<Long, Long> before = lengths.lowerEntry(offset);
-        if (before != null && before.getKey() + before.getValue() == offset) {
-            joined = new Range(before.getKey(), before.getValue() + joined.length());
+        int next = -Arrays.binarySearch(offsets, 0, count, offset) - 1;
+        boolean joinsBefore = next > 0 && offsets[next - 1] + lengths[next - 1] == offset;
+        boolean joinsAfter = next < count && offsets[next] == offset + length;
+        if (joinsBefore) {
+            lengths[next - 1] += length + (joinsAfter ? lengths[next] : 0);
+            if (joinsAfter) {
+                remove(next);
+            }
+            return new Range(offsets[next - 1], lengths[next - 1]);
         }
-        lengths.put(joined.offset(), joined.length());
-        return joined;
+        if (!joinsAfter) {
+            insertEmpty(next);
+        }
+        offsets[next] = offset;
+        lengths[next] += length;
+        return new Range(offset, lengths[next]);
+    }
+
+    private void shorten(int index, long length) {
+        lengths[index] -= length;
+        if (lengths[index] == 0) {
+            remove(index);
+        }
+    }
+
+    private void remove(int index) {
+        count--;
+        System.arraycopy(offsets, index + 1, offsets, index, count - index);
+        System.arraycopy(lengths, index + 1, lengths, index, count - index);
+    }
+
+    private void insertEmpty(int index) {
+        if (count == offsets.length) {
+            offsets = Arrays.copyOf(offsets, 2 * count);
+            lengths = Arrays.copyOf(lengths, 2 * count);
+        }
+        System.arraycopy(offsets, index, offsets, index + 1, count - index);
+        System.arraycopy(lengths, index, lengths, index + 1, count - index);
+        lengths[index] = 0;
+        count++;
     }
 }

@@ -7,9 +7,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -32,11 +30,12 @@ public final class MemoryPool {
     private static final long PAUSE_NANOS_MAX = 4_000_000;
     private static final int ATTEMPTS_BEFORE_CLEARING = 4;
     private static final long ON_DISK = -1;
+    private static final int NOT_SPILLABLE = -1;
     private static final LongSupplier NEVER = () -> Long.MAX_VALUE;
 
     private final MemorySegment memory;
     private final FreeRanges free = new FreeRanges();
-    private final Set<Block> spillable = new HashSet<>();
+    private final List<Block> spillable = new ArrayList<>();
     private final AtomicInteger users = new AtomicInteger(1);
     private final ScratchFile scratch;
     private final OverflowFile overflow;
@@ -56,6 +55,9 @@ public final class MemoryPool {
         private long length;
         private volatile LongSupplier nextUse;
         private int pins;
+
+        /** Where it is among the blocks that may be spilled. Guarded by the pool. */
+        private int place = NOT_SPILLABLE;
         /** Null unless the disk has the present contents. */
         private ScratchFile.Copy copy;
 
@@ -256,7 +258,7 @@ public final class MemoryPool {
             }
             List<Block> gone = new ArrayList<>();
             for (Block block : candidates) {
-                if (spillable.contains(block)) {
+                if (block.place != NOT_SPILLABLE) {
                     gone.add(block);
                     FreeRanges.Range hole = imagined.add(block.offset, block.length);
                     if (hole.length() >= length) {
@@ -319,7 +321,10 @@ public final class MemoryPool {
     }
 
     private synchronized void enrol(Block block) {
-        spillable.add(block);
+        if (block.place == NOT_SPILLABLE) {
+            block.place = spillable.size();
+            spillable.add(block);
+        }
     }
 
     private synchronized boolean isUnused() {
@@ -327,7 +332,14 @@ public final class MemoryPool {
     }
 
     private synchronized void free(Block block, long offset, long length) {
-        spillable.remove(block);
+        if (block.place != NOT_SPILLABLE) {
+            Block moved = spillable.removeLast();
+            if (moved != block) {
+                moved.place = block.place;
+                spillable.set(moved.place, moved);
+            }
+            block.place = NOT_SPILLABLE;
+        }
         free.add(offset, length);
     }
 

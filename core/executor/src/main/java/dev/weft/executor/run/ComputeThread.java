@@ -58,9 +58,11 @@ final class ComputeThread {
 
     void work(ReadyQueue.Lane lane) throws InterruptedException {
         RunMeter.Stopwatch stopwatch = meter.stopwatch(lane);
+        ReadyOperation finished = null;
         while (true) {
-            ReadyOperation readyOperation = readyQueue.take(lane);
-            stopwatch.begin();
+            ReadyOperation readyOperation = readyQueue.next(lane, finished);
+            finished = null;
+            stopwatch.begin(readyOperation);
             if (readyOperation.work() instanceof Work.RequestVectors(var lookup)) {
                 // The thread goes on, and whoever brings the last answer ends the operation.
                 keys.request(
@@ -73,7 +75,7 @@ final class ComputeThread {
             }
             pool.patiently(() -> attempt(readyOperation));
             stopwatch.end(readyOperation);
-            readyQueue.done(readyOperation);
+            finished = readyOperation;
         }
     }
 

@@ -47,8 +47,9 @@ final class RunMeter {
             this.thread = thread;
         }
 
-        void begin() {
-            processorAtStart = THREADS.getCurrentThreadCpuTime();
+        /** Reading a thread's processor time is a system call, so a brief operation is taken to have had the processor throughout. */
+        void begin(ReadyOperation readyOperation) {
+            processorAtStart = readyOperation.operation().brief() ? 0 : THREADS.getCurrentThreadCpuTime();
             synchronized (RunMeter.this) {
                 long now = System.nanoTime();
                 nanos[Activity.WAITING.ordinal()] += thread < 0 ? 0 : now - changedAt;
@@ -58,10 +59,12 @@ final class RunMeter {
         }
 
         void end(ReadyOperation readyOperation) {
-            long processor = THREADS.getCurrentThreadCpuTime() - processorAtStart;
+            boolean brief = readyOperation.operation().brief();
+            long measured = brief ? 0 : THREADS.getCurrentThreadCpuTime() - processorAtStart;
             Activity activity = Activity.of(readyOperation.work());
             synchronized (RunMeter.this) {
                 long elapsed = System.nanoTime() - changedAt;
+                long processor = brief ? elapsed : measured;
                 nanos[activity.ordinal()] += processor;
                 nanos[Activity.DISPLACED.ordinal()] += thread < 0 ? 0 : elapsed - processor;
                 flops += activity == Activity.PRODUCTS ? flops(readyOperation) : 0;

@@ -25,6 +25,7 @@ public final class Estimator {
     private static final double FLOPS_PER_ELEMENT_ENCODED = 60;
     private static final double FLOPS_PER_WEIGHT_STREAMED = 24;
     private static final double FLOPS_PER_TASK = 1e6;
+    private static final double BRIEF_FLOPS = 1.5e6;
 
     /** Half the elements, and a bitmap. */
     private static final double SPARSE_SIZE = 0.5 + 1.0 / 32;
@@ -144,6 +145,18 @@ public final class Estimator {
     /** Of one core. */
     static double seconds(Task task, int slices, Machine machine) {
         return (flops(task, slices) + FLOPS_PER_TASK * slices) / machine.flops();
+    }
+
+    /**
+     * Whether each operation of a task is over in a few microseconds, which is less than it would take to hand it to another
+     * thread. Whatever moves data between nodes never counts as brief, as another node may be waiting for it.
+     */
+    public static boolean isBrief(Task task, int slices) {
+        return switch (task.work()) {
+            case Work.Send _, Work.Receive _, Work.Fetch _ -> false;
+            case Work.RequestVectors _, Work.LookUp _, Work.Scatter _ -> false;
+            default -> flops(task, slices) < BRIEF_FLOPS * slices;
+        };
     }
 
     private static double flops(Task task, int slices) {

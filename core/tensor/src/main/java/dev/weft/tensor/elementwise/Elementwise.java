@@ -17,7 +17,8 @@ import java.util.Map;
 /**
  * A formula, ready to be applied to matrices by any number of threads.
  *
- * <p>It is evaluated node by node over strips of a row that stay in the first-level cache, and equal nodes only once.
+ * <p>It is evaluated node by node over strips that stay in the first-level cache, and equal nodes only once. A strip is
+ * a part of a long row, or several short rows one after another.
  * A node that rounds writes +0 for a result below 2^-126. NaN propagates, except that STEP and GATE treat it as not
  * above zero, and is stored as {@link Float#NaN}.
  */
@@ -62,10 +63,14 @@ public final class Elementwise {
         long slots = SLOTS.take((steps.length + 1L) * (SLOT_BYTES + Long.BYTES)).address();
         long spare = slots + (long) steps.length * SLOT_BYTES;
         long addresses = spare + SLOT_BYTES;
-        prepare(inputs, parameters, out, slots);
-        for (int row = 0; row < out.rows(); row++) {
+        int rowsInStrip = Math.clamp(STRIP / Math.max(1, out.cols()), 1, Math.max(1, out.rows()));
+        prepare(inputs, parameters, out, slots, Math.min(STRIP, rowsInStrip * out.cols()) * Float.BYTES);
+        for (int row = 0; row < out.rows(); row += rowsInStrip) {
+            int rows = Math.min(rowsInStrip, out.rows() - row);
             for (int col = 0; col < out.cols(); col += STRIP) {
-                int bytes = Math.min(STRIP, out.cols() - col) * Float.BYTES;
+                int cols = Math.min(STRIP, out.cols() - col);
+                int rowBytes = cols * Float.BYTES;
+                int bytes = rows * rowBytes;
                 long values = 0;
                 for (int i = 0; i < steps.length; i++) {
                     values = slots + (long) i * SLOT_BYTES;
@@ -75,15 +80,24 @@ public final class Elementwise {
                     } else if (step instanceof Unary(var function, int operand)) {
                         Strips.apply(function, valuesOf(addresses, operand), values, bytes);
                     } else if (step instanceof Leaf(Formula.Input(int index))) {
-                        values = read(inputs[index], row, col, values, bytes);
+                        boolean unchanged = row > 0 && rowsInStrip > 1 && inputs[index].rows() == 1;
+                        values = unchanged ? valuesOf(addresses, i) : read(inputs[index], row, rows, col, cols, values);
                     } else if (step instanceof Leaf(Formula.Random(var distribution, int key))) {
-                        long counter = HashCounters.counter(
-                                (long) parameters[key], (long) rowOrigin + row, (long) colOrigin + col);
-                        RandomStrips.fill(distribution, counter, values, spare, bytes);
+                        for (int next = 0; next < rows; next++) {
+                            long counter = HashCounters.counter(
+                                    (long) parameters[key], (long) rowOrigin + row + next, (long) colOrigin + col);
+                            RandomStrips.fill(distribution, counter, values + (long) next * rowBytes, spare, rowBytes);
+                        }
                     }
                     Raw.ALL.set(Raw.LONG, addresses + (long) i * Long.BYTES, values);
                 }
-                Strips.store(values, to + out.byteOffset(row, col), bytes);
+                int rowsAtOnce = out.stride() == cols ? rows : 1;
+                for (int next = 0; next < rows; next += rowsAtOnce) {
+                    Strips.store(
+                            values + (long) next * rowBytes,
+                            to + out.byteOffset(row + next, col),
+                            rowsAtOnce * rowBytes);
+                }
             }
         }
         Reference.reachabilityFence(inputs);
@@ -91,8 +105,7 @@ public final class Elementwise {
     }
 
     /** Checks the inputs, and fills the strips that never change. */
-    private void prepare(Matrix[] inputs, double[] parameters, Matrix out, long slots) {
-        int bytes = Math.min(STRIP, out.cols()) * Float.BYTES;
+    private void prepare(Matrix[] inputs, double[] parameters, Matrix out, long slots, int bytes) {
         for (int i = 0; i < steps.length; i++) {
             long slot = slots + (long) i * SLOT_BYTES;
             if (steps[i] instanceof Leaf(Formula.Constant(float value))) {
@@ -112,18 +125,26 @@ public final class Elementwise {
     }
 
     /** The address of whole vectors that hold a strip of the input: in place if possible, or else in the slot. */
-    private static long read(Matrix input, int row, int col, long slot, int bytes) {
-        long from = input.data().address() + input.byteOffset(input.rows() == 1 ? 0 : row, 0);
-        if (input.cols() == 1) {
-            Raw.fillVectors(slot, bytes, Raw.getFloat(from));
+    private static long read(Matrix input, int row, int rows, int col, int cols, long slot) {
+        long step = input.rows() == 1 ? 0 : Raw.strideBytes(input);
+        long from = input.data().address() + row * step;
+        int rowBytes = cols * Float.BYTES;
+        if (input.cols() == 1 && (cols > 1 || step != Float.BYTES)) {
+            for (int next = 0; next < rows; next++) {
+                Raw.fillVectors(slot + (long) next * rowBytes, rowBytes, Raw.getFloat(from + next * step));
+            }
             return slot;
         }
-        from += (long) col * Float.BYTES;
-        if (bytes % Raw.VECTOR_BYTES == 0) {
+        from += input.cols() == 1 ? 0 : (long) col * Float.BYTES;
+        int bytes = rows * rowBytes;
+        int rowsAtOnce = step == rowBytes ? rows : 1;
+        if (rowsAtOnce == rows && bytes % Raw.VECTOR_BYTES == 0) {
             return from;
         }
         Raw.fillVectors(slot + bytes / Raw.VECTOR_BYTES * Raw.VECTOR_BYTES, 1, 0);
-        Raw.copy(from, slot, bytes);
+        for (int next = 0; next < rows; next += rowsAtOnce) {
+            Raw.copy(from + next * step, slot + (long) next * rowBytes, (long) rowsAtOnce * rowBytes);
+        }
         return slot;
     }
 
