@@ -12,6 +12,7 @@ import dev.weft.tensor.Formula.Unary;
 import dev.weft.tensor.Formula.UnaryFunction;
 import dev.weft.tensor.elementwise.Elementwise;
 import dev.weft.tensor.raw.HashCounters;
+import java.util.Arrays;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -105,6 +106,35 @@ final class ElementwiseTest {
         Elementwise.compile(new Binary(BinaryFunction.SUBTRACT, decayed, step))
                 .apply(new Matrix[] {weights, gradient}, new double[] {0, 0.01}, weights, 0, 0);
         assertBits(weights, (row, col) -> before.get(row, col) * 0.99f - 0.01f * gradient.get(row, col));
+    }
+
+    /** Short rows share a strip, whether or not they lie next to each other in memory. */
+    @ParameterizedTest
+    @CsvSource({"700,1", "301,3", "70,16", "19,64", "11,100", "5,256", "1,7"})
+    void shortRowsGiveWhatLongOnesGive(int rows, int cols) {
+        Formula repeated = new Binary(BinaryFunction.MULTIPLY, new Input(1), new Input(2));
+        Formula noisy = new Binary(BinaryFunction.ADD, new Input(0), new Formula.Random(Distribution.NORMAL, 0));
+        Formula number = new Binary(BinaryFunction.ADD, repeated, new Input(3));
+        Elementwise formula = Elementwise.compile(new Binary(BinaryFunction.SUBTRACT, noisy, number));
+        Matrix[] wide = {
+            Samples.normal(rows, 600, 1), Samples.normal(1, 600, 2), Samples.normal(rows, 1, 3), Samples.normal(1, 1, 4)
+        };
+        Matrix expected = Matrix.zeros(rows, 600);
+        formula.apply(wide, new double[] {7}, expected, 5, 9);
+        for (int stride : new int[] {cols, cols + 5}) {
+            Matrix[] narrow = Arrays.stream(wide)
+                    .map(input -> withStride(input, Math.min(cols, input.cols()), stride - cols))
+                    .toArray(Matrix[]::new);
+            formula.apply(narrow, new double[] {7}, narrow[0], 5, 9);
+            assertBits(Samples.of(rows, cols, narrow[0]::get), expected::get);
+        }
+    }
+
+    private static Matrix withStride(Matrix source, int cols, int padding) {
+        Matrix room = Matrix.zeros(1, source.rows() * (cols + padding));
+        Matrix copy = new Matrix(room.data(), source.rows(), cols, cols + padding);
+        source.window(Rect.of(source.rows(), cols)).copyTo(copy);
+        return copy;
     }
 
     @Test

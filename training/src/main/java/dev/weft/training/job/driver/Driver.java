@@ -251,17 +251,18 @@ final class Driver implements AutoCloseable {
     }
 
     /**
-     * A job that is large enough to have its nodes measured takes seconds to plan, and they would stand idle meanwhile.
-     * The attempt's own request then finds the spool, or waits for it.
+     * The nodes would stand idle while a job is planned. The attempt's own request then finds the spool, or waits for it.
+     * Only a job that has a time to run, on nodes that were not measured, needs its plan to tell how much to sample.
      */
     private void sampleWhilePlanning(ResumePoint footing, Model model) {
         OptionalDouble millis = layoutController.shortestIterationMillis(model);
         long from = footing.from().map(Version::number).orElse(0L) + 1;
-        if (millis.isEmpty() || sampledEarly || footing.restoring().isPresent() || from > goal.version()) {
+        boolean extentUnknown = millis.isEmpty() && goal.deadline() != JobGoal.NONE;
+        if (extentUnknown || sampledEarly || footing.restoring().isPresent() || from > goal.version()) {
             return;
         }
         sampledEarly = true;
-        long until = goal.lastReachable(from, millis.getAsDouble(), now());
+        long until = goal.lastReachable(from, millis.orElse(0), now());
         errands.execute(() -> {
             try {
                 activityWatch.during(() -> jobFeeds.spool(footing.recipe(), from, until));
