@@ -1,0 +1,40 @@
+package dev.weft.training.version;
+
+/** See {@link RowCursor#latestOf}. */
+final class MergedCursor implements RowCursor {
+    private record Source(RowCursor cursor, int age) {}
+
+    private final PriorityQueue<Source> waiting = new PriorityQueue<>(
+            Comparator.<Source>comparingLong(source -> source.cursor.key()).thenComparingInt(Source::age));
+
+    /** Those that are at the present key, the latest first. */
+    private final List<Source> current = new ArrayList<>();
+
+    MergedCursor(List<RowCursor> latestFirst) {
+        latestFirst.forEach(cursor -> current.add(new Source(cursor, current.size())));
+    }
+
+    @Override
+    public boolean next() {
+        for (Source source : current) {
+            if (source.cursor.next()) {
+                waiting.add(source);
+            }
+        }
+        current.clear();
+        while (!waiting.isEmpty() && (current.isEmpty() || waiting.peek().cursor.key() == key())) {
+            current.add(waiting.remove());
+        }
+        return !current.isEmpty();
+    }
+
+    @Override
+    public long key() {
+        return current.getFirst().cursor.key();
+    }
+
+    @Override
+    public Matrix row() {
+        return current.getFirst().cursor.row();
+    }
+}
