@@ -29,6 +29,15 @@ public interface Cells {
     /** Passes the terms of a bag and their weights to the consumer, in no particular order. */
     void terms(int row, ObjDoubleConsumer<String> consumer);
 
+    /** The terms of a bag or of an array of whole numbers, each as the {@link #hash} that it would have alone. */
+    default void termIds(int row, TermIds consumer) {
+        throw new UnsupportedOperationException("This column has no terms");
+    }
+
+    interface TermIds {
+        void accept(long id, double weight);
+    }
+
     /** A hash of any value, NULL included, that is the same on every node and in every release. */
     long hash(int row);
 

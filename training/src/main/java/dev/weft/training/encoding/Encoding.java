@@ -1,5 +1,7 @@
 package dev.weft.training.encoding;
 
+import java.util.Comparator;
+import java.util.stream.Stream;
 import dev.weft.training.encoding.Feature.Scaling;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,7 +30,10 @@ public record Encoding(
     /** Stands for rare, unseen and NULL values in {@link #inputs}. */
     public static final String OTHER = "(other)";
 
-    private static final int TERMS_GUESS = 32;
+    /** Stands in {@link #inputs} for the rows in which an embedded column is NULL or empty. */
+public static final String NO_KEY = "(no key)";
+
+private static final int TERMS_GUESS = 32;
 
     /** The column by which batches are audited, and its SQL type. */
     public record Id(String column, String type) {}
@@ -58,6 +63,14 @@ public record Encoding(
                         + features.stream()
                                 .mapToInt(feature -> feature.spooledBytes(TERMS_GUESS))
                                 .sum();
+    }
+
+    /** In the order of the sparse inputs. */
+    public List<Feature.Embedded> embedded() {
+        return features.stream()
+                .flatMap(feature -> feature instanceof Feature.Embedded embedded ? Stream.of(embedded) : Stream.empty())
+                .sorted(Comparator.comparingInt(Feature.Embedded::input))
+                .toList();
     }
 
     public int featureWidth() {
@@ -118,7 +131,8 @@ public record Encoding(
                     addPlain(inputs, column, values);
                     addPlain(inputs, column, List.of(OTHER));
                 }
-                case Feature.Bag(var column, var terms) -> {
+                case Feature.Embedded embedded -> addPlain(inputs, embedded.column(), List.of(NO_KEY));
+case Feature.Bag(var column, var terms) -> {
                     addPlain(inputs, column, terms);
                     addPlain(inputs, column, List.of(OTHER));
                 }

@@ -7,10 +7,11 @@ import java.util.Optional;
  * The options of {@code CREATE MODEL} that shape the encoding.
  *
  * @param classWeights by the text of a class; classes that are left out weigh 1
+ * @param embedsWideText whether text of many values is embedded even if the options do not name it
  */
 public record EncodingOptions(
         Optional<String> label,
         Optional<String> id,
         boolean regression,
         boolean standardize,
-        Map<String, Double> classWeights) {}
+        Map<String, Double> classWeights, InputOptions inputs, boolean embedsWideText) {}

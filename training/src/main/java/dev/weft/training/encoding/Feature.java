@@ -12,7 +12,7 @@ import java.util.List;
     @Type(Feature.Moment.class),
     @Type(Feature.Vector.class),
     @Type(Feature.Category.class),
-    @Type(Feature.Bag.class)
+    @Type(Feature.Bag.class), @Type(Feature.Embedded.class)
 })
 public sealed interface Feature {
     String column();
@@ -29,6 +29,7 @@ public sealed interface Feature {
             case Category _ -> 2;
             case Bag _ -> 1 + 6 * (int) Math.min(terms, width());
             case Moment _ -> Double.BYTES;
+case Embedded embedded -> 1 + Long.BYTES * (embedded.bag() ? (int) Math.min(terms, 1 << 16) : 1);
             default -> width() * Float.BYTES;
         };
     }
@@ -90,6 +91,21 @@ public sealed interface Feature {
         @Override
         public int width() {
             return terms.size() + 1;
+        }
+    }
+
+
+    /**
+     * A key or a bag of keys, which is a sparse input of its own. Among the dense inputs it has only one, which is 1 for a
+     * row that has no key.
+     *
+     * @param input counts the sparse inputs from 0
+     * @param distinct about how many keys the source had when it was fitted
+     */
+    record Embedded(String column, int input, KeyType keyType, boolean bag, long distinct) implements Feature {
+        @Override
+        public int width() {
+            return 1;
         }
     }
 }

@@ -1,5 +1,7 @@
 package dev.weft.training.encoding;
 
+import dev.weft.tensor.sparse.SparseRows;
+import java.util.Optional;
 import dev.weft.training.encoding.Feature.Scaling;
 import dev.weft.training.encoding.SourceColumn.Kind;
 import java.util.ArrayList;
@@ -23,7 +25,9 @@ public final class FeatureEncoder {
     private record Binding(int column, int offset, Writer writer) {}
 
     private final List<Binding> bindings = new ArrayList<>();
-    private final float[] encoded;
+    private final List<Feature.Embedded> embedded;
+private final List<SourceColumn> columns;
+private final float[] encoded;
 
     public FeatureEncoder(Encoding encoding, List<SourceColumn> columns) {
         check(encoding, columns);
@@ -34,6 +38,8 @@ public final class FeatureEncoder {
             offset += feature.width();
         }
         encoded = new float[offset];
+embedded = encoding.embedded();
+this.columns = columns;
     }
 
     /** Throws unless every feature has a column of its kind. */
@@ -52,7 +58,13 @@ public final class FeatureEncoder {
         return encoded;
     }
 
-    private static void checkKind(Feature feature, SourceColumn column) {
+    /** Some rows of a sparse input, followed by empty ones up to a count. */
+    public SparseRows encodeKeys(int input, RowPage rowPage, int[] rows, int rowCount) {
+        Feature.Embedded feature = embedded.get(input);
+        return new KeyEncoder(feature).encode(rowPage.column(SourceColumn.positionOf(feature.column(), columns)), rows, rowCount);
+    }
+
+    public static void checkKind(Feature feature, SourceColumn column) {
         Kind kind = column.kind();
         String needed = switch (feature) {
             case Feature.Numeric _ -> kind == Kind.NUMBER ? "" : "a number";
@@ -62,6 +74,7 @@ public final class FeatureEncoder {
             case Feature.Vector _ -> kind == Kind.VECTOR ? "" : "an array of numbers";
             case Feature.Category _ -> kind == Kind.CATEGORY ? "" : "text or a boolean";
             case Feature.Bag _ -> kind == Kind.BAG ? "" : "an array of text or a map to numbers";
+case Feature.Embedded embedded -> KeyType.of(column).equals(Optional.of(embedded.keyType())) && KeyType.isBag(column) == embedded.bag() ? "" : embedded.keyType().describe(embedded.bag());
         };
         if (!needed.isEmpty() && !column.type().equals("unknown")) {
             throw new EncodingException(
@@ -81,6 +94,10 @@ public final class FeatureEncoder {
                 yield (cells, row, into, offset) -> into[offset + lookup.position(cells, row)] = 1;
             }
             case Feature.Bag bag -> bagWriter(bag);
+case Feature.Embedded embedded -> {
+    var keys = new KeyEncoder(embedded);
+    yield (cells, row, into, offset) -> into[offset] = keys.count(cells, row) == 0 ? 1 : 0;
+}
         };
     }
 

@@ -1,5 +1,7 @@
 package dev.weft.training.input;
 
+import dev.weft.tensor.Span;
+import dev.weft.tensor.sparse.SparseRows;
 import dev.weft.language.Operator.BatchPart;
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Rect;
@@ -23,6 +25,9 @@ public interface BatchReader extends AutoCloseable {
      */
     void read(long iteration, BatchPart part, Rect rect, Matrix into);
 
-    @Override
+    /** Reads some examples' rows of a sparse input. It fails as {@link #read} does. */
+SparseRows readKeys(long iteration, int input, Span rows);
+
+@Override
     void close();
 }

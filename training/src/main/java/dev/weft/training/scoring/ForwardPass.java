@@ -1,5 +1,6 @@
 package dev.weft.training.scoring;
 
+import dev.weft.tensor.sparse.SparseRows;
 import dev.weft.language.Operator;
 import dev.weft.language.Shape;
 import dev.weft.language.Slot;
@@ -24,7 +25,15 @@ final class ForwardPass {
     /** A matrix of the state on the right of a product. */
     private record Stored(Slot slot, boolean transposed) {}
 
-    private final List<Operator> operators;
+    /** The rows to score. */
+interface Examples {
+    /** Fills a matrix of zeros with the dense inputs from some column on. */
+    void features(int firstColumn, Matrix into);
+
+    SparseRows keys(int input, int rows);
+}
+
+private final List<Operator> operators;
     private final int result;
     private final Elementwise[] kernels;
 
@@ -109,10 +118,9 @@ final class ForwardPass {
     }
 
     /**
-     * @param features fills a matrix of zeros with the examples
      * @param predictions is shown the result, whose memory is freed when it returns
      */
-    void run(VersionWeights weights, long iteration, Consumer<Matrix> features, Consumer<Matrix> predictions) {
+    void run(VersionWeights weights, long iteration, Examples examples, Consumer<Matrix> predictions) {
         Arena[] arenas = new Arena[operators.size()];
         Matrix[] values = new Matrix[operators.size()];
         try {
@@ -126,7 +134,7 @@ final class ForwardPass {
                         arenas[position],
                         operator.shape().rows(),
                         operator.shape().cols());
-                compute(position, values, weights, iteration, features);
+                compute(position, values, weights, iteration, examples);
                 for (int input : operator.inputs()) {
                     if (lastUse[input] == position) {
                         free(arenas, input);
@@ -140,11 +148,11 @@ final class ForwardPass {
     }
 
     private void compute(
-            int position, Matrix[] values, VersionWeights weights, long iteration, Consumer<Matrix> features) {
+            int position, Matrix[] values, VersionWeights weights, long iteration, Examples examples) {
         Matrix out = values[position];
         switch (operators.get(position)) {
-            case Operator.Batch _ -> features.accept(out);
-            case Operator.Lookup _ -> throw new IllegalStateException("No model has sparse inputs");
+            case Operator.Batch batch -> examples.features(batch.firstColumn(), out);
+case Operator.Lookup lookup -> weights.vectors().lookUp(lookup.slot(), examples.keys(lookup.input(), out.rows()), out);
             case Operator.Read read -> weights.read(read.slot(), out);
             case Operator.Transpose transpose -> Transposes.copy(values[transpose.input()], out);
             case Operator.Product product ->

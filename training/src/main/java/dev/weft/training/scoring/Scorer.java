@@ -1,5 +1,8 @@
 package dev.weft.training.scoring;
 
+import dev.weft.tensor.sparse.SparseRows;
+import java.util.Arrays;
+import java.util.stream.IntStream;
 import dev.weft.language.Program;
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Span;
@@ -83,30 +86,32 @@ public final class Scorer {
 
     /** Predicts every row, in order. An interrupt ends it early. */
     public void score(FeatureEncoder encoder, RowPage rowPage, Predictions predictions) {
-        score(rowPage.size(), row -> encoder.encode(rowPage, row), predictions);
+        score(encoder, rowPage, IntStream.range(0, rowPage.size()).toArray(), predictions);
     }
 
-    /** @param inputs the encoded features of each row */
-    public void score(int rowPage, IntFunction<float[]> inputs, Predictions predictions) {
-        for (int first = 0; first < rowPage; first += chunkRows) {
+    /** Predicts some of a page's rows. A prediction is reported under its row's place among those. */
+    public void score(FeatureEncoder encoder, RowPage rowPage, int[] rows, Predictions predictions) {
+        for (int first = 0; first < rows.length; first += chunkRows) {
             ScoringThrottle.awaitTurn();
-            Span chunk = new Span(first, Math.min(rowPage, first + chunkRows));
+            Span chunk = new Span(first, Math.min(rows.length, first + chunkRows));
             // Rows do not affect each other, so padding to a few sizes saves binding the program for every size.
             int padded = Math.max(CHUNK_ROWS_MIN, Integer.highestOneBit(2 * chunk.length() - 1));
-            forward(padded)
-                    .run(
-                            weights,
-                            version + 1,
-                            features -> encode(inputs, chunk, features),
-                            result -> report(result, chunk, predictions));
+            var examples = new EncodedRows(encoder, rowPage, Arrays.copyOfRange(rows, chunk.from(), chunk.to()));
+            forward(padded).run(weights, version + 1, examples, result -> report(result, chunk, predictions));
         }
     }
 
-    private static void encode(IntFunction<float[]> inputs, Span chunk, Matrix features) {
-        for (int row = 0; row < chunk.length(); row++) {
-            float[] encoded = inputs.apply(chunk.from() + row);
-            MemorySegment.copy(
-                    encoded, 0, features.data(), ValueLayout.JAVA_FLOAT, features.byteOffset(row, 0), encoded.length);
+    private record EncodedRows(FeatureEncoder encoder, RowPage page, int[] rows) implements ForwardPass.Examples {
+        @Override
+        public void features(int firstColumn, Matrix into) {
+            for (int row = 0; row < rows.length; row++) {
+                MemorySegment.copy(encoder.encode(page, rows[row]), firstColumn, into.data(), ValueLayout.JAVA_FLOAT, into.byteOffset(row, 0), into.cols());
+            }
+        }
+
+        @Override
+        public SparseRows keys(int input, int rowCount) {
+            return encoder.encodeKeys(input, page, rows, rowCount);
         }
     }
 

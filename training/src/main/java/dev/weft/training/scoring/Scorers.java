@@ -1,5 +1,6 @@
 package dev.weft.training.scoring;
 
+import dev.weft.store.FileRef;
 import com.google.common.base.Throwables;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
@@ -27,6 +28,7 @@ public final class Scorers implements AutoCloseable {
 
     private final Store store;
     private final PanelCache panelCache;
+private final StoredVectors storedVectors;
     private final RemoteProducts remoteProducts;
     private final ScoringThreads scoringThreads;
     private final BackgroundLoop eviction;
@@ -41,9 +43,13 @@ public final class Scorers implements AutoCloseable {
         this.store = store;
         scoringThreads = new ScoringThreads(threads);
         panelCache = new PanelCache(store, node.clock(), cacheBytes);
+storedVectors = new StoredVectors(store, KEPT_WHEN_IDLE);
         remoteProducts = new RemoteProducts(node, store, panelCache, scoringThreads);
         eviction = BackgroundLoop.start(
-                "score-eviction", () -> Duration.ofMinutes(1), () -> panelCache.evict(KEPT_WHEN_IDLE, 0));
+                "score-eviction", () -> Duration.ofMinutes(1), () -> {
+panelCache.evict(KEPT_WHEN_IDLE, 0);
+storedVectors.evict();
+});
     }
 
     /**
@@ -74,7 +80,13 @@ public final class Scorers implements AutoCloseable {
         return scoringThreads.paced;
     }
 
-    private Scorer load(Subject subject) {
+    /** It reads the version's manifest, which the store caches, but no vectors. */
+public VersionVectors vectorsOf(Subject subject) {
+    FileRef manifest = subject.version().manifest();
+    return new VersionVectors(storedVectors, subject.model().program(), manifest, VersionManifest.read(store, manifest));
+}
+
+private Scorer load(Subject subject) {
         VersionManifest versionManifest =
                 VersionManifest.read(store, subject.version().manifest());
         return new Scorer(
@@ -88,7 +100,7 @@ public final class Scorers implements AutoCloseable {
                             versionManifest,
                             panelCache,
                             fits ? Optional.empty() : Optional.of(remoteProducts),
-                            new ConcurrentHashMap<>());
+                            new ConcurrentHashMap<>(), vectorsOf(subject));
                 });
     }
 

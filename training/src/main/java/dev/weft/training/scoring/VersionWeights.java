@@ -24,7 +24,7 @@ record VersionWeights(
         VersionManifest contents,
         PanelCache panels,
         Optional<RemoteProducts> holders,
-        Map<Slot, Matrix> small) {
+        Map<Slot, Matrix> small, VersionVectors vectors) {
     /** A matrix that is smaller than this costs less to fetch once than to multiply by on its holder. */
     private static final long VISITED_BYTES_MIN = 1 << 20;
 

@@ -2,6 +2,8 @@ package dev.weft.training.version;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import dev.weft.language.KeyBuckets;
+import dev.weft.language.KeyedTable;
 import dev.weft.language.Slot;
 import dev.weft.language.Step;
 import dev.weft.tensor.Rect;
@@ -27,7 +29,19 @@ public final class CoverageCheck {
                         check(slot, step.operators().get(operator).shape().whole(), bySlot.get(slot)));
     }
 
-    private static void check(Slot slot, Rect whole, List<StoredTile> tiles) {
+    /** @throws IllegalStateException unless each key of each table belongs to exactly one shard */
+public static void checkKeyed(List<KeyedTable> tables, VersionManifest version) {
+    for (KeyedTable table : tables) {
+        int covered = 0;
+        for (StoredShard shard : version.shardsOf(table)) {
+            checkState(shard.buckets().from() == covered, "the shards of %s overlap or leave a hole", table.slots());
+            covered = shard.buckets().to();
+        }
+        checkState(covered == KeyBuckets.ALL.to(), "the shards of %s leave a hole", table.slots());
+    }
+}
+
+private static void check(Slot slot, Rect whole, List<StoredTile> tiles) {
         long elements = 0;
         for (int index = 0; index < tiles.size(); index++) {
             Rect rect = tiles.get(index).rect();

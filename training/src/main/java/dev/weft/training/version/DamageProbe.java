@@ -29,7 +29,7 @@ public final class DamageProbe {
                     .isEmpty()) {
                 readThrough(version.manifest(), store);
             }
-            for (var located : store.locate(versionManifest.tileFiles()).entrySet()) {
+            for (var located : store.locate(versionManifest.stateFiles()).entrySet()) {
                 if (located.getValue().isEmpty()) {
                     part = describe(versionManifest, located.getKey());
                     readThrough(located.getKey(), store);
@@ -62,6 +62,9 @@ public final class DamageProbe {
                 .filter(tile -> tile.file().equals(file))
                 .map(tile -> tile.slot() + " " + tile.rect())
                 .toList();
-        return tiles.getFirst() + (tiles.size() > 1 ? " and %d more tiles".formatted(tiles.size() - 1) : "");
+        if (tiles.isEmpty()) {
+    return versionManifest.shards().stream().filter(shard -> shard.runs().stream().anyMatch(run -> run.file().equals(file))).map(shard -> "some rows of " + shard.slots().getFirst()).findFirst().orElseThrow();
+}
+return tiles.getFirst() + (tiles.size() > 1 ? " and %d more tiles".formatted(tiles.size() - 1) : "");
     }
 }

@@ -49,13 +49,9 @@ public record Version(
     public static Version of(
             long number, List<VersionPart> parts, StoredFile manifest, Optional<Float> loss, long job) {
         long fingerprint = parts.stream().mapToLong(VersionPart::fingerprint).sum();
-        int minCopies = Stream.concat(parts.stream().map(VersionPart::stored), Stream.of(manifest))
-                .mapToInt(file -> Set.copyOf(file.machines()).size())
-                .min()
-                .orElseThrow();
+        int minCopies = parts.stream().mapToInt(VersionPart::minCopies).reduce(Set.copyOf(manifest.machines()).size(), Math::min);
         long bytes = VersionPart.tilesOf(parts).stream()
-                .mapToLong(tile -> tile.rect().bytes())
-                .sum();
+                .mapToLong(tile -> tile.rect().bytes()).sum() + VersionPart.shardsOf(parts).stream().mapToLong(StoredShard::bytes).sum();
         return new Version(
                 number,
                 Instant.now(),

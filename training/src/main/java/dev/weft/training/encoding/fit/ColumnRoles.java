@@ -1,5 +1,8 @@
 package dev.weft.training.encoding.fit;
 
+import dev.weft.training.encoding.KeyType;
+import java.util.Arrays;
+import java.util.Collections;
 import dev.weft.training.encoding.EncodingException;
 import dev.weft.training.encoding.EncodingOptions;
 import dev.weft.training.encoding.SourceColumn;
@@ -11,7 +14,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Which of a source's columns is the label, which the id, and so which are features. */
-public record ColumnRoles(List<SourceColumn> columns, int label, int id, boolean regression) {
+public record ColumnRoles(List<SourceColumn> columns, int label, int id, boolean regression, List<Integer> embedded) {
     private static final int NONE = -1;
     private static final Set<Kind> LABEL_KINDS = Set.of(Kind.NUMBER, Kind.CATEGORY, Kind.DATE);
 
@@ -27,8 +30,9 @@ public record ColumnRoles(List<SourceColumn> columns, int label, int id, boolean
                 .orElse(NONE);
         int id =
                 options.id().map(name -> SourceColumn.positionOf(name, columns)).orElse(NONE);
-        ColumnRoles roles = new ColumnRoles(columns, label, id, options.regression());
+        ColumnRoles roles = new ColumnRoles(columns, label, id, options.regression(), options.inputs().embed().stream().map(name -> SourceColumn.positionOf(name, columns)).toList());
         roles.check();
+InputGroups.check(options.inputs(), roles);
         return roles;
     }
 
@@ -61,7 +65,15 @@ public record ColumnRoles(List<SourceColumn> columns, int label, int id, boolean
         if (hasLabel() && !LABEL_KINDS.contains(columns.get(label).kind())) {
             throw wrongType("a label", columns.get(label), "it must be text, a boolean, a number or a date");
         }
-        if (hasId()) {
+        for (int column : embedded) {
+    if (Arrays.stream(features()).noneMatch(feature -> feature == column) || Collections.frequency(embedded, column) > 1) {
+        throw new EncodingException("Option 'embed' names column '%s', which is no feature or is named twice".formatted(columns.get(column).name()));
+    }
+    if (KeyType.of(columns.get(column)).isEmpty()) {
+        throw wrongType("embedded", columns.get(column), "cast it to a whole number, to text, or to an array of either");
+    }
+}
+if (hasId()) {
             checkedId(columns.get(id));
         }
     }

@@ -1,5 +1,7 @@
 package dev.weft.training.encoding.fit;
 
+import dev.weft.training.encoding.KeyEncoder;
+import dev.weft.training.encoding.KeyType;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.weft.training.encoding.Cells;
@@ -18,7 +20,7 @@ public final class SourceProfile {
     private static final int VECTOR_LENGTH_MAX = 1 << 16;
 
     /** @param moments one for a number, one for each element of a vector, or none before the first value */
-    record Summary(List<Moments> moments, ValueCounts values) {}
+    record Summary(List<Moments> moments, ValueCounts values, DistinctCount keys) {}
 
     @JsonProperty
     private final ColumnRoles roles;
@@ -43,7 +45,7 @@ public final class SourceProfile {
         List<Summary> summaries = new ArrayList<>();
         for (int column = 0; column < roles.columns().size(); column++) {
             int limit = column == roles.label() ? CLASSES_MAX : TALLIED_VALUES_MAX;
-            summaries.add(new Summary(new ArrayList<>(), new ValueCounts(limit)));
+            summaries.add(new Summary(new ArrayList<>(), new ValueCounts(limit), new DistinctCount()));
         }
         return new SourceProfile(roles, summaries);
     }
@@ -53,7 +55,12 @@ public final class SourceProfile {
         rows += labelled.length;
         skippedRows += page.size() - labelled.length;
         for (int column : roles.features()) {
-            addFeature(column, page.column(column), labelled);
+            if (roles.embedded().contains(column) || roles.columns().get(column).kind() == SourceColumn.Kind.CATEGORY) {
+    addKeys(column, page.column(column), labelled);
+}
+if (!roles.embedded().contains(column)) {
+    addFeature(column, page.column(column), labelled);
+}
         }
         if (roles.hasLabel() && !roles.regression()) {
             ValueCounts classes = summaries.get(roles.label()).values();
@@ -69,6 +76,7 @@ public final class SourceProfile {
         for (int column = 0; column < summaries.size(); column++) {
             Summary theirs = other.summaries.get(column);
             summaries.get(column).values().add(theirs.values());
+summaries.get(column).keys().add(theirs.keys());
             if (!theirs.moments().isEmpty()) {
                 List<Moments> ours = momentsOfLength(column, theirs.moments().size());
                 for (int element = 0; element < ours.size(); element++) {
@@ -109,7 +117,22 @@ public final class SourceProfile {
         return !labels.isNull(row) && (!roles.regression() || Float.isFinite((float) labels.number(row)));
     }
 
-    private void addFeature(int column, Cells cells, int[] labelled) {
+    private void addKeys(int column, Cells cells, int[] labelled) {
+    DistinctCount keys = summaries.get(column).keys();
+    boolean bag = KeyType.isBag(roles.columns().get(column));
+    for (int row : labelled) {
+        if (cells.isNull(row)) {
+            continue;
+        }
+        if (bag) {
+            cells.termIds(row, (id, _) -> keys.add(KeyEncoder.keyOf(id)));
+        } else {
+            keys.add(KeyEncoder.keyOf(cells.hash(row)));
+        }
+    }
+}
+
+private void addFeature(int column, Cells cells, int[] labelled) {
         SourceColumn.Kind kind = roles.columns().get(column).kind();
         ValueCounts values = summaries.get(column).values();
         double[] vector = new double[0];

@@ -1,5 +1,6 @@
 package dev.weft.training.input.scan;
 
+import dev.weft.tensor.sparse.SparseRows;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.Feature;
 import dev.weft.training.encoding.PredictionTarget;
@@ -26,11 +27,13 @@ public record ExampleFormat(boolean classified, List<Field> fields) {
          */
         SPARSE,
         /** The days since 1970 as a double, from which the reader computes the sines and cosines. */
-        MOMENT
-    }
+        MOMENT,
+/** See {@link SpooledKeys}. The one dense input says whether there are none. */
+KEYS
+}
 
-    /** @param moment present for that form alone */
-    public record Field(Form form, int width, Optional<Feature.Moment> moment) {}
+    /** The last two are present for their own forms alone. */
+public record Field(Form form, int width, Optional<Feature.Moment> moment, Optional<Feature.Embedded> embedded) {}
 
     public static ExampleFormat of(Encoding encoding) {
         List<Field> fields = new ArrayList<>();
@@ -40,7 +43,7 @@ public record ExampleFormat(boolean classified, List<Field> fields) {
                     form == Form.FLOATS && !fields.isEmpty() && fields.getLast().form() == Form.FLOATS;
             int width = feature.width() + (joins ? fields.removeLast().width() : 0);
             fields.add(new Field(
-                    form, width, feature instanceof Feature.Moment moment ? Optional.of(moment) : Optional.empty()));
+                    form, width, feature instanceof Feature.Moment moment ? Optional.of(moment) : Optional.empty(), feature instanceof Feature.Embedded embedded ? Optional.of(embedded) : Optional.empty()));
         }
         return new ExampleFormat(encoding.target().orElse(null) instanceof PredictionTarget.Classes, fields);
     }
@@ -50,6 +53,7 @@ public record ExampleFormat(boolean classified, List<Field> fields) {
             case Feature.Category _ -> Form.ONE_HOT;
             case Feature.Bag _ -> Form.SPARSE;
             case Feature.Moment _ -> Form.MOMENT;
+case Feature.Embedded _ -> Form.KEYS;
             default -> Form.FLOATS;
         };
     }
@@ -81,15 +85,16 @@ public record ExampleFormat(boolean classified, List<Field> fields) {
                         into[position] = (entry & 1) == 0 ? 1 : example.getFloat();
                     }
                 }
-                case MOMENT ->
+                case KEYS -> into[offset] = SpooledKeys.read(example, field.embedded().orElseThrow().bag(), null) ? 0 : 1;
+case MOMENT ->
                     field.moment().orElseThrow().expand(Double.longBitsToDouble(example.getLong()), into, offset);
             }
             offset += field.width();
         }
     }
 
-    /** Moves on from the label to the end of the features. */
-    public void skipFeatures(ByteCursor example) {
+    /** Reads on from the label, and adds the example's row of a sparse input. */
+public void readKeys(ByteCursor example, int input, SparseRows.Builder into) {
         for (Field field : fields) {
             switch (field.form()) {
                 case FLOATS -> example.skip((long) field.width() * Float.BYTES);
@@ -100,6 +105,14 @@ public record ExampleFormat(boolean classified, List<Field> fields) {
                     }
                 }
                 case MOMENT -> example.skip(Double.BYTES);
+case KEYS -> {
+    Feature.Embedded embedded = field.embedded().orElseThrow();
+    SpooledKeys.read(example, embedded.bag(), embedded.input() == input ? into : null);
+    if (embedded.input() == input) {
+        into.endRow();
+        return;
+    }
+}
             }
         }
     }

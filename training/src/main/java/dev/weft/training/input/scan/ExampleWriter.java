@@ -1,5 +1,6 @@
 package dev.weft.training.input.scan;
 
+import dev.weft.training.encoding.KeyEncoder;
 import dev.weft.training.encoding.BagCounter;
 import dev.weft.training.encoding.Cells;
 import dev.weft.training.encoding.Encoding;
@@ -53,7 +54,11 @@ final class ExampleWriter {
                 var counter = new BagCounter(bag);
                 yield (cells, row, out) -> writeBag(counter, counter.count(cells, row), out);
             }
-            default -> {
+            case Feature.Embedded embedded -> {
+    var keys = new KeyEncoder(embedded);
+    yield (cells, row, out) -> SpooledKeys.write(keys, keys.count(cells, row), embedded.bag(), out);
+}
+default -> {
                 FeatureEncoder.Writer dense = FeatureEncoder.writer(feature);
                 float[] inputs = new float[feature.width()];
                 yield (cells, row, out) -> {

@@ -35,8 +35,7 @@ final class ValidateCollector implements ScanCollector {
                     .filter(row -> exampleReader.isHeldOut(rows, row))
                     .toArray();
             await(threads.submit(() -> scorer.score(
-                    held.length,
-                    index -> features.encode(rows, held[index]),
+                    features, rows, held,
                     (index, prediction) -> add(exampleReader.label(rows, held[index]), prediction))));
         };
     }

@@ -1,5 +1,8 @@
 package dev.weft.training.input.spool;
 
+import dev.weft.tensor.sparse.SparseRows;
+import dev.weft.training.input.scan.ByteCursor;
+import dev.weft.training.input.scan.ExampleFormat;
 import com.google.common.base.Suppliers;
 import dev.weft.language.Operator.BatchPart;
 import dev.weft.store.Store;
@@ -74,7 +77,25 @@ final class SpoolReader implements BatchReader {
         BatchShape.RowFiller filler = known.index().get().shape().filler(part, rect.cols(), into);
         int first = rect.rows().from();
         visit(known, iteration, rect.rows(), (row, records, record) -> filler.fill(row - first, records.open(record)));
-        if (current.getAndSet(iteration) != iteration) {
+        noteRead(known, iteration);
+}
+
+@Override
+public SparseRows readKeys(long iteration, int input, Span rows) {
+    Known known = require(iteration);
+    ExampleFormat format = known.index().get().shape().examples();
+    SparseRows.Builder keys = new SparseRows.Builder(rows.length());
+    visit(known, iteration, rows, (_, records, record) -> {
+        ByteCursor example = records.open(record);
+        format.readLabel(example);
+        format.readKeys(example, input, keys);
+    });
+    noteRead(known, iteration);
+    return keys.build();
+}
+
+private void noteRead(Known known, long iteration) {
+if (current.getAndSet(iteration) != iteration) {
             Thread.startVirtualThread(() -> advanceTo(known.index().get(), iteration));
         }
     }

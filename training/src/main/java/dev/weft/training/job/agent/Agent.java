@@ -1,5 +1,9 @@
 package dev.weft.training.job.agent;
 
+import dev.weft.language.KeyedTable;
+import dev.weft.tensor.Span;
+import dev.weft.tensor.sparse.SparseRows;
+import java.util.function.ObjLongConsumer;
 import com.google.common.base.Suppliers;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
@@ -112,15 +116,30 @@ final class Agent implements RunCallbacks, AutoCloseable {
 
     @Override
     public void readBatch(long iteration, BatchPart part, Rect rect, Matrix into) {
-        try {
-            batches.read(iteration, part, rect, into);
-        } catch (StoreException e) {
+        fromSpool(() -> {
+    batches.read(iteration, part, rect, into);
+    return into;
+});
+}
+
+private <T> T fromSpool(Supplier<T> read) {
+try { return read.get(); } catch (StoreException e) {
             reporter.failed(NodeFailure.of(Kind.SPOOL, e.getMessage()));
             throw e;
         }
     }
 
     @Override
+public SparseRows readKeys(long iteration, int input, Span rows) {
+    return fromSpool(() -> batches.readKeys(iteration, input, rows));
+}
+
+@Override
+public void readRows(KeyedTable table, Span buckets, ObjLongConsumer<Matrix> consumer) {
+    saver.writerOf(table, buckets).resume(startingVersion.get(), consumer);
+}
+
+@Override
     public void keep(FrozenVersion version) {
         saver.save(version, leases.remove(version.number()));
     }

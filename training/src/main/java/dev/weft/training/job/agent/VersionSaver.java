@@ -1,5 +1,11 @@
 package dev.weft.training.job.agent;
 
+import dev.weft.language.KeyedTable;
+import dev.weft.tensor.Span;
+import dev.weft.training.version.ShardWriter;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import dev.weft.cluster.base.Clock;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.executor.FrozenVersion;
@@ -36,7 +42,8 @@ final class VersionSaver implements AutoCloseable {
     private final ProgressReporter reporter;
     private final MemorySegment stage;
     private final Queue<Task> tasks = new ArrayDeque<>();
-    private final Thread thread;
+    private final Map<KeyedTable, ShardWriter> shardWriters = new ConcurrentHashMap<>();
+private final Thread thread;
     private boolean closed;
 
     VersionSaver(Store store, Clock clock, BlockShape block, ProgressReporter reporter) {
@@ -60,7 +67,12 @@ final class VersionSaver implements AutoCloseable {
         }
     }
 
-    private synchronized Task next() throws InterruptedException {
+    /** The one that writes this node's share of a keyed table in all versions of the run. */
+ShardWriter writerOf(KeyedTable table, Span buckets) {
+    return shardWriters.computeIfAbsent(table, _ -> new ShardWriter(store, table, buckets));
+}
+
+private synchronized Task next() throws InterruptedException {
         while (tasks.isEmpty()) {
             wait();
         }
@@ -105,9 +117,10 @@ final class VersionSaver implements AutoCloseable {
             try (PartWriter writer =
                     new PartWriter(store.create(task.lease, CopyPlacement.modelVersion()), block, stage)) {
                 version.forEachTile(tile -> writer.add(tile.slot(), tile.rect(), tile.values()));
+List<ShardWriter.Written> shards = version.rows().stream().map(rows -> writerOf(rows.table(), rows.buckets()).write(rows, task.lease)).toList();
                 // The executor may want the memory back before the disks are done.
                 version.close();
-                return Optional.of(writer.finish());
+                return Optional.of(writer.finish().with(shards));
             }
         }
     }

@@ -77,6 +77,7 @@ final class VersionCommitter {
         }
         List<StoredTile> tiles = VersionPart.tilesOf(commit.parts());
         CoverageCheck.check(resumePoint.recipe().model().program().step(commit.version()), tiles);
+CoverageCheck.checkKeyed(resumePoint.recipe().model().program().keyedTables(), VersionManifest.of(tiles, VersionPart.shardsOf(commit.parts()), history));
         Optional<Float> heldOut = resumePoint.restoring().isPresent()
                 ? resumePoint.restoring().get().heldOutLoss()
                 : validate(commit, tiles, lease);
@@ -85,7 +86,7 @@ final class VersionCommitter {
                 .toList();
         history = history.append(losses, store, lease, SMALL_FILES);
         StoredFile manifest = store.writeManifest(
-                lease, SMALL_FILES, VersionManifest.of(tiles, history).toManifest());
+                lease, SMALL_FILES, VersionManifest.of(tiles, VersionPart.shardsOf(commit.parts()), history).toManifest());
 
         // The conditions make up for a stale snapshot, so the first try can do without a round trip.
         Snapshot snapshot = cluster.catalog().latest();
@@ -120,7 +121,7 @@ final class VersionCommitter {
             return Optional.empty();
         }
         StoredFile draft = store.writeManifest(
-                lease, SMALL_FILES, VersionManifest.of(tiles, LossHistory.EMPTY).toManifest());
+                lease, SMALL_FILES, VersionManifest.of(tiles, VersionPart.shardsOf(commit.parts()), LossHistory.EMPTY).toManifest());
         float loss = validator.heldOutLoss(resumePoint.recipe(), record(commit, draft));
         if (!Float.isFinite(loss)) {
             throw ModelException.invalid(

@@ -1,5 +1,7 @@
 package dev.weft.training.simulation.world;
 
+import dev.weft.tensor.Span;
+import dev.weft.tensor.sparse.SparseRows;
 import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.language.Operator;
@@ -124,6 +126,11 @@ public final class ToyFeeds implements Feeds {
             public void prefetch(long iteration) {}
 
             @Override
+public SparseRows readKeys(long iteration, int input, Span rows) {
+    throw new UnsupportedOperationException("A simulated model has no keys");
+}
+
+@Override
             public void read(long iteration, Operator.BatchPart part, Rect rect, Matrix into) {
                 Spool spool = spools.stream()
                         .filter(added -> added.covers(iteration))

@@ -86,6 +86,19 @@ final class BlockCells implements Cells {
 
     @Override
     public void terms(int row, ObjDoubleConsumer<String> consumer) {
+        forEachTerm(row, (terms, term, weight) -> consumer.accept(form.text(scalar, terms, term), weight));
+    }
+
+    @Override
+    public void termIds(int row, TermIds consumer) {
+        forEachTerm(row, (terms, term, weight) -> consumer.accept(form.hash(scalar, terms, term), weight));
+    }
+
+    private interface TermVisitor {
+        void visit(Block terms, int term, double weight);
+    }
+
+    private void forEachTerm(int row, TermVisitor visitor) {
         if (type instanceof MapType mapType) {
             SqlMap map = mapType.getObject(block, row);
             Type weightType = mapType.getValueType();
@@ -95,7 +108,7 @@ final class BlockCells implements Cells {
                         ? Double.NaN
                         : ScalarForm.of(weightType).number(weightType, weights, entry);
                 if (Double.isFinite(weight)) {
-                    consumer.accept(form.text(scalar, map.getRawKeyBlock(), entry), weight);
+                    visitor.visit(map.getRawKeyBlock(), entry, weight);
                 }
             }
             return;
@@ -103,7 +116,7 @@ final class BlockCells implements Cells {
         Block terms = arrays().getRawElementBlock();
         for (int term = offset(row, 0); term < offset(row, 1); term++) {
             if (!terms.isNull(term)) {
-                consumer.accept(form.text(scalar, terms, term), 1);
+                visitor.visit(terms, term, 1);
             }
         }
     }

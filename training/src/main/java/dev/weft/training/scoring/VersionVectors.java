@@ -1,0 +1,40 @@
+package dev.weft.training.scoring;
+
+import dev.weft.language.KeyedTable;
+import dev.weft.language.Program;
+import dev.weft.language.Slot;
+import dev.weft.store.FileRef;
+import dev.weft.tensor.Matrix;
+import dev.weft.tensor.Span;
+import dev.weft.tensor.sparse.SparseProducts;
+import dev.weft.tensor.sparse.SparseRows;
+import dev.weft.training.version.StoredShard;
+import dev.weft.training.version.VersionManifest;
+import java.lang.foreign.Arena;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The keyed tables of one version, for scoring. It is thread-safe. */
+public final class VersionVectors {
+    private final StoredVectors stored;
+    private final FileRef manifest;
+    private final Map<KeyedTable, List<StoredShard>> shards = new IdentityHashMap<>();
+
+    VersionVectors(StoredVectors stored, Program program, FileRef manifest, VersionManifest contents) {
+        this.stored = stored;
+        this.manifest = manifest;
+        program.keyedTables().forEach(table -> shards.put(table, contents.shardsOf(table)));
+    }
+
+    /** The product of a sparse input with a slot, with the bits that it has in training. */
+    public void lookUp(Slot slot, SparseRows input, Matrix out) {
+        KeyedTable table = shards.keySet().stream().filter(each -> each.has(slot)).findFirst().orElseThrow();
+        SparseRows.Distinct distinct = input.distinct(Span.of(input.rows()));
+        try (Arena arena = Arena.ofConfined()) {
+            Matrix vectors = Matrix.allocate(arena, distinct.keys().length, out.cols());
+            stored.read(new StoredVectors.Source(manifest, slot), table, shards.get(table), distinct.keys(), vectors);
+            SparseProducts.multiply(input, distinct.positions(), vectors, out);
+        }
+    }
+}
