@@ -1,5 +1,6 @@
 package dev.weft.training.scoring;
 
+import dev.weft.training.encoding.Encoding;
 import dev.weft.store.FileRef;
 import com.google.common.base.Throwables;
 import com.google.common.cache.CacheBuilder;
@@ -84,6 +85,10 @@ storedVectors.evict();
 public VersionVectors vectorsOf(Subject subject) {
     FileRef manifest = subject.version().manifest();
     return new VersionVectors(storedVectors, subject.model().program(), manifest, VersionManifest.read(store, manifest));
+}
+
+public Encoding encodingOf(Subject subject) {
+return subject.model().encoding(store);
 }
 
 private Scorer load(Subject subject) {

@@ -1,5 +1,6 @@
 package dev.weft.sql.models.files;
 
+import dev.weft.sql.models.files.onnx.OnnxVectors;
 import dev.weft.cluster.base.Json;
 import dev.weft.language.Slot;
 import dev.weft.sql.models.files.onnx.Onnx;
@@ -49,6 +50,12 @@ final class ModelExport {
         List<Safetensors.Tensor> tensors = new ArrayList<>();
         List<Body> pieces = new ArrayList<>();
         long offset = 0;
+// The ids come first, where their eight bytes are aligned.
+for (KeyedParameter keyed : KeyedParameter.allOf(model)) {
+    tensors.add(new Safetensors.Tensor(keyed.keysName(), Safetensors.Element.I64, List.of(keyed.count(versionManifest)), offset));
+    pieces.add(keyed.ids(store, versionManifest));
+    offset += pieces.getLast().length();
+}
         for (Parameter parameter : parameters) {
             if (!parameter.optimizers()) {
                 List<Long> shape = List.of((long) parameter.shape().rows(), (long)
@@ -58,12 +65,20 @@ final class ModelExport {
                 offset += parameter.shape().bytes();
             }
         }
-        pieces.addFirst(Body.of(new Safetensors(tensors, metadata).toBytes()));
+        for (KeyedParameter keyed : KeyedParameter.allOf(model)) {
+    long count = keyed.count(versionManifest);
+    for (Slot slot : keyed.slots()) {
+        tensors.add(new Safetensors.Tensor(Parameter.nameOf(slot), Safetensors.Element.F32, List.of(count, (long) keyed.table().widthOf(slot)), offset));
+        pieces.add(keyed.vectors(store, versionManifest, slot));
+        offset += pieces.getLast().length();
+    }
+}
+pieces.addFirst(Body.of(new Safetensors(tensors, metadata).toBytes()));
         return Body.of(pieces);
     }
 
     Body onnx(Encoding encoding) {
-        return Onnx.of(model, version.number(), encoding, slot -> elements(parameterIn(slot)), metadata());
+        return Onnx.of(model, version.number(), encoding, slot -> elements(parameterIn(slot)), this::vectorsIn, metadata());
     }
 
     private Map<String, String> metadata() {
@@ -78,7 +93,12 @@ final class ModelExport {
                 version.fingerprint()));
     }
 
-    private Parameter parameterIn(Slot slot) {
+    private OnnxVectors vectorsIn(Slot slot) {
+    KeyedParameter keyed = KeyedParameter.allOf(model).stream().filter(each -> each.table().has(slot)).findFirst().orElseThrow();
+    return new OnnxVectors(keyed.table(), slot, keyed.count(versionManifest), keyed.ids(store, versionManifest), keyed.vectors(store, versionManifest, slot));
+}
+
+private Parameter parameterIn(Slot slot) {
         return parameters.stream()
                 .filter(parameter -> parameter.slot().equals(slot))
                 .findFirst()

@@ -3,6 +3,8 @@ package dev.weft.sql.models.files;
 import static dev.weft.training.model.ModelException.invalid;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.airlift.http.client.Request;
+import jakarta.ws.rs.core.Response;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.sql.spi.Extension;
 import dev.weft.sql.spi.web.WebService;
@@ -87,7 +89,7 @@ public record ModelFiles(ClusterNode cluster, Store store, Feeds feeds, Access a
         Optional<Encoding> encoding =
                 permissions.seesSourceOf(model) ? Optional.of(model.encoding(store)) : Optional.empty();
         Permissions.require(
-                !onnx || encoding.isPresent(),
+                encoding.isPresent() || (!onnx && model.program().keyedTables().isEmpty()),
                 "export the inputs of " + object + " without the right to read its source");
         ModelExport export = new ModelExport(store, model, version);
         return onnx ? export.onnx(encoding.orElseThrow()) : export.safetensors(encoding);

@@ -24,7 +24,9 @@ record Safetensors(List<Tensor> tensors, Map<String, String> metadata) {
     private static final int HEADER_BYTES_MAX = 16 << 20;
 
     enum Element {
-        F64(8, ByteBuffer::getDouble),
+        /** Only for the ids of keys. */
+I64(8, ByteBuffer::getLong),
+F64(8, ByteBuffer::getDouble),
         F32(4, ByteBuffer::getFloat),
         F16(2, bytes -> Float.float16ToFloat(bytes.getShort())),
         BF16(2, bytes -> Float.intBitsToFloat(bytes.getShort() << 16));
@@ -69,7 +71,7 @@ record Safetensors(List<Tensor> tensors, Map<String, String> metadata) {
                 tensors.add(tensor(entry.getKey(), entry.getValue()));
             }
         }
-        tensors.sort(Comparator.comparingLong(Tensor::offset));
+        tensors.sort(Comparator.comparingLong(Tensor::offset).thenComparingLong(Tensor::bytes));
         long end = 0;
         for (Tensor tensor : tensors) {
             if (tensor.offset() != end) {
@@ -113,7 +115,7 @@ record Safetensors(List<Tensor> tensors, Map<String, String> metadata) {
                 name, element, shape, entry.path("data_offsets").path(0).asLong(-1));
     }
 
-    private static ByteBuffer readFully(InputStream in, int length) throws IOException {
+    static ByteBuffer readFully(InputStream in, int length) throws IOException {
         byte[] bytes = in.readNBytes(length);
         if (bytes.length < length) {
             throw invalid("The file ends too early");

@@ -1,5 +1,8 @@
 package dev.weft.sql.models.files;
 
+import dev.weft.executor.FrozenRows;
+import dev.weft.language.Program;
+import dev.weft.training.version.ShardWriter;
 import dev.weft.language.Step;
 import dev.weft.store.CopyPlacement;
 import dev.weft.store.Lease;
@@ -37,7 +40,8 @@ final class VersionWriter implements AutoCloseable {
     private final BlockShape block;
     private final MemorySegment stage;
     private final List<VersionPart> parts = new ArrayList<>();
-    private PartWriter file;
+    private final List<ShardWriter.Written> shards = new ArrayList<>();
+private PartWriter file;
     private long fileBytes;
 
     VersionWriter(Store store, Lease lease, BlockShape block) {
@@ -64,15 +68,21 @@ final class VersionWriter implements AutoCloseable {
         }
     }
 
-    /** Ends the version's files and writes its manifest. It returns once every copy is synced. */
-    Version finish(Step initial) {
-        parts.add(file.finish());
+    void add(FrozenRows rows) {
+shards.add(new ShardWriter(store, rows.table(), rows.buckets()).write(rows, lease));
+}
+
+/** Ends the version's files and writes its manifest. It returns once every copy is synced. */
+    Version finish(Program program) {
+parts.add(file.finish().with(shards));
         List<StoredTile> tiles = VersionPart.tilesOf(parts);
-        CoverageCheck.check(initial, tiles);
+        VersionManifest contents = VersionManifest.of(tiles, VersionPart.shardsOf(parts), LossHistory.EMPTY);
+CoverageCheck.check(program.step(0), tiles);
+CoverageCheck.checkKeyed(program.keyedTables(), contents);
         StoredFile manifest = store.writeManifest(
                 lease,
                 CopyPlacement.modelVersion(),
-                VersionManifest.of(tiles, LossHistory.EMPTY).toManifest());
+                contents.toManifest());
         return Version.of(0, parts, manifest, Optional.empty(), Version.NO_JOB);
     }
 

@@ -1,5 +1,8 @@
 package dev.weft.sql.models.tables;
 
+import dev.weft.language.Slot;
+import dev.weft.tensor.Span;
+import dev.weft.training.version.StoredShard;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
@@ -10,7 +13,7 @@ import java.util.List;
 
 /** One node's share of a scan. It names files, not a model, so it reads its version whatever is committed meanwhile. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "of")
-@JsonSubTypes({@Type(VersionScan.Blocks.class), @Type(VersionScan.Losses.class)})
+@JsonSubTypes({@Type(VersionScan.Blocks.class), @Type(VersionScan.Losses.class), @Type(VersionScan.Rows.class)})
 sealed interface VersionScan {
     record Blocks(long version, List<Piece> pieces) implements VersionScan {}
 
@@ -18,4 +21,8 @@ sealed interface VersionScan {
     record Piece(StoredTile tile, Rect rect) {}
 
     record Losses(LossHistory history, int batchSize) implements VersionScan {}
+
+
+    /** One slot of some buckets of a keyed table. */
+    record Rows(long version, StoredShard shard, Slot slot, Span buckets) implements VersionScan {}
 }

@@ -44,7 +44,10 @@ public record TableGuard(Access access) implements ConnectorAccessControl {
     /** The text in the row filter that marks a view which runs with someone else's rights, for the planner to find. */
     public static final String FOREIGN_VIEW = "$foreign_view";
 
-    private static final Set<String> ABOUT_THE_SOURCE = Set.of("inputs", BATCHES);
+    /** The column of a model's tables of vectors that has the source's own keys. */
+public static final String KEY_COLUMN = "key_id";
+
+private static final Set<String> ABOUT_THE_SOURCE = Set.of("inputs", BATCHES);
     /** The schemas that anyone may read, because their tables show each user only their own rows. */
     private static final Set<String> OPEN_SCHEMAS = Set.of(TableFunction.SCHEMA, "information_schema");
 
@@ -61,10 +64,10 @@ public record TableGuard(Access access) implements ConnectorAccessControl {
             return;
         }
         require(permissions.may(SELECT, object), "select from " + object);
-        if (object instanceof Securable.Model && ABOUT_THE_SOURCE.contains(table.getTableName())) {
+        if (object instanceof Securable.Model && (ABOUT_THE_SOURCE.contains(table.getTableName()) || columns.contains(KEY_COLUMN))) {
             require(
                     seesSource(permissions, table),
-                    "see the inputs or batches of " + object + " without the right to read its source");
+                    (columns.contains(KEY_COLUMN) ? "see the keys of " : "see the inputs or batches of ") + object + " without the right to read its source");
         }
     }
 

@@ -36,21 +36,27 @@ public final class Onnx {
     private final Step step;
     private final long iteration;
     private final String features;
+private final int featureWidth;
+private final OnnxInputs inputs = new OnnxInputs(graph);
+private final Function<Slot, OnnxVectors> vectors;
+private final Map<Slot, Function<OnnxInputs.Keys, String>> lookups = new HashMap<>();
 
-    private Onnx(Step step, long iteration, Encoding encoding, Function<Slot, Body> weights) {
-        this.step = step;
+    private Onnx(Step step, long iteration, Encoding encoding, Function<Slot, Body> weights, Function<Slot, OnnxVectors> vectors) {
+this.vectors = vectors;
+this.featureWidth = encoding.featureWidth();
+this.step = step;
         this.iteration = iteration;
         this.weights = weights;
-        this.features = new OnnxInputs(graph).encode(encoding);
+        this.features = inputs.encode(encoding);
     }
 
     /** @param weights a slot's rows, as little-endian floats */
     public static Body of(
-            Model model, long version, Encoding encoding, Function<Slot, Body> weights, Map<String, String> metadata) {
+            Model model, long version, Encoding encoding, Function<Slot, Body> weights, Function<Slot, OnnxVectors> vectors, Map<String, String> metadata) {
         Step step = model.program()
                 .scoring(version, SOME_ROWS)
                 .orElseThrow(() -> ModelException.invalid("Model '%s' has no PREDICT to export", model.name()));
-        Onnx onnx = new Onnx(step, version + 1, encoding, weights);
+        Onnx onnx = new Onnx(step, version + 1, encoding, weights, vectors);
         step.operators().forEach(operator -> onnx.values.add(onnx.translate(operator)));
         onnx.addOutputs(encoding, model.options().network().isPresent());
         Body file = onnx.graph.toModel(model.name(), metadata);
@@ -65,8 +71,8 @@ public final class Onnx {
             case Operator.Read(var shape, var slot) ->
                 slots.computeIfAbsent(
                         slot, _ -> graph.matrix(slot.toString(), shape.rows(), shape.cols(), weights.apply(slot)));
-            case Operator.Batch _ -> features;
-            case Operator.Lookup _ -> throw new IllegalStateException("No model has sparse inputs");
+            case Operator.Batch(var shape, var _, int first) -> shape.cols() == featureWidth ? features : graph.apply("Slice", features, graph.longs(first), graph.longs(first + shape.cols()), graph.longs(1));
+case Operator.Lookup(var _, int input, var slot) -> lookups.computeIfAbsent(slot, _ -> vectors.apply(slot).addTo(graph)).apply(inputs.sparseInputs().get(input));
             case Operator.Product product ->
                 graph.apply(
                         "Gemm",
@@ -81,11 +87,11 @@ public final class Onnx {
     }
 
     private String elementwise(Operator.Apply apply) {
-        List<String> inputs = apply.inputs().stream().map(values::get).toList();
+        List<String> operands = apply.inputs().stream().map(values::get).toList();
         double[] parameters = apply.parameters().stream()
                 .mapToDouble(scalar -> scalar.at(iteration))
                 .toArray();
-        String result = new OnnxFormulas(graph, inputs, parameters).translate(apply.formula());
+        String result = new OnnxFormulas(graph, operands, parameters).translate(apply.formula());
         Shape shape = apply.shape();
         if (apply.inputs().stream().anyMatch(input -> shapeOf(input).equals(shape))) {
             return result;

@@ -2,6 +2,7 @@ package dev.weft.sql.models.files.onnx;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.ByteArrayOutputStream;
 import dev.weft.sql.spi.web.WebService.Body;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -37,11 +38,22 @@ final class ProtoMessage {
         return this;
     }
 
-    Body toBody() {
+    ProtoMessage addPacked(int field, long[] values) {
+    var bytes = new ByteArrayOutputStream();
+    Arrays.stream(values).forEach(value -> bytes.writeBytes(bytesOf(value)));
+    return add(field, Body.of(bytes.toByteArray()));
+}
+
+Body toBody() {
         return Body.of(List.copyOf(pieces));
     }
 
     private ProtoMessage varint(long value) {
+pieces.add(Body.of(bytesOf(value)));
+return this;
+}
+
+private static byte[] bytesOf(long value) {
         byte[] bytes = new byte[10];
         int length = 0;
         long rest = value;
@@ -49,7 +61,6 @@ final class ProtoMessage {
             bytes[length++] = (byte) (rest | 0x80);
         }
         bytes[length++] = (byte) rest;
-        pieces.add(Body.of(Arrays.copyOf(bytes, length)));
-        return this;
+        return Arrays.copyOf(bytes, length);
     }
 }
