@@ -104,7 +104,8 @@ private static final int TERMS_GUESS = 32;
         List<String> outline = new ArrayList<>();
         features.forEach(feature -> outline.add(
                 feature.column() + " " + feature.getClass().getSimpleName().toLowerCase(Locale.ROOT)));
-        if (target.orElse(null) instanceof PredictionTarget.Classes classes) {
+        embedded().forEach(feature -> outline.add("keys " + feature.column() + " " + feature.keyType().describe(feature.bag())));
+if (target.orElse(null) instanceof PredictionTarget.Classes classes) {
             outline.add("classes " + classes.values());
         }
         return outline;

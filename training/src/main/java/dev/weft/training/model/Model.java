@@ -1,5 +1,8 @@
 package dev.weft.training.model;
 
+import dev.weft.language.ExtraInputs;
+import dev.weft.training.encoding.fit.InputGroups;
+import java.util.Objects;
 import dev.weft.cluster.base.Json;
 import dev.weft.language.Program;
 import dev.weft.language.Signature;
@@ -24,13 +27,22 @@ public record Model(String name, String id, Instant createdAt, ModelDefinition d
      * The fitted encoding, which can be too large for the catalog, and a summary of it.
      *
      * @param skippedRows those left out for their NULL label
-     */
-    public record Inputs(FileRef encoding, int featureWidth, int labelWidth, long rows, long skippedRows) {
-        public static Inputs write(Encoding encoding, Store store, Lease lease) {
+     * @param extra what the program reads beside its plain features
+*/
+public record Inputs(FileRef encoding, int featureWidth, int labelWidth, long rows, long skippedRows, ExtraInputs extra) {
+public Inputs {
+    extra = Objects.requireNonNullElse(extra, ExtraInputs.NONE);
+}
+
+public Inputs(FileRef encoding, int featureWidth, int labelWidth, long rows, long skippedRows) {
+    this(encoding, featureWidth, labelWidth, rows, skippedRows, ExtraInputs.NONE);
+}
+
+public static Inputs write(Encoding encoding, ModelOptions options, Store store, Lease lease) {
             FileRef file = store.write(lease, CopyPlacement.table(), ByteBuffer.wrap(Json.toBytes(encoding)))
                     .ref();
             return new Inputs(
-                    file, encoding.featureWidth(), encoding.labelWidth(), encoding.rows(), encoding.skippedRows());
+                    file, encoding.featureWidth(), encoding.labelWidth(), encoding.rows(), encoding.skippedRows(), InputGroups.of(encoding, options.inputs()));
         }
     }
 
@@ -56,11 +68,10 @@ public record Model(String name, String id, Instant createdAt, ModelDefinition d
 
     private BoundPrograms.Text text() {
         Signature signature = new Signature(
-                options().batchSize(),
-                inputs.featureWidth(),
+                options().batchSize(), inputs.featureWidth() - inputs.extra().groups().stream().mapToInt(ExtraInputs.Group::width).sum(),
                 inputs.labelWidth(),
                 options().seed(),
-                Map.of(StandardNetwork.LEARNING_RATE, options().learningRate()));
+                Map.of(StandardNetwork.LEARNING_RATE, options().learningRate()), inputs.extra());
         return new BoundPrograms.Text(
                 definition.program(), signature, options().optimization().orElse(ProgramCompiler.PLAIN_DESCENT));
     }

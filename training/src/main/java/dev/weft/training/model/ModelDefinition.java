@@ -1,5 +1,8 @@
 package dev.weft.training.model;
 
+import dev.weft.training.encoding.Encoding;
+import dev.weft.training.encoding.Feature;
+import java.util.List;
 import dev.weft.language.syntax.ProgramParser;
 import dev.weft.training.source.SourceQuery;
 import java.util.LinkedHashMap;
@@ -26,7 +29,18 @@ public record ModelDefinition(ModelOptions options, SourceQuery source, String p
                 checked, source, ownProgram.or(checked::expansion).orElseThrow());
     }
 
-    public ModelDefinition altered(Map<String, Object> changes) {
+    /** With the columns that the encoding has embedded by itself among the options, and so in the program. */
+public ModelDefinition fittedTo(Encoding encoding) {
+    List<String> embedded = encoding.embedded().stream().map(Feature::column).toList();
+    if (embedded.size() == options.inputs().embed().size()) {
+        return this;
+    }
+    Map<String, Object> values = options.values();
+    values.put("embed", embedded);
+    return of(values, source, Optional.empty());
+}
+
+public ModelDefinition altered(Map<String, Object> changes) {
         ModelOptions altered = options.altered(changes);
         if (options.optimization().isEmpty()) {
             refuseOptimizerOptions(changes);

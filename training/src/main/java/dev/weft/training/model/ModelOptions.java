@@ -4,6 +4,7 @@ import static dev.weft.training.model.ModelException.invalid;
 import static dev.weft.training.model.OptionValues.concat;
 import static dev.weft.training.model.OptionValues.nameOf;
 
+import dev.weft.training.encoding.InputOptions;
 import dev.weft.language.network.NetworkDesign;
 import dev.weft.language.network.Optimization;
 import dev.weft.language.network.StandardNetwork;
@@ -39,14 +40,11 @@ public record ModelOptions(
         int batchSize,
         long seed,
         SortedMap<String, Double> classWeights,
-        boolean standardize,
-        Optional<ValidationOptions> validation,
+        boolean standardize, InputOptions inputs, Optional<ValidationOptions> validation,
         int keepVersions,
         String geometry) {
     private static final List<String> NAMES = concat(
-            OptimizerOptions.NAMES,
-            DesignOptions.NAMES,
-            List.of(
+            OptimizerOptions.NAMES, DesignOptions.NAMES, InputOptionValues.NAMES, List.of(
                     "label",
                     "id",
                     "task",
@@ -91,7 +89,8 @@ public record ModelOptions(
     }
 
     public ModelOptions {
-        if (optimization.isEmpty()) {
+inputs = Objects.requireNonNullElse(inputs, InputOptions.NONE);
+if (optimization.isEmpty()) {
             optimization = network.map(shape -> Optimization.of(shape.optimizer, shape.weightDecay));
         }
     }
@@ -112,7 +111,7 @@ public record ModelOptions(
                 values.count("batch_size", BATCH_SIZE_MAX).orElse(256),
                 values.integer("seed").orElse(0L),
                 values.weights("class_weights"),
-                values.flag("standardize").orElse(true),
+                values.flag("standardize").orElse(true), InputOptionValues.from(values, ownProgram),
                 ValidationOptions.from(values),
                 values.count("keep_versions", KEEP_VERSIONS_MAX).orElse(3),
                 geometry(values.text("geometry").orElse("")));
@@ -171,6 +170,7 @@ public record ModelOptions(
             values.put("class_weights", classWeights);
         }
         values.put("standardize", standardize);
+InputOptionValues.addTo(values, inputs);
         validation.ifPresent(checks -> checks.addTo(values));
         values.put("keep_versions", (long) keepVersions);
         values.put("geometry", geometry);
@@ -201,8 +201,7 @@ public record ModelOptions(
                 batchSize,
                 seed,
                 classWeights,
-                standardize,
-                validation,
+                standardize, inputs, validation,
                 keepVersions,
                 geometry);
     }
@@ -212,7 +211,7 @@ public record ModelOptions(
     }
 
     public EncodingOptions encoding() {
-        return new EncodingOptions(label, id, task == Task.REGRESSION, standardize, classWeights);
+        return new EncodingOptions(label, id, task == Task.REGRESSION, standardize, classWeights, inputs, network.isPresent() && inputs.maxCategories().isEmpty());
     }
 
     /** The recursive program that the standard network stands for. */
@@ -223,7 +222,6 @@ public record ModelOptions(
                 shape.activation,
                 shape.dropout,
                 !classWeights.isEmpty(),
-                shape.design,
-                optimization.orElseThrow())));
+                shape.design, optimization.orElseThrow(), new StandardNetwork.Embedding(inputs.embed().size(), inputs.embeddingSize().orElse(0)))));
     }
 }

@@ -1,5 +1,26 @@
 package dev.weft.training.scoring;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Lists;
+import dev.weft.cluster.base.FanOut;
+import dev.weft.cluster.base.Heap;
+import dev.weft.language.KeyBuckets;
+import dev.weft.language.KeyedTable;
+import dev.weft.language.RowRule;
+import dev.weft.language.Slot;
+import dev.weft.store.FileRef;
+import dev.weft.store.Store;
+import dev.weft.tensor.Matrix;
+import dev.weft.tensor.Span;
+import dev.weft.training.version.StoredRun;
+import dev.weft.training.version.StoredShard;
+import java.lang.foreign.MemorySegment;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
 /**
  * Finds single rows of keyed tables in their stored runs, wherever those are, so that no node needs a whole table to score.
  * It keeps the rows that were asked for last, and the pages of keys that led to them, in a bounded part of the heap.

@@ -1,5 +1,11 @@
 package dev.weft.training.version;
 
+import dev.weft.tensor.Matrix;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+
 /** See {@link RowCursor#latestOf}. */
 final class MergedCursor implements RowCursor {
     private record Source(RowCursor cursor, int age) {}

@@ -1,5 +1,8 @@
 package dev.weft.training.version;
 
+import dev.weft.tensor.Matrix;
+import java.util.List;
+
 /** Goes through rows of a keyed table in ascending order of their keys. It starts before the first. */
 public interface RowCursor {
     boolean next();

@@ -1,5 +1,13 @@
 package dev.weft.training.version;
 
+import dev.weft.language.KeyBuckets;
+import dev.weft.store.Store;
+import dev.weft.tensor.Matrix;
+import dev.weft.tensor.Span;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.util.Objects;
+
 /** Reads the rows that count in a {@link StoredRun}, several pages at a time. */
 final class RunCursor implements RowCursor {
     private static final long READ_BYTES = 512 << 10;

@@ -1,6 +1,34 @@
 package dev.weft.training.version;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import com.google.common.hash.Hashing;
+import dev.weft.cluster.membership.Member;
+import dev.weft.executor.FrozenRows;
+import dev.weft.language.KeyedTable;
+import dev.weft.store.CopyPlacement;
+import dev.weft.store.FileRef;
+import dev.weft.store.FileWriter;
+import dev.weft.store.Lease;
+import dev.weft.store.Store;
+import dev.weft.store.StoredFile;
+import dev.weft.tensor.Matrix;
+import dev.weft.tensor.Rect;
+import dev.weft.tensor.Span;
+import dev.weft.tensor.fold.Folds;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.ObjLongConsumer;
+import java.util.stream.LongStream;
+
 
 /**
  * Writes one node's share of a keyed table, version after version. Each time it writes the rows that changed as a new run.

@@ -1,5 +1,15 @@
 package dev.weft.training.version;
 
+import dev.weft.store.FileRef;
+import dev.weft.store.Store;
+import dev.weft.tensor.Span;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.Objects;
+
 /**
  * Rows of a keyed table, stored in ascending order of their keys. The file has them in pages, all full but the last: the
  * page's keys, and then each key's floats with all slots side by side. After the pages comes the first key of each. All is

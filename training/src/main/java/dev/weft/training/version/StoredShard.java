@@ -1,5 +1,11 @@
 package dev.weft.training.version;
 
+import dev.weft.language.KeyedTable;
+import dev.weft.language.Slot;
+import dev.weft.store.Store;
+import dev.weft.tensor.Span;
+import java.util.List;
+
 /**
  * The stored rows of some {@linkplain KeyBuckets buckets} of a keyed table. A commit adds a run with the rows that changed,
  * and shares the older runs with earlier versions, so it costs nothing for the keys that were not met.

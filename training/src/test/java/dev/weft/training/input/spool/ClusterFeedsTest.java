@@ -3,6 +3,7 @@ package dev.weft.training.input.spool;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weft.training.encoding.InputOptions;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.Json;
 import dev.weft.language.Operator.BatchPart;
@@ -187,7 +188,7 @@ final class ClusterFeedsTest {
 
     private void fit() {
         FrozenQuery source = table.freeze(new SourceQuery("", "", "", ""), null);
-        var options = new EncodingOptions(Optional.empty(), Optional.empty(), false, false, Map.of());
+        var options = new EncodingOptions(Optional.empty(), Optional.empty(), false, false, Map.of(), InputOptions.NONE, false);
         spec = new FeedSpec(source, feeds.getFirst().fit(source, options), 7, BATCH);
         table.scans = 0;
     }

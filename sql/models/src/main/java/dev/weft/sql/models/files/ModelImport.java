@@ -63,7 +63,7 @@ record ModelImport(ClusterNode cluster, Store store, Feeds feeds) {
      */
     private Model withEncoding(Model model, Encoding theirs, Lease lease) {
         Encoding encoding = model.encoding(store).withFeaturesOf(theirs);
-        Model.Inputs inputs = Model.Inputs.write(encoding, store, lease);
+        Model.Inputs inputs = Model.Inputs.write(encoding, model.options(), store, lease);
         return new Model(model.name(), model.id(), model.createdAt(), model.definition(), inputs);
     }
 

@@ -3,6 +3,8 @@ package dev.weft.sql.models.scoring;
 import static io.trino.spi.function.table.ReturnTypeSpecification.GenericTable.GENERIC_TABLE;
 import static io.trino.spi.type.BigintType.BIGINT;
 
+import io.trino.spi.function.table.ArgumentSpecification;
+import java.util.stream.Stream;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.sql.models.input.ModelArgument;
@@ -59,10 +61,7 @@ abstract class ScoringFunction<H extends ScoringFunction.ScoringHandle> extends 
         super(
                 SCHEMA,
                 name,
-                List.of(
-                        ModelArgument.SPECIFICATION,
-                        input.name(INPUT).build(),
-                        Arguments.optional(VERSION, BIGINT, null)),
+                withVersion(ModelArgument.SPECIFICATION, input.name(INPUT).build()),
                 GENERIC_TABLE,
                 description);
         this.handleType = handleType;
@@ -92,14 +91,21 @@ abstract class ScoringFunction<H extends ScoringFunction.ScoringHandle> extends 
             ConnectorTransactionHandle transaction,
             Map<String, Argument> arguments,
             ConnectorAccessControl accessControl) {
-        return UserErrors.reported(() -> {
-            Snapshot snapshot = StatementScope.of(transaction).snapshot();
-            Model model = ModelArgument.resolve(arguments, snapshot, accessControl, TableGuard.SCORES);
-            OptionalLong version = Arguments.value(arguments, VERSION, Long.class)
-                    .map(OptionalLong::of)
-                    .orElse(OptionalLong.empty());
-            return analyze(
-                    new Subject(model, Versions.get(snapshot, model, version)), (TableArgument) arguments.get(INPUT));
-        });
+        return UserErrors.reported(() -> analyze(subjectOf(transaction, arguments, accessControl, TableGuard.SCORES), (TableArgument) arguments.get(INPUT)));
+    }
+
+    /** A function's own arguments, followed by those that choose a version. */
+    static List<ArgumentSpecification> withVersion(ArgumentSpecification... own) {
+        return Stream.concat(Stream.of(own), Stream.of(Arguments.optional(VERSION, BIGINT, null))).toList();
+    }
+
+    /** @param use the table of the model that the user must be allowed to read */
+    static Subject subjectOf(ConnectorTransactionHandle transaction, Map<String, Argument> arguments, ConnectorAccessControl accessControl, String use) {
+        Snapshot snapshot = StatementScope.of(transaction).snapshot();
+        Model model = ModelArgument.resolve(arguments, snapshot, accessControl, use);
+        OptionalLong version = Arguments.value(arguments, VERSION, Long.class)
+                .map(OptionalLong::of)
+                .orElse(OptionalLong.empty());
+        return new Subject(model, Versions.get(snapshot, model, version));
     }
 }

@@ -1,0 +1,60 @@
+package dev.weft.training.model;
+
+import static dev.weft.training.model.ModelException.invalid;
+import dev.weft.training.encoding.InputOptions;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+
+
+/** Reads and prints the {@link InputOptions}. */
+final class InputOptionValues {
+    static final List<String> NAMES = List.of("embed", "embedding_size", "inputs", "max_categories", "max_terms");
+
+    private static final int EMBEDDING_SIZE_DEFAULT = 16;
+    private static final int EMBEDDING_SIZE_MAX = 4096;
+    private static final int VALUES_MAX = 1 << 16;
+
+    /** The tables of the batch, and the stems of the names of their widths. */
+    private static final Set<String> TAKEN = Set.of("features", "feature", "labels", "label", "class_weights", "keys");
+
+    private InputOptionValues() {}
+
+    static InputOptions from(OptionValues values, boolean ownProgram) {
+        if (ownProgram && values.has("embedding_size")) {
+            throw invalid("Option 'embedding_size' describes the standard network, which USING RECURSIVE replaces");
+        }
+        if (!ownProgram && values.has("inputs")) {
+            throw invalid("Option 'inputs' names tables for a program of your own, so it needs USING RECURSIVE");
+        }
+        List<String> embed = values.names("embed").orElse(List.of());
+        Optional<Integer> size = values.count("embedding_size", EMBEDDING_SIZE_MAX);
+        SortedMap<String, List<String>> groups = values.groups("inputs");
+        for (String name : groups.keySet()) {
+            if (!name.matches("[a-z][a-z0-9_]*") || TAKEN.contains(name)) {
+                throw invalid("Option 'inputs' cannot name a table '%s'; choose a plain name in lower case that is not taken", name);
+            }
+        }
+        return new InputOptions(
+                embed,
+                ownProgram || embed.isEmpty() ? size : Optional.of(size.orElse(EMBEDDING_SIZE_DEFAULT)),
+                groups,
+                values.count("max_categories", VALUES_MAX),
+                values.count("max_terms", VALUES_MAX));
+    }
+
+    /** What is not set is left out. */
+    static void addTo(Map<String, Object> values, InputOptions options) {
+        if (!options.embed().isEmpty()) {
+            values.put("embed", options.embed());
+        }
+        options.embeddingSize().ifPresent(size -> values.put("embedding_size", (long) size));
+        if (!options.groups().isEmpty()) {
+            values.put("inputs", options.groups());
+        }
+        options.maxCategories().ifPresent(most -> values.put("max_categories", (long) most));
+        options.maxTerms().ifPresent(most -> values.put("max_terms", (long) most));
+    }
+}
