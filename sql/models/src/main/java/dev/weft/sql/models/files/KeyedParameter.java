@@ -1,5 +1,6 @@
 package dev.weft.sql.models.files;
 
+import dev.weft.sql.spi.web.WebService.Body;
 import dev.weft.language.KeyedTable;
 import dev.weft.language.Slot;
 import dev.weft.store.Store;

@@ -30,9 +30,9 @@ final class SpoolFuzzTest {
             new ExampleFormat(
                     true,
                     List.of(
-                            new ExampleFormat.Field(ExampleFormat.Form.FLOATS, 2, Optional.empty()),
-                            new ExampleFormat.Field(ExampleFormat.Form.ONE_HOT, 3, Optional.empty()),
-                            new ExampleFormat.Field(ExampleFormat.Form.SPARSE, 9, Optional.empty()))),
+                            new ExampleFormat.Field(ExampleFormat.Form.FLOATS, 2, Optional.empty(), Optional.empty()),
+                            new ExampleFormat.Field(ExampleFormat.Form.ONE_HOT, 3, Optional.empty(), Optional.empty()),
+                            new ExampleFormat.Field(ExampleFormat.Form.SPARSE, 9, Optional.empty(), Optional.empty()))),
             List.of(1.0, 2.0));
 
     @Test

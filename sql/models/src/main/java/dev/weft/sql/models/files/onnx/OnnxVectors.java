@@ -1,5 +1,6 @@
 package dev.weft.sql.models.files.onnx;
 
+import dev.weft.sql.spi.web.WebService.Body;
 import dev.weft.cluster.base.Heap;
 import dev.weft.language.KeyedTable;
 import dev.weft.language.RowRule;
