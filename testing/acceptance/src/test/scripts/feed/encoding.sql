@@ -60,7 +60,7 @@ SELECT * FROM enc_raw.inputs ORDER BY position;
 > 1 | _col1 | NULL | 0.0 | 1.0
 
 -- With too many values to count in one pass, the commonest are still found.
-CREATE MODEL enc_many WITH (label = 'odd', hidden = ARRAY[2]) AS
+CREATE MODEL enc_many WITH (label = 'odd', hidden = ARRAY[2], max_categories = 256) AS
 SELECT CASE WHEN n <= 600 THEN 'z' || CAST(n % 300 AS VARCHAR) ELSE CAST(n AS VARCHAR) END AS word,
     ARRAY['z', CAST(n AS VARCHAR)] AS words, n % 2 = 1 AS odd
 FROM TABLE(sequence(1, 20000)) AS numbers(n);

@@ -1,12 +1,12 @@
 package dev.weft.training.encoding;
 
-import java.util.Comparator;
-import java.util.stream.Stream;
 import dev.weft.training.encoding.Feature.Scaling;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * How a model turns rows into numbers. It is fitted once, by {@code CREATE MODEL}, and stored as JSON: about 70 bytes
@@ -31,9 +31,9 @@ public record Encoding(
     public static final String OTHER = "(other)";
 
     /** Stands in {@link #inputs} for the rows in which an embedded column is NULL or empty. */
-public static final String NO_KEY = "(no key)";
+    public static final String NO_KEY = "(no key)";
 
-private static final int TERMS_GUESS = 32;
+    private static final int TERMS_GUESS = 32;
 
     /** The column by which batches are audited, and its SQL type. */
     public record Id(String column, String type) {}
@@ -104,8 +104,10 @@ private static final int TERMS_GUESS = 32;
         List<String> outline = new ArrayList<>();
         features.forEach(feature -> outline.add(
                 feature.column() + " " + feature.getClass().getSimpleName().toLowerCase(Locale.ROOT)));
-        embedded().forEach(feature -> outline.add("keys " + feature.column() + " " + feature.keyType().describe(feature.bag())));
-if (target.orElse(null) instanceof PredictionTarget.Classes classes) {
+        embedded()
+                .forEach(feature -> outline.add(
+                        "keys " + feature.column() + " " + feature.keyType().describe(feature.bag())));
+        if (target.orElse(null) instanceof PredictionTarget.Classes classes) {
             outline.add("classes " + classes.values());
         }
         return outline;
@@ -133,7 +135,7 @@ if (target.orElse(null) instanceof PredictionTarget.Classes classes) {
                     addPlain(inputs, column, List.of(OTHER));
                 }
                 case Feature.Embedded embedded -> addPlain(inputs, embedded.column(), List.of(NO_KEY));
-case Feature.Bag(var column, var terms) -> {
+                case Feature.Bag(var column, var terms) -> {
                     addPlain(inputs, column, terms);
                     addPlain(inputs, column, List.of(OTHER));
                 }

@@ -14,4 +14,6 @@ public record EncodingOptions(
         Optional<String> id,
         boolean regression,
         boolean standardize,
-        Map<String, Double> classWeights, InputOptions inputs, boolean embedsWideText) {}
+        Map<String, Double> classWeights,
+        InputOptions inputs,
+        boolean embedsWideText) {}

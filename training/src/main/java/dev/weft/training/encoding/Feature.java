@@ -12,7 +12,8 @@ import java.util.List;
     @Type(Feature.Moment.class),
     @Type(Feature.Vector.class),
     @Type(Feature.Category.class),
-    @Type(Feature.Bag.class), @Type(Feature.Embedded.class)
+    @Type(Feature.Bag.class),
+    @Type(Feature.Embedded.class)
 })
 public sealed interface Feature {
     String column();
@@ -29,7 +30,7 @@ public sealed interface Feature {
             case Category _ -> 2;
             case Bag _ -> 1 + 6 * (int) Math.min(terms, width());
             case Moment _ -> Double.BYTES;
-case Embedded embedded -> 1 + Long.BYTES * (embedded.bag() ? (int) Math.min(terms, 1 << 16) : 1);
+            case Embedded embedded -> 1 + Long.BYTES * (embedded.bag() ? (int) Math.min(terms, 1 << 16) : 1);
             default -> width() * Float.BYTES;
         };
     }
@@ -93,7 +94,6 @@ case Embedded embedded -> 1 + Long.BYTES * (embedded.bag() ? (int) Math.min(term
             return terms.size() + 1;
         }
     }
-
 
     /**
      * A key or a bag of keys, which is a sparse input of its own. Among the dense inputs it has only one, which is 1 for a

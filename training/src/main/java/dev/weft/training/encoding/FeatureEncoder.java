@@ -1,7 +1,6 @@
 package dev.weft.training.encoding;
 
 import dev.weft.tensor.sparse.SparseRows;
-import java.util.Optional;
 import dev.weft.training.encoding.Feature.Scaling;
 import dev.weft.training.encoding.SourceColumn.Kind;
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Applies an encoding's features to rows, whose columns it finds by name. For one thread. */
 public final class FeatureEncoder {
@@ -26,8 +26,8 @@ public final class FeatureEncoder {
 
     private final List<Binding> bindings = new ArrayList<>();
     private final List<Feature.Embedded> embedded;
-private final List<SourceColumn> columns;
-private final float[] encoded;
+    private final List<SourceColumn> columns;
+    private final float[] encoded;
 
     public FeatureEncoder(Encoding encoding, List<SourceColumn> columns) {
         check(encoding, columns);
@@ -38,8 +38,8 @@ private final float[] encoded;
             offset += feature.width();
         }
         encoded = new float[offset];
-embedded = encoding.embedded();
-this.columns = columns;
+        embedded = encoding.embedded();
+        this.columns = columns;
     }
 
     /** Throws unless every feature has a column of its kind. */
@@ -61,7 +61,8 @@ this.columns = columns;
     /** Some rows of a sparse input, followed by empty ones up to a count. */
     public SparseRows encodeKeys(int input, RowPage rowPage, int[] rows, int rowCount) {
         Feature.Embedded feature = embedded.get(input);
-        return new KeyEncoder(feature).encode(rowPage.column(SourceColumn.positionOf(feature.column(), columns)), rows, rowCount);
+        return new KeyEncoder(feature)
+                .encode(rowPage.column(SourceColumn.positionOf(feature.column(), columns)), rows, rowCount);
     }
 
     public static void checkKind(Feature feature, SourceColumn column) {
@@ -74,7 +75,10 @@ this.columns = columns;
             case Feature.Vector _ -> kind == Kind.VECTOR ? "" : "an array of numbers";
             case Feature.Category _ -> kind == Kind.CATEGORY ? "" : "text or a boolean";
             case Feature.Bag _ -> kind == Kind.BAG ? "" : "an array of text or a map to numbers";
-case Feature.Embedded embedded -> KeyType.of(column).equals(Optional.of(embedded.keyType())) && KeyType.isBag(column) == embedded.bag() ? "" : embedded.keyType().describe(embedded.bag());
+            case Feature.Embedded embedded ->
+                KeyType.of(column).equals(Optional.of(embedded.keyType())) && KeyType.isBag(column) == embedded.bag()
+                        ? ""
+                        : embedded.keyType().describe(embedded.bag());
         };
         if (!needed.isEmpty() && !column.type().equals("unknown")) {
             throw new EncodingException(
@@ -94,10 +98,10 @@ case Feature.Embedded embedded -> KeyType.of(column).equals(Optional.of(embedded
                 yield (cells, row, into, offset) -> into[offset + lookup.position(cells, row)] = 1;
             }
             case Feature.Bag bag -> bagWriter(bag);
-case Feature.Embedded embedded -> {
-    var keys = new KeyEncoder(embedded);
-    yield (cells, row, into, offset) -> into[offset] = keys.count(cells, row) == 0 ? 1 : 0;
-}
+            case Feature.Embedded embedded -> {
+                var keys = new KeyEncoder(embedded);
+                yield (cells, row, into, offset) -> into[offset] = keys.count(cells, row) == 0 ? 1 : 0;
+            }
         };
     }
 

@@ -19,7 +19,8 @@ public record InputOptions(
         SortedMap<String, List<String>> groups,
         Optional<Integer> maxCategories,
         Optional<Integer> maxTerms) {
-    public static final InputOptions NONE = new InputOptions(List.of(), Optional.empty(), new TreeMap<>(), Optional.empty(), Optional.empty());
+    public static final InputOptions NONE =
+            new InputOptions(List.of(), Optional.empty(), new TreeMap<>(), Optional.empty(), Optional.empty());
 
     public static final int CATEGORIES_DEFAULT = 256;
     public static final int TERMS_DEFAULT = 2048;

@@ -2,7 +2,6 @@ package dev.weft.training.encoding;
 
 import java.util.Arrays;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.regex.Pattern;
 
 /** The kinds of value that can be embedded. Values of two kinds never stand for one key, so a column must keep its kind. */
@@ -25,7 +24,9 @@ public enum KeyType {
     public static Optional<KeyType> of(SourceColumn column) {
         return Arrays.stream(values())
                 .filter(type -> column.kind() != SourceColumn.Kind.UNSUPPORTED)
-                .filter(type -> (isBag(column) ? type.bags : type.scalars).matcher(column.type()).matches())
+                .filter(type -> (isBag(column) ? type.bags : type.scalars)
+                        .matcher(column.type())
+                        .matches())
                 .findFirst();
     }
 

@@ -1,10 +1,10 @@
 package dev.weft.training.input;
 
-import dev.weft.tensor.Span;
-import dev.weft.tensor.sparse.SparseRows;
 import dev.weft.language.Operator.BatchPart;
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Rect;
+import dev.weft.tensor.Span;
+import dev.weft.tensor.sparse.SparseRows;
 
 /** Reads one job's batches on a node. It is thread-safe, and holds no memory until it is asked for a batch. */
 public interface BatchReader extends AutoCloseable {
@@ -26,8 +26,8 @@ public interface BatchReader extends AutoCloseable {
     void read(long iteration, BatchPart part, Rect rect, Matrix into);
 
     /** Reads some examples' rows of a sparse input. It fails as {@link #read} does. */
-SparseRows readKeys(long iteration, int input, Span rows);
+    SparseRows readKeys(long iteration, int input, Span rows);
 
-@Override
+    @Override
     void close();
 }

@@ -114,18 +114,23 @@ public final class ThirdCopyService implements AutoCloseable {
 
     private FileRef copy(Version version, Lease lease) {
         VersionManifest versionManifest = VersionManifest.read(store, version.manifest());
-        // The runs of keyed tables stay where they are, since a running job goes on referring to them. They ask for three copies anyway.
-if (!versionManifest.runFiles().isEmpty() && store.locate(versionManifest.runFiles()).values().stream().anyMatch(holders -> holders.size() < Version.SAFE_COPIES)) {
-    throw new ClusterException("Some of its vectors are still being copied");
-}
-Map<FileRef, FileRef> copies = new ConcurrentHashMap<>();
+        // The runs of keyed tables stay where they are, since a running job goes on referring to them. They ask for
+        // three copies anyway.
+        if (!versionManifest.runFiles().isEmpty()
+                && store.locate(versionManifest.runFiles()).values().stream()
+                        .anyMatch(holders -> holders.size() < Version.SAFE_COPIES)) {
+            throw new ClusterException("Some of its vectors are still being copied");
+        }
+        Map<FileRef, FileRef> copies = new ConcurrentHashMap<>();
         for (List<FileRef> files : Lists.partition(versionManifest.tileFiles(), FILES_AT_ONCE)) {
             FanOut.run(files, file -> copies.put(file, copy(file, lease)));
         }
         VersionManifest safe = VersionManifest.of(
                 versionManifest.tiles().stream()
                         .map(tile -> tile.in(copies.get(tile.file())))
-                        .toList(), versionManifest.shards(), versionManifest.history().markingLost(store));
+                        .toList(),
+                versionManifest.shards(),
+                versionManifest.history().markingLost(store));
         return store.writeManifest(lease, SAFE, safe.toManifest()).ref();
     }
 

@@ -1,13 +1,13 @@
 package dev.weft.training.model;
 
 import static dev.weft.training.model.ModelException.invalid;
+
 import dev.weft.training.encoding.InputOptions;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
-
 
 /** Reads and prints the {@link InputOptions}. */
 final class InputOptionValues {
@@ -34,7 +34,9 @@ final class InputOptionValues {
         SortedMap<String, List<String>> groups = values.groups("inputs");
         for (String name : groups.keySet()) {
             if (!name.matches("[a-z][a-z0-9_]*") || TAKEN.contains(name)) {
-                throw invalid("Option 'inputs' cannot name a table '%s'; choose a plain name in lower case that is not taken", name);
+                throw invalid(
+                        "Option 'inputs' cannot name a table '%s'; choose a plain name in lower case that is not taken",
+                        name);
             }
         }
         return new InputOptions(

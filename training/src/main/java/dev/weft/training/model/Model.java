@@ -1,9 +1,7 @@
 package dev.weft.training.model;
 
-import dev.weft.language.ExtraInputs;
-import dev.weft.training.encoding.fit.InputGroups;
-import java.util.Objects;
 import dev.weft.cluster.base.Json;
+import dev.weft.language.ExtraInputs;
 import dev.weft.language.Program;
 import dev.weft.language.Signature;
 import dev.weft.language.compile.ProgramCompiler;
@@ -13,9 +11,11 @@ import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
 import dev.weft.store.Store;
 import dev.weft.training.encoding.Encoding;
+import dev.weft.training.encoding.fit.InputGroups;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * A model's record in the catalog. With the store, it is all that a node needs to run the model's program.
@@ -28,21 +28,27 @@ public record Model(String name, String id, Instant createdAt, ModelDefinition d
      *
      * @param skippedRows those left out for their NULL label
      * @param extra what the program reads beside its plain features
-*/
-public record Inputs(FileRef encoding, int featureWidth, int labelWidth, long rows, long skippedRows, ExtraInputs extra) {
-public Inputs {
-    extra = Objects.requireNonNullElse(extra, ExtraInputs.NONE);
-}
+     */
+    public record Inputs(
+            FileRef encoding, int featureWidth, int labelWidth, long rows, long skippedRows, ExtraInputs extra) {
+        public Inputs {
+            extra = Objects.requireNonNullElse(extra, ExtraInputs.NONE);
+        }
 
-public Inputs(FileRef encoding, int featureWidth, int labelWidth, long rows, long skippedRows) {
-    this(encoding, featureWidth, labelWidth, rows, skippedRows, ExtraInputs.NONE);
-}
+        public Inputs(FileRef encoding, int featureWidth, int labelWidth, long rows, long skippedRows) {
+            this(encoding, featureWidth, labelWidth, rows, skippedRows, ExtraInputs.NONE);
+        }
 
-public static Inputs write(Encoding encoding, ModelOptions options, Store store, Lease lease) {
+        public static Inputs write(Encoding encoding, ModelOptions options, Store store, Lease lease) {
             FileRef file = store.write(lease, CopyPlacement.table(), ByteBuffer.wrap(Json.toBytes(encoding)))
                     .ref();
             return new Inputs(
-                    file, encoding.featureWidth(), encoding.labelWidth(), encoding.rows(), encoding.skippedRows(), InputGroups.of(encoding, options.inputs()));
+                    file,
+                    encoding.featureWidth(),
+                    encoding.labelWidth(),
+                    encoding.rows(),
+                    encoding.skippedRows(),
+                    InputGroups.of(encoding, options.inputs()));
         }
     }
 
@@ -68,10 +74,15 @@ public static Inputs write(Encoding encoding, ModelOptions options, Store store,
 
     private BoundPrograms.Text text() {
         Signature signature = new Signature(
-                options().batchSize(), inputs.featureWidth() - inputs.extra().groups().stream().mapToInt(ExtraInputs.Group::width).sum(),
+                options().batchSize(),
+                inputs.featureWidth()
+                        - inputs.extra().groups().stream()
+                                .mapToInt(ExtraInputs.Group::width)
+                                .sum(),
                 inputs.labelWidth(),
                 options().seed(),
-                Map.of(StandardNetwork.LEARNING_RATE, options().learningRate()), inputs.extra());
+                Map.of(StandardNetwork.LEARNING_RATE, options().learningRate()),
+                inputs.extra());
         return new BoundPrograms.Text(
                 definition.program(), signature, options().optimization().orElse(ProgramCompiler.PLAIN_DESCENT));
     }

@@ -1,11 +1,11 @@
 package dev.weft.training.model;
 
+import dev.weft.language.syntax.ProgramParser;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.Feature;
-import java.util.List;
-import dev.weft.language.syntax.ProgramParser;
 import dev.weft.training.source.SourceQuery;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -30,17 +30,18 @@ public record ModelDefinition(ModelOptions options, SourceQuery source, String p
     }
 
     /** With the columns that the encoding has embedded by itself among the options, and so in the program. */
-public ModelDefinition fittedTo(Encoding encoding) {
-    List<String> embedded = encoding.embedded().stream().map(Feature::column).toList();
-    if (embedded.size() == options.inputs().embed().size()) {
-        return this;
+    public ModelDefinition fittedTo(Encoding encoding) {
+        List<String> embedded =
+                encoding.embedded().stream().map(Feature::column).toList();
+        if (embedded.size() == options.inputs().embed().size()) {
+            return this;
+        }
+        Map<String, Object> values = options.values();
+        values.put("embed", embedded);
+        return of(values, source, Optional.empty());
     }
-    Map<String, Object> values = options.values();
-    values.put("embed", embedded);
-    return of(values, source, Optional.empty());
-}
 
-public ModelDefinition altered(Map<String, Object> changes) {
+    public ModelDefinition altered(Map<String, Object> changes) {
         ModelOptions altered = options.altered(changes);
         if (options.optimization().isEmpty()) {
             refuseOptimizerOptions(changes);

@@ -4,7 +4,6 @@ import static dev.weft.training.model.ModelException.invalid;
 import static dev.weft.training.model.OptionValues.concat;
 import static dev.weft.training.model.OptionValues.nameOf;
 
-import dev.weft.training.encoding.InputOptions;
 import dev.weft.language.network.NetworkDesign;
 import dev.weft.language.network.Optimization;
 import dev.weft.language.network.StandardNetwork;
@@ -14,6 +13,7 @@ import dev.weft.language.network.StandardNetwork.Task;
 import dev.weft.planner.layout.Geometry;
 import dev.weft.training.encoding.EncodingOptions;
 import dev.weft.training.encoding.Holdout;
+import dev.weft.training.encoding.InputOptions;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,11 +40,16 @@ public record ModelOptions(
         int batchSize,
         long seed,
         SortedMap<String, Double> classWeights,
-        boolean standardize, InputOptions inputs, Optional<ValidationOptions> validation,
+        boolean standardize,
+        InputOptions inputs,
+        Optional<ValidationOptions> validation,
         int keepVersions,
         String geometry) {
     private static final List<String> NAMES = concat(
-            OptimizerOptions.NAMES, DesignOptions.NAMES, InputOptionValues.NAMES, List.of(
+            OptimizerOptions.NAMES,
+            DesignOptions.NAMES,
+            InputOptionValues.NAMES,
+            List.of(
                     "label",
                     "id",
                     "task",
@@ -89,8 +94,8 @@ public record ModelOptions(
     }
 
     public ModelOptions {
-inputs = Objects.requireNonNullElse(inputs, InputOptions.NONE);
-if (optimization.isEmpty()) {
+        inputs = Objects.requireNonNullElse(inputs, InputOptions.NONE);
+        if (optimization.isEmpty()) {
             optimization = network.map(shape -> Optimization.of(shape.optimizer, shape.weightDecay));
         }
     }
@@ -111,7 +116,8 @@ if (optimization.isEmpty()) {
                 values.count("batch_size", BATCH_SIZE_MAX).orElse(256),
                 values.integer("seed").orElse(0L),
                 values.weights("class_weights"),
-                values.flag("standardize").orElse(true), InputOptionValues.from(values, ownProgram),
+                values.flag("standardize").orElse(true),
+                InputOptionValues.from(values, ownProgram),
                 ValidationOptions.from(values),
                 values.count("keep_versions", KEEP_VERSIONS_MAX).orElse(3),
                 geometry(values.text("geometry").orElse("")));
@@ -170,7 +176,7 @@ if (optimization.isEmpty()) {
             values.put("class_weights", classWeights);
         }
         values.put("standardize", standardize);
-InputOptionValues.addTo(values, inputs);
+        InputOptionValues.addTo(values, inputs);
         validation.ifPresent(checks -> checks.addTo(values));
         values.put("keep_versions", (long) keepVersions);
         values.put("geometry", geometry);
@@ -201,7 +207,9 @@ InputOptionValues.addTo(values, inputs);
                 batchSize,
                 seed,
                 classWeights,
-                standardize, inputs, validation,
+                standardize,
+                inputs,
+                validation,
                 keepVersions,
                 geometry);
     }
@@ -211,7 +219,14 @@ InputOptionValues.addTo(values, inputs);
     }
 
     public EncodingOptions encoding() {
-        return new EncodingOptions(label, id, task == Task.REGRESSION, standardize, classWeights, inputs, network.isPresent() && inputs.maxCategories().isEmpty());
+        return new EncodingOptions(
+                label,
+                id,
+                task == Task.REGRESSION,
+                standardize,
+                classWeights,
+                inputs,
+                network.isPresent() && inputs.maxCategories().isEmpty());
     }
 
     /** The recursive program that the standard network stands for. */
@@ -222,6 +237,9 @@ InputOptionValues.addTo(values, inputs);
                 shape.activation,
                 shape.dropout,
                 !classWeights.isEmpty(),
-                shape.design, optimization.orElseThrow(), new StandardNetwork.Embedding(inputs.embed().size(), inputs.embeddingSize().orElse(0)))));
+                shape.design,
+                optimization.orElseThrow(),
+                new StandardNetwork.Embedding(
+                        inputs.embed().size(), inputs.embeddingSize().orElse(0)))));
     }
 }

@@ -112,23 +112,29 @@ public final class OptionValues {
     }
 
     public Optional<List<String>> names(String name) {
-    return get(name, Object.class, "").map(value -> namesIn(value).orElseThrow(() -> mustBe(name, "an array of column names, such as ARRAY['customer_id']")));
-}
+        return get(name, Object.class, "")
+                .map(value -> namesIn(value)
+                        .orElseThrow(() -> mustBe(name, "an array of column names, such as ARRAY['customer_id']")));
+    }
 
-public SortedMap<String, List<String>> groups(String name) {
-    String expected = "a map from names to arrays of columns, such as MAP(ARRAY['cargo'], ARRAY[ARRAY['weight', 'volume']])";
-    SortedMap<String, List<String>> groups = new TreeMap<>();
-    Map<?, ?> given = get(name, Map.class, expected).orElse(Map.of());
-    given.forEach((key, value) -> groups.put(key.toString(), namesIn(value).filter(columns -> !columns.isEmpty()).orElseThrow(() -> mustBe(name, expected))));
-    return groups;
-}
+    public SortedMap<String, List<String>> groups(String name) {
+        String expected =
+                "a map from names to arrays of columns, such as MAP(ARRAY['cargo'], ARRAY[ARRAY['weight', 'volume']])";
+        SortedMap<String, List<String>> groups = new TreeMap<>();
+        Map<?, ?> given = get(name, Map.class, expected).orElse(Map.of());
+        given.forEach((key, value) -> groups.put(
+                key.toString(),
+                namesIn(value).filter(columns -> !columns.isEmpty()).orElseThrow(() -> mustBe(name, expected))));
+        return groups;
+    }
 
-private static Optional<List<String>> namesIn(Object value) {
-    return value instanceof List<?> items && items.stream().allMatch(String.class::isInstance)
-        ? Optional.of(items.stream().map(String.class::cast).toList()) : Optional.empty();
-}
+    private static Optional<List<String>> namesIn(Object value) {
+        return value instanceof List<?> items && items.stream().allMatch(String.class::isInstance)
+                ? Optional.of(items.stream().map(String.class::cast).toList())
+                : Optional.empty();
+    }
 
-static String nameOf(Enum<?> choice) {
+    static String nameOf(Enum<?> choice) {
         return choice.name().toLowerCase(Locale.ROOT);
     }
 

@@ -1,6 +1,5 @@
 package dev.weft.training.scoring;
 
-import dev.weft.tensor.sparse.SparseRows;
 import dev.weft.language.Operator;
 import dev.weft.language.Shape;
 import dev.weft.language.Slot;
@@ -10,6 +9,7 @@ import dev.weft.tensor.elementwise.Elementwise;
 import dev.weft.tensor.fold.Folds;
 import dev.weft.tensor.product.Products;
 import dev.weft.tensor.product.Transposes;
+import dev.weft.tensor.sparse.SparseRows;
 import dev.weft.training.model.ModelException;
 import java.lang.foreign.Arena;
 import java.util.Arrays;
@@ -26,14 +26,14 @@ final class ForwardPass {
     private record Stored(Slot slot, boolean transposed) {}
 
     /** The rows to score. */
-interface Examples {
-    /** Fills a matrix of zeros with the dense inputs from some column on. */
-    void features(int firstColumn, Matrix into);
+    interface Examples {
+        /** Fills a matrix of zeros with the dense inputs from some column on. */
+        void features(int firstColumn, Matrix into);
 
-    SparseRows keys(int input, int rows);
-}
+        SparseRows keys(int input, int rows);
+    }
 
-private final List<Operator> operators;
+    private final List<Operator> operators;
     private final int result;
     private final Elementwise[] kernels;
 
@@ -147,12 +147,12 @@ private final List<Operator> operators;
         }
     }
 
-    private void compute(
-            int position, Matrix[] values, VersionWeights weights, long iteration, Examples examples) {
+    private void compute(int position, Matrix[] values, VersionWeights weights, long iteration, Examples examples) {
         Matrix out = values[position];
         switch (operators.get(position)) {
             case Operator.Batch batch -> examples.features(batch.firstColumn(), out);
-case Operator.Lookup lookup -> weights.vectors().lookUp(lookup.slot(), examples.keys(lookup.input(), out.rows()), out);
+            case Operator.Lookup lookup ->
+                weights.vectors().lookUp(lookup.slot(), examples.keys(lookup.input(), out.rows()), out);
             case Operator.Read read -> weights.read(read.slot(), out);
             case Operator.Transpose transpose -> Transposes.copy(values[transpose.input()], out);
             case Operator.Product product ->

@@ -1,11 +1,9 @@
 package dev.weft.training.scoring;
 
-import dev.weft.tensor.sparse.SparseRows;
-import java.util.Arrays;
-import java.util.stream.IntStream;
 import dev.weft.language.Program;
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Span;
+import dev.weft.tensor.sparse.SparseRows;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.FeatureEncoder;
 import dev.weft.training.encoding.PredictionTarget;
@@ -14,11 +12,12 @@ import dev.weft.training.model.ModelException;
 import dev.weft.training.scoring.metrics.Probabilities;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /** Scores rows with one version of a model. It is thread-safe. */
 public final class Scorer {
@@ -105,7 +104,13 @@ public final class Scorer {
         @Override
         public void features(int firstColumn, Matrix into) {
             for (int row = 0; row < rows.length; row++) {
-                MemorySegment.copy(encoder.encode(page, rows[row]), firstColumn, into.data(), ValueLayout.JAVA_FLOAT, into.byteOffset(row, 0), into.cols());
+                MemorySegment.copy(
+                        encoder.encode(page, rows[row]),
+                        firstColumn,
+                        into.data(),
+                        ValueLayout.JAVA_FLOAT,
+                        into.byteOffset(row, 0),
+                        into.cols());
             }
         }
 

@@ -1,7 +1,5 @@
 package dev.weft.training.scoring;
 
-import dev.weft.training.encoding.Encoding;
-import dev.weft.store.FileRef;
 import com.google.common.base.Throwables;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
@@ -9,7 +7,9 @@ import com.google.common.cache.LoadingCache;
 import com.google.common.util.concurrent.UncheckedExecutionException;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.BackgroundLoop;
+import dev.weft.store.FileRef;
 import dev.weft.store.Store;
+import dev.weft.training.encoding.Encoding;
 import dev.weft.training.model.Model;
 import dev.weft.training.version.Version;
 import dev.weft.training.version.VersionManifest;
@@ -29,7 +29,7 @@ public final class Scorers implements AutoCloseable {
 
     private final Store store;
     private final PanelCache panelCache;
-private final StoredVectors storedVectors;
+    private final StoredVectors storedVectors;
     private final RemoteProducts remoteProducts;
     private final ScoringThreads scoringThreads;
     private final BackgroundLoop eviction;
@@ -44,13 +44,12 @@ private final StoredVectors storedVectors;
         this.store = store;
         scoringThreads = new ScoringThreads(threads);
         panelCache = new PanelCache(store, node.clock(), cacheBytes);
-storedVectors = new StoredVectors(store, KEPT_WHEN_IDLE);
+        storedVectors = new StoredVectors(store, KEPT_WHEN_IDLE);
         remoteProducts = new RemoteProducts(node, store, panelCache, scoringThreads);
-        eviction = BackgroundLoop.start(
-                "score-eviction", () -> Duration.ofMinutes(1), () -> {
-panelCache.evict(KEPT_WHEN_IDLE, 0);
-storedVectors.evict();
-});
+        eviction = BackgroundLoop.start("score-eviction", () -> Duration.ofMinutes(1), () -> {
+            panelCache.evict(KEPT_WHEN_IDLE, 0);
+            storedVectors.evict();
+        });
     }
 
     /**
@@ -82,16 +81,17 @@ storedVectors.evict();
     }
 
     /** It reads the version's manifest, which the store caches, but no vectors. */
-public VersionVectors vectorsOf(Subject subject) {
-    FileRef manifest = subject.version().manifest();
-    return new VersionVectors(storedVectors, subject.model().program(), manifest, VersionManifest.read(store, manifest));
-}
+    public VersionVectors vectorsOf(Subject subject) {
+        FileRef manifest = subject.version().manifest();
+        return new VersionVectors(
+                storedVectors, subject.model().program(), manifest, VersionManifest.read(store, manifest));
+    }
 
-public Encoding encodingOf(Subject subject) {
-return subject.model().encoding(store);
-}
+    public Encoding encodingOf(Subject subject) {
+        return subject.model().encoding(store);
+    }
 
-private Scorer load(Subject subject) {
+    private Scorer load(Subject subject) {
         VersionManifest versionManifest =
                 VersionManifest.read(store, subject.version().manifest());
         return new Scorer(
@@ -105,7 +105,8 @@ private Scorer load(Subject subject) {
                             versionManifest,
                             panelCache,
                             fits ? Optional.empty() : Optional.of(remoteProducts),
-                            new ConcurrentHashMap<>(), vectorsOf(subject));
+                            new ConcurrentHashMap<>(),
+                            vectorsOf(subject));
                 });
     }
 

@@ -65,12 +65,17 @@ final class StoredVectors {
     void read(Source source, KeyedTable table, List<StoredShard> shards, long[] keys, Matrix into) {
         float[][] found = new float[keys.length][];
         Arrays.setAll(found, index -> rows.getIfPresent(new Row(source, keys[index])));
-        List<Integer> missing = IntStream.range(0, keys.length).filter(index -> found[index] == null).boxed().toList();
+        List<Integer> missing = IntStream.range(0, keys.length)
+                .filter(index -> found[index] == null)
+                .boxed()
+                .toList();
         // Most of a read's time is a wait for another node.
-        FanOut.run(Lists.partition(missing, Math.max(KEYS_PER_READER_MIN, Math.ceilDiv(missing.size(), READS_AT_ONCE))), some -> some.forEach(index -> {
-            found[index] = find(source.slot(), shards, keys[index]);
-            rows.put(new Row(source, keys[index]), found[index]);
-        }));
+        FanOut.run(
+                Lists.partition(missing, Math.max(KEYS_PER_READER_MIN, Math.ceilDiv(missing.size(), READS_AT_ONCE))),
+                some -> some.forEach(index -> {
+                    found[index] = find(source.slot(), shards, keys[index]);
+                    rows.put(new Row(source, keys[index]), found[index]);
+                }));
         RowRule initial = null;
         for (int index = 0; index < keys.length; index++) {
             MemorySegment values = MemorySegment.ofArray(found[index]);
@@ -91,7 +96,10 @@ final class StoredVectors {
 
     private float[] find(Slot slot, List<StoredShard> shards, long key) {
         Span bucket = Span.of(1).shift(KeyBuckets.of(key));
-        StoredShard shard = shards.stream().filter(each -> each.buckets().contains(bucket)).findFirst().orElseThrow();
+        StoredShard shard = shards.stream()
+                .filter(each -> each.buckets().contains(bucket))
+                .findFirst()
+                .orElseThrow();
         for (StoredRun run : shard.runs()) {
             int page = run.buckets().contains(bucket) ? StoredRun.pageOf(key, keysOf(run, FIRST_KEYS)) : -1;
             int row = page < 0 ? -1 : Arrays.binarySearch(keysOf(run, page), key);

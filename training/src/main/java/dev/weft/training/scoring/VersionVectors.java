@@ -30,7 +30,10 @@ public final class VersionVectors {
     /** The product of a sparse input with a slot, with the bits that it has in training. */
     public void lookUp(Slot slot, SparseRows input, Matrix out) {
         ScoringThrottle.awaitTurn();
-KeyedTable table = shards.keySet().stream().filter(each -> each.has(slot)).findFirst().orElseThrow();
+        KeyedTable table = shards.keySet().stream()
+                .filter(each -> each.has(slot))
+                .findFirst()
+                .orElseThrow();
         SparseRows.Distinct distinct = input.distinct(Span.of(input.rows()));
         try (Arena arena = Arena.ofConfined()) {
             Matrix vectors = Matrix.allocate(arena, distinct.keys().length, out.cols());

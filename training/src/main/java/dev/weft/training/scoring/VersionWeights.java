@@ -24,7 +24,8 @@ record VersionWeights(
         VersionManifest contents,
         PanelCache panels,
         Optional<RemoteProducts> holders,
-        Map<Slot, Matrix> small, VersionVectors vectors) {
+        Map<Slot, Matrix> small,
+        VersionVectors vectors) {
     /** A matrix that is smaller than this costs less to fetch once than to multiply by on its holder. */
     private static final long VISITED_BYTES_MIN = 1 << 20;
 

@@ -30,18 +30,19 @@ public final class CoverageCheck {
     }
 
     /** @throws IllegalStateException unless each key of each table belongs to exactly one shard */
-public static void checkKeyed(List<KeyedTable> tables, VersionManifest version) {
-    for (KeyedTable table : tables) {
-        int covered = 0;
-        for (StoredShard shard : version.shardsOf(table)) {
-            checkState(shard.buckets().from() == covered, "the shards of %s overlap or leave a hole", table.slots());
-            covered = shard.buckets().to();
+    public static void checkKeyed(List<KeyedTable> tables, VersionManifest version) {
+        for (KeyedTable table : tables) {
+            int covered = 0;
+            for (StoredShard shard : version.shardsOf(table)) {
+                checkState(
+                        shard.buckets().from() == covered, "the shards of %s overlap or leave a hole", table.slots());
+                covered = shard.buckets().to();
+            }
+            checkState(covered == KeyBuckets.ALL.to(), "the shards of %s leave a hole", table.slots());
         }
-        checkState(covered == KeyBuckets.ALL.to(), "the shards of %s leave a hole", table.slots());
     }
-}
 
-private static void check(Slot slot, Rect whole, List<StoredTile> tiles) {
+    private static void check(Slot slot, Rect whole, List<StoredTile> tiles) {
         long elements = 0;
         for (int index = 0; index < tiles.size(); index++) {
             Rect rect = tiles.get(index).rect();

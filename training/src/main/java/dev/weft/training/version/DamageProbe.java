@@ -63,8 +63,13 @@ public final class DamageProbe {
                 .map(tile -> tile.slot() + " " + tile.rect())
                 .toList();
         if (tiles.isEmpty()) {
-    return versionManifest.shards().stream().filter(shard -> shard.runs().stream().anyMatch(run -> run.file().equals(file))).map(shard -> "some rows of " + shard.slots().getFirst()).findFirst().orElseThrow();
-}
-return tiles.getFirst() + (tiles.size() > 1 ? " and %d more tiles".formatted(tiles.size() - 1) : "");
+            return versionManifest.shards().stream()
+                    .filter(shard ->
+                            shard.runs().stream().anyMatch(run -> run.file().equals(file)))
+                    .map(shard -> "some rows of " + shard.slots().getFirst())
+                    .findFirst()
+                    .orElseThrow();
+        }
+        return tiles.getFirst() + (tiles.size() > 1 ? " and %d more tiles".formatted(tiles.size() - 1) : "");
     }
 }

@@ -32,9 +32,13 @@ final class RunCursor implements RowCursor {
     public boolean next() {
         if (buffer == null) {
             Objects.checkFromToIndex(0, run.positionOf(run.pages()), run.file().size());
-            buffer = Arena.ofAuto().allocate(run.positionOf(pagesPerRead) , Long.BYTES);
+            buffer = Arena.ofAuto().allocate(run.positionOf(pagesPerRead), Long.BYTES);
             if (run.buckets().from() > run.written().from()) {
-                page = Math.max(0, KeyBuckets.among(run.readFirstKeys(store), run.buckets()).from() - 1);
+                page = Math.max(
+                        0,
+                        KeyBuckets.among(run.readFirstKeys(store), run.buckets())
+                                        .from()
+                                - 1);
             }
         }
         while (advance()) {
@@ -67,7 +71,8 @@ final class RunCursor implements RowCursor {
         if (page >= buffered.to()) {
             buffered = new Span(page, Math.min(run.pages(), page + pagesPerRead));
             long bytes = run.positionOf(buffered.to()) - run.positionOf(page);
-            store.read(run.file(), run.positionOf(page), buffer.asSlice(0, bytes).asByteBuffer());
+            store.read(
+                    run.file(), run.positionOf(page), buffer.asSlice(0, bytes).asByteBuffer());
         }
         pageStart = run.positionOf(page) - run.positionOf(buffered.from());
         key = buffer.get(StoredRun.KEY, pageStart + (long) row * Long.BYTES);

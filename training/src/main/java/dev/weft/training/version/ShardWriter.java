@@ -1,6 +1,7 @@
 package dev.weft.training.version;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.hash.Hashing;
 import dev.weft.cluster.membership.Member;
 import dev.weft.executor.FrozenRows;
@@ -28,7 +29,6 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.LongStream;
-
 
 /**
  * Writes one node's share of a keyed table, version after version. Each time it writes the rows that changed as a new run.
@@ -83,7 +83,8 @@ public final class ShardWriter {
         Map<FileRef, Integer> copies = new HashMap<>();
         if (!runs.isEmpty()) {
             store.locate(runs.stream().map(StoredRun::file).distinct().toList())
-                    .forEach((file, holders) -> copies.put(file, (int) holders.stream().map(Member::machine).distinct().count()));
+                    .forEach((file, holders) -> copies.put(file, (int)
+                            holders.stream().map(Member::machine).distinct().count()));
         }
         int merged = mergedRuns(changes.changedKeys().length, copies);
         List<StoredRun> next = new ArrayList<>(runs.subList(merged, runs.size()));
@@ -102,7 +103,9 @@ public final class ShardWriter {
         }
         runs = next;
         List<Integer> widths = table.slots().stream().map(table::widthOf).toList();
-        long name = Hashing.farmHashFingerprint64().hashString(table.slots().toString(), UTF_8).asLong();
+        long name = Hashing.farmHashFingerprint64()
+                .hashString(table.slots().toString(), UTF_8)
+                .asLong();
         return new Written(
                 new StoredShard(table.slots(), widths, buckets, changes.storedKeys(), runs),
                 rowFingerprints * (name | 1),
@@ -116,7 +119,9 @@ public final class ShardWriter {
             needed = copies.get(runs.get(index).file()) < PLACEMENT.minCopies() ? index + 1 : needed;
         }
         int merged = 0;
-        for (long rows = changedRows; merged < runs.size() && (merged < needed || runs.get(merged).countedRows() <= MERGED_RATIO_MAX * rows); merged++) {
+        for (long rows = changedRows;
+                merged < runs.size() && (merged < needed || runs.get(merged).countedRows() <= MERGED_RATIO_MAX * rows);
+                merged++) {
             rows += runs.get(merged).countedRows();
         }
         return merged;

@@ -15,7 +15,7 @@ import java.util.Objects;
  * page's keys, and then each key's floats with all slots side by side. After the pages comes the first key of each. All is
  * little-endian.
  *
- 
+ *
  * @param rows how many were written
  * @param written the {@linkplain KeyBuckets buckets} of the shard that wrote it
  * @param buckets those for which it still counts, since a later run of the job may have divided the keys otherwise
@@ -57,7 +57,12 @@ public record StoredRun(FileRef file, long rows, int width, Span written, Span b
     /** Reads some columns of a page's row. */
     public float[] readRow(Store store, int page, int row, Span columns) {
         ByteBuffer bytes = ByteBuffer.allocate(columns.length() * Float.BYTES).order(ByteOrder.LITTLE_ENDIAN);
-        store.read(file, positionOf(page) + (long) rowsOf(page) * Long.BYTES + ((long) row * width + columns.from()) * Float.BYTES, bytes);
+        store.read(
+                file,
+                positionOf(page)
+                        + (long) rowsOf(page) * Long.BYTES
+                        + ((long) row * width + columns.from()) * Float.BYTES,
+                bytes);
         float[] values = new float[columns.length()];
         bytes.rewind().asFloatBuffer().get(values);
         return values;

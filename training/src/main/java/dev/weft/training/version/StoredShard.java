@@ -28,21 +28,30 @@ public record StoredShard(List<Slot> slots, List<Integer> widths, Span buckets, 
     /** Where a slot lies in a stored row. */
     public Span columnsOf(Slot slot) {
         int index = slots.indexOf(slot);
-        int first = widths.subList(0, index).stream().mapToInt(Integer::intValue).sum();
+        int first =
+                widths.subList(0, index).stream().mapToInt(Integer::intValue).sum();
         return new Span(first, first + widths.get(index));
     }
 
     /** Of the rows that count. */
     public long bytes() {
-        return keys * (Long.BYTES + (long) Float.BYTES * widths.stream().mapToInt(Integer::intValue).sum());
+        return keys
+                * (Long.BYTES
+                        + (long) Float.BYTES
+                                * widths.stream().mapToInt(Integer::intValue).sum());
     }
 
     /** The latest row of each key in some of the buckets. */
     public RowCursor rows(Store store, Span wanted) {
-        return RowCursor.latestOf(runsWithin(wanted).stream().<RowCursor>map(run -> new RunCursor(store, run)).toList());
+        return RowCursor.latestOf(runsWithin(wanted).stream()
+                .<RowCursor>map(run -> new RunCursor(store, run))
+                .toList());
     }
 
     List<StoredRun> runsWithin(Span wanted) {
-        return runs.stream().filter(run -> run.buckets().overlaps(wanted)).map(run -> run.within(wanted)).toList();
+        return runs.stream()
+                .filter(run -> run.buckets().overlaps(wanted))
+                .map(run -> run.within(wanted))
+                .toList();
     }
 }

@@ -8,7 +8,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * The commit record of the state after one iteration.
@@ -49,9 +48,15 @@ public record Version(
     public static Version of(
             long number, List<VersionPart> parts, StoredFile manifest, Optional<Float> loss, long job) {
         long fingerprint = parts.stream().mapToLong(VersionPart::fingerprint).sum();
-        int minCopies = parts.stream().mapToInt(VersionPart::minCopies).reduce(Set.copyOf(manifest.machines()).size(), Math::min);
+        int minCopies = parts.stream()
+                .mapToInt(VersionPart::minCopies)
+                .reduce(Set.copyOf(manifest.machines()).size(), Math::min);
         long bytes = VersionPart.tilesOf(parts).stream()
-                .mapToLong(tile -> tile.rect().bytes()).sum() + VersionPart.shardsOf(parts).stream().mapToLong(StoredShard::bytes).sum();
+                        .mapToLong(tile -> tile.rect().bytes())
+                        .sum()
+                + VersionPart.shardsOf(parts).stream()
+                        .mapToLong(StoredShard::bytes)
+                        .sum();
         return new Version(
                 number,
                 Instant.now(),

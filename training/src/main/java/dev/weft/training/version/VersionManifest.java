@@ -3,44 +3,51 @@ package dev.weft.training.version;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import dev.weft.language.KeyedTable;
-import java.util.Comparator;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.base.UnknownFormat;
+import dev.weft.language.KeyedTable;
 import dev.weft.language.Slot;
 import dev.weft.store.FileRef;
 import dev.weft.store.Manifest;
 import dev.weft.store.Store;
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Rect;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** What a version's manifest says. Any node can read it, and through it any part of the version. */
-public record VersionManifest(int format, List<StoredTile> tiles, LossHistory history, @JsonInclude(JsonInclude.Include.NON_EMPTY) List<StoredShard> shards) {
-private static final int FORMAT = 2;
+public record VersionManifest(
+        int format,
+        List<StoredTile> tiles,
+        LossHistory history,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<StoredShard> shards) {
+    private static final int FORMAT = 2;
 
-/** That of a version with keyed tables, which a release that does not know them must not take for whole. */
-private static final int KEYED_FORMAT = 3;
+    /** That of a version with keyed tables, which a release that does not know them must not take for whole. */
+    private static final int KEYED_FORMAT = 3;
 
     public VersionManifest {
 
         tiles = List.copyOf(tiles);
-shards = shards == null ? List.of() : List.copyOf(shards);
+        shards = shards == null ? List.of() : List.copyOf(shards);
     }
 
     public static VersionManifest of(List<StoredTile> tiles, LossHistory history) {
         return of(tiles, List.of(), history);
-}
+    }
 
-public static VersionManifest of(List<StoredTile> tiles, List<StoredShard> shards, LossHistory history) {
-    return new VersionManifest(shards.isEmpty() ? FORMAT : KEYED_FORMAT, tiles, history, shards);
-}
+    public static VersionManifest of(List<StoredTile> tiles, List<StoredShard> shards, LossHistory history) {
+        return new VersionManifest(shards.isEmpty() ? FORMAT : KEYED_FORMAT, tiles, history, shards);
+    }
 
     public static VersionManifest read(Store store, FileRef manifest) {
         VersionManifest versionManifest =
                 Json.unpack(store.readManifest(manifest).payload(), VersionManifest.class);
-        UnknownFormat.check("This version of the model", versionManifest.format, versionManifest.shards.isEmpty() ? FORMAT : KEYED_FORMAT);
+        UnknownFormat.check(
+                "This version of the model",
+                versionManifest.format,
+                versionManifest.shards.isEmpty() ? FORMAT : KEYED_FORMAT);
         return versionManifest;
     }
 
@@ -54,20 +61,27 @@ public static VersionManifest of(List<StoredTile> tiles, List<StoredShard> shard
     }
 
     /** The files of the keyed tables, which other versions may share. */
-public List<FileRef> runFiles() {
-    return shards.stream().flatMap(shard -> shard.runs().stream()).map(StoredRun::file).distinct().toList();
-}
+    public List<FileRef> runFiles() {
+        return shards.stream()
+                .flatMap(shard -> shard.runs().stream())
+                .map(StoredRun::file)
+                .distinct()
+                .toList();
+    }
 
-public List<FileRef> stateFiles() {
-    return Stream.concat(tileFiles().stream(), runFiles().stream()).toList();
-}
+    public List<FileRef> stateFiles() {
+        return Stream.concat(tileFiles().stream(), runFiles().stream()).toList();
+    }
 
-/** In ascending order of their buckets. */
-public List<StoredShard> shardsOf(KeyedTable table) {
-    return shards.stream().filter(shard -> shard.isOf(table)).sorted(Comparator.comparingInt(shard -> shard.buckets().from())).toList();
-}
+    /** In ascending order of their buckets. */
+    public List<StoredShard> shardsOf(KeyedTable table) {
+        return shards.stream()
+                .filter(shard -> shard.isOf(table))
+                .sorted(Comparator.comparingInt(shard -> shard.buckets().from()))
+                .toList();
+    }
 
-public List<StoredTile> tilesOf(Slot slot) {
+    public List<StoredTile> tilesOf(Slot slot) {
         return tiles.stream().filter(tile -> tile.slot().equals(slot)).toList();
     }
 

@@ -1,8 +1,8 @@
 package dev.weft.training.version;
 
-import java.util.Set;
 import dev.weft.store.StoredFile;
 import java.util.List;
+import java.util.Set;
 
 /**
  * One node's share of a version, once it is synced.
@@ -10,7 +10,8 @@ import java.util.List;
  * @param fingerprint the parts' fingerprints add up to the version's
  * @param keyed its share of each keyed table
  */
-public record VersionPart(StoredFile stored, List<StoredTile> tiles, long fingerprint, List<ShardWriter.Written> keyed) {
+public record VersionPart(
+        StoredFile stored, List<StoredTile> tiles, long fingerprint, List<ShardWriter.Written> keyed) {
     public VersionPart {
         tiles = List.copyOf(tiles);
         keyed = keyed == null ? List.of() : List.copyOf(keyed);
@@ -21,16 +22,28 @@ public record VersionPart(StoredFile stored, List<StoredTile> tiles, long finger
     }
 
     public VersionPart with(List<ShardWriter.Written> shards) {
-        return new VersionPart(stored, tiles, fingerprint + shards.stream().mapToLong(ShardWriter.Written::fingerprint).sum(), shards);
+        return new VersionPart(
+                stored,
+                tiles,
+                fingerprint
+                        + shards.stream()
+                                .mapToLong(ShardWriter.Written::fingerprint)
+                                .sum(),
+                shards);
     }
 
     /** The fewest machines that have any of its files. */
     public int minCopies() {
-        return keyed.stream().mapToInt(ShardWriter.Written::copies).reduce(Set.copyOf(stored.machines()).size(), Math::min);
+        return keyed.stream()
+                .mapToInt(ShardWriter.Written::copies)
+                .reduce(Set.copyOf(stored.machines()).size(), Math::min);
     }
 
     public static List<StoredShard> shardsOf(List<VersionPart> parts) {
-        return parts.stream().flatMap(part -> part.keyed.stream()).map(ShardWriter.Written::shard).toList();
+        return parts.stream()
+                .flatMap(part -> part.keyed.stream())
+                .map(ShardWriter.Written::shard)
+                .toList();
     }
 
     public static List<StoredTile> tilesOf(List<VersionPart> parts) {

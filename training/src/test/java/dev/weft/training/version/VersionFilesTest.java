@@ -62,7 +62,9 @@ final class VersionFilesTest {
     @Test
     void manifestsOfAnotherFormatAreRefused() {
         var versionManifest = store.writeManifest(
-                lease, CopyPlacement.scratch(), new VersionManifest(9, List.of(), LossHistory.EMPTY, List.of()).toManifest());
+                lease,
+                CopyPlacement.scratch(),
+                new VersionManifest(9, List.of(), LossHistory.EMPTY, List.of()).toManifest());
         assertThatThrownBy(() -> VersionManifest.read(store, versionManifest.ref()))
                 .hasMessageStartingWith("This version of the model has format 9, and this release reads");
     }

@@ -1,6 +1,5 @@
 package dev.weft.language.network;
 
-import java.util.regex.Pattern;
 import dev.weft.language.ProgramException;
 import dev.weft.language.syntax.IndexBracket;
 import dev.weft.language.syntax.IndexedName;
@@ -19,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -29,7 +29,7 @@ import java.util.stream.Stream;
  */
 public final class Minimization {
     private static final String MOMENT = "_moment";
-private static final Pattern KEY_SPACE = Pattern.compile("(?i)_blocks\\s*\\(\\s*(rows\\s*=>\\s*)?key_space\\b");
+    private static final Pattern KEY_SPACE = Pattern.compile("(?i)_blocks\\s*\\(\\s*(rows\\s*=>\\s*)?key_space\\b");
 
     /**
      * The tables that one definition of version 0 makes.
@@ -108,11 +108,13 @@ private static final Pattern KEY_SPACE = Pattern.compile("(?i)_blocks\\s*\\(\\s*
             define(tables, comment + "$W_gradient[$I:1...]$P AS (GRADIENT(%s, $W[$I-1]$X))", loss);
         }
         if (options.clipNorm() > 0) {
-    if (trained.stream().allMatch(tables -> isKeyed(tables.family()))) {
-        throw trained.getFirst().position().error("clipping needs the gradient of some table that has no key_space rows");
-    }
-    clipping(trained);
-}
+            if (trained.stream().allMatch(tables -> isKeyed(tables.family()))) {
+                throw trained.getFirst()
+                        .position()
+                        .error("clipping needs the gradient of some table that has no key_space rows");
+            }
+            clipping(trained);
+        }
         trained.forEach(this::update);
 
         // The added definitions are parsed as if they followed the program, so that no two things have one position.
@@ -196,8 +198,10 @@ private static final Pattern KEY_SPACE = Pattern.compile("(?i)_blocks\\s*\\(\\s*
 
     /** As PyTorch's {@code clip_grad_norm_}. */
     private void clipping(List<Trained> trained) {
-        // The norm of a table of vectors would need a sum over all its owners before any of them could update. It is left out.
-String squares = trained.stream().filter(tables -> !isKeyed(tables.family()))
+        // The norm of a table of vectors would need a sum over all its owners before any of them could update. It is
+        // left out.
+        String squares = trained.stream()
+                .filter(tables -> !isKeyed(tables.family()))
                 .map(tables -> fill(tables, "        SELECT sum(total(m * m)) AS m FROM $W_gradient[$I]$P"))
                 .collect(Collectors.joining(" UNION ALL\n"));
         define(
@@ -211,10 +215,12 @@ String squares = trained.stream().filter(tables -> !isKeyed(tables.family()))
     }
 
     private boolean isKeyed(String family) {
-    return program.definitions().stream().anyMatch(definition -> definition.head().family().equals(family) && KEY_SPACE.matcher(definition.text()).find());
-}
+        return program.definitions().stream()
+                .anyMatch(definition -> definition.head().family().equals(family)
+                        && KEY_SPACE.matcher(definition.text()).find());
+    }
 
-private void update(Trained tables) {
+    private void update(Trained tables) {
         String family = tables.family();
         int moments = switch (options.optimizer()) {
             case SGD -> 0;

@@ -22,7 +22,7 @@ public final class StandardNetwork {
     public static final String WEIGHTS = "weights";
     public static final String BIASES = "biases";
     public static final String EMBEDDINGS = "embeddings";
-public static final String LEARNING_RATE = "learning_rate";
+    public static final String LEARNING_RATE = "learning_rate";
 
     private static final String GAINS = "norm_gains";
     private static final String SHIFTS = "norm_biases";
@@ -47,26 +47,37 @@ public static final String LEARNING_RATE = "learning_rate";
     }
 
     /**
- * Each sparse input k has vectors {@code embeddings[k]}, which feed the first layer through {@code embedding_weights[k]}.
- *
- * @param size the length of a vector
- */
-public record Embedding(int inputs, int size) {}
+     * Each sparse input k has vectors {@code embeddings[k]}, which feed the first layer through {@code embedding_weights[k]}.
+     *
+     * @param size the length of a vector
+     */
+    public record Embedding(int inputs, int size) {}
 
-/** @param weighted whether examples count by the weights that the batch carries */
+    /** @param weighted whether examples count by the weights that the batch carries */
     public record Options(
             Task task,
             List<Integer> hidden,
             Activation activation,
             double dropout,
             boolean weighted,
-            NetworkDesign design, Optimization optimization, Embedding embedding) {
-public Options { hidden = List.copyOf(hidden); }
+            NetworkDesign design,
+            Optimization optimization,
+            Embedding embedding) {
+        public Options {
+            hidden = List.copyOf(hidden);
+        }
 
-/** Without sparse inputs. */
-public Options(Task task, List<Integer> hidden, Activation activation, double dropout, boolean weighted, NetworkDesign design, Optimization optimization) {
-    this(task, hidden, activation, dropout, weighted, design, optimization, new Embedding(0, 0));
-}
+        /** Without sparse inputs. */
+        public Options(
+                Task task,
+                List<Integer> hidden,
+                Activation activation,
+                double dropout,
+                boolean weighted,
+                NetworkDesign design,
+                Optimization optimization) {
+            this(task, hidden, activation, dropout, weighted, design, optimization, new Embedding(0, 0));
+        }
 
         /** A plain network, with a constant learning rate and no clipping. */
         public Options(
@@ -117,8 +128,8 @@ public Options(Task task, List<Integer> hidden, Activation activation, double dr
 
     private String write() {
         initialState();
-embeddingState();
-forward();
+        embeddingState();
+        forward();
         String prediction = switch (options.task()) {
             case CLASSIFICATION -> crossEntropy();
             case REGRESSION -> regression();
@@ -147,31 +158,38 @@ forward();
     }
 
     /** Vectors start at zero, so a key that training has not met adds nothing, and a rare one adds little noise. */
-private void embeddingState() {
-    Embedding embedding = options.embedding();
-    if (embedding.inputs() > 0) {
-        trained.addAll(List.of(EMBEDDINGS, "embedding_weights"));
-        define("embeddings[0][k:1...%d] AS (\n    SELECT r, c, m FROM TABLE(zero_blocks(key_space, %d)))", embedding.inputs(), embedding.size());
-        define("""
+    private void embeddingState() {
+        Embedding embedding = options.embedding();
+        if (embedding.inputs() > 0) {
+            trained.addAll(List.of(EMBEDDINGS, "embedding_weights"));
+            define(
+                    "embeddings[0][k:1...%d] AS (\n    SELECT r, c, m FROM TABLE(zero_blocks(key_space, %d)))",
+                    embedding.inputs(), embedding.size());
+            define(
+                    """
                 embedding_weights[0][k:1...%d] AS (
                     SELECT r, c, m FROM TABLE(random_blocks(%d, %s, stream => -k, scale => sqrt(1e0 / %2$d))))""",
-                embedding.inputs(), embedding.size(), layers > 1 ? options.hidden().getFirst() : "label_width");
+                    embedding.inputs(),
+                    embedding.size(),
+                    layers > 1 ? options.hidden().getFirst() : "label_width");
+        }
     }
-}
 
-private void lookups() {
-    define("""
+    private void lookups() {
+        define("""
             found[i:1...][k:1...%d] AS (
                 SELECT x.r, v.c, sum(matmul(x.m, v.m)) AS m
                 FROM keys[i][k] x JOIN embeddings[i-1][k] v ON x.c = v.r GROUP BY x.r, v.c)""", options.embedding().inputs());
-    define("""
+        define("""
             projected[i:1...][k:1...%d] AS (
                 SELECT f.r, w.c, sum(matmul(f.m, w.m)) AS m
                 FROM found[i][k] f JOIN embedding_weights[i-1][k] w ON f.c = w.r GROUP BY f.r, w.c)""", options.embedding().inputs());
-    define("from_keys[i:1...] AS (SELECT r, c, sum(m) AS m FROM projected[i][k:1...%d] GROUP BY r, c)", options.embedding().inputs());
-}
+        define(
+                "from_keys[i:1...] AS (SELECT r, c, sum(m) AS m FROM projected[i][k:1...%d] GROUP BY r, c)",
+                options.embedding().inputs());
+    }
 
-private String variance(String inputs, String outputs) {
+    private String variance(String inputs, String outputs) {
         // He's scale keeps the size of a rectified layer's outputs, however deep or wide the network. The other
         // activations, and the last layer, which has none, need half that variance.
         String gain = switch (options.activation()) {
@@ -215,16 +233,19 @@ private String variance(String inputs, String outputs) {
                     FROM a[i][l-1] a JOIN weights[i-1][l] w ON a.c = w.r GROUP BY a.r, w.c)""");
         List<Integer> blockEnds = design.blockEnds(options.hidden());
         boolean embeds = options.embedding().inputs() > 0;
-if (embeds) {
-    lookups();
-}
-defineByLayer(
+        if (embeds) {
+            lookups();
+        }
+        defineByLayer(
                 "z[i:1...]",
                 layers,
-                layer -> Optional.of(embeds && layer == 1 ? "weighted[i][l] + from_keys[i] + biases[i-1][l]" : 
-                        blockEnds.contains(layer)
-                                ? "z[i][l-%d] + (weighted[i][l] + biases[i-1][l])".formatted(design.blockLayers())
-                                : "\n    SELECT s.r, s.c, s.m + b.m AS m FROM weighted[i][l] s JOIN biases[i-1][l] b ON s.c = b.c"));
+                layer -> Optional.of(
+                        embeds && layer == 1
+                                ? "weighted[i][l] + from_keys[i] + biases[i-1][l]"
+                                : blockEnds.contains(layer)
+                                        ? "z[i][l-%d] + (weighted[i][l] + biases[i-1][l])"
+                                                .formatted(design.blockLayers())
+                                        : "\n    SELECT s.r, s.c, s.m + b.m AS m FROM weighted[i][l] s JOIN biases[i-1][l] b ON s.c = b.c"));
         defineByLayer(
                 "a[i:1...]",
                 layers - 1,

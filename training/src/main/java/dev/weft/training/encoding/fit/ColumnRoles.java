@@ -1,12 +1,12 @@
 package dev.weft.training.encoding.fit;
 
-import dev.weft.training.encoding.KeyType;
-import java.util.Arrays;
-import java.util.Collections;
 import dev.weft.training.encoding.EncodingException;
 import dev.weft.training.encoding.EncodingOptions;
+import dev.weft.training.encoding.KeyType;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.SourceColumn.Kind;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -30,9 +30,16 @@ public record ColumnRoles(List<SourceColumn> columns, int label, int id, boolean
                 .orElse(NONE);
         int id =
                 options.id().map(name -> SourceColumn.positionOf(name, columns)).orElse(NONE);
-        ColumnRoles roles = new ColumnRoles(columns, label, id, options.regression(), options.inputs().embed().stream().map(name -> SourceColumn.positionOf(name, columns)).toList());
+        ColumnRoles roles = new ColumnRoles(
+                columns,
+                label,
+                id,
+                options.regression(),
+                options.inputs().embed().stream()
+                        .map(name -> SourceColumn.positionOf(name, columns))
+                        .toList());
         roles.check();
-InputGroups.check(options.inputs(), roles);
+        InputGroups.check(options.inputs(), roles);
         return roles;
     }
 
@@ -66,14 +73,19 @@ InputGroups.check(options.inputs(), roles);
             throw wrongType("a label", columns.get(label), "it must be text, a boolean, a number or a date");
         }
         for (int column : embedded) {
-    if (Arrays.stream(features()).noneMatch(feature -> feature == column) || Collections.frequency(embedded, column) > 1) {
-        throw new EncodingException("Option 'embed' names column '%s', which is no feature or is named twice".formatted(columns.get(column).name()));
-    }
-    if (KeyType.of(columns.get(column)).isEmpty()) {
-        throw wrongType("embedded", columns.get(column), "cast it to a whole number, to text, or to an array of either");
-    }
-}
-if (hasId()) {
+            if (Arrays.stream(features()).noneMatch(feature -> feature == column)
+                    || Collections.frequency(embedded, column) > 1) {
+                throw new EncodingException("Option 'embed' names column '%s', which is no feature or is named twice"
+                        .formatted(columns.get(column).name()));
+            }
+            if (KeyType.of(columns.get(column)).isEmpty()) {
+                throw wrongType(
+                        "embedded",
+                        columns.get(column),
+                        "cast it to a whole number, to text, or to an array of either");
+            }
+        }
+        if (hasId()) {
             checkedId(columns.get(id));
         }
     }

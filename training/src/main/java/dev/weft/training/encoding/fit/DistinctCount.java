@@ -43,7 +43,10 @@ final class DistinctCount {
             empty += register == 0 ? 1 : 0;
         }
         double estimate = total == 0 ? 0 : 0.7213 * REGISTERS * REGISTERS / sum;
-        return Math.round(estimate < 2.5 * REGISTERS && empty > 0 ? REGISTERS * StrictMath.log((double) REGISTERS / empty) : estimate);
+        return Math.round(
+                estimate < 2.5 * REGISTERS && empty > 0
+                        ? REGISTERS * StrictMath.log((double) REGISTERS / empty)
+                        : estimate);
     }
 
     private void raise(int index, int rank) {

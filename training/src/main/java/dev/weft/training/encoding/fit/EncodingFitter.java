@@ -1,14 +1,13 @@
 package dev.weft.training.encoding.fit;
 
-import dev.weft.training.encoding.InputOptions;
-import dev.weft.training.encoding.KeyType;
-import java.util.stream.Stream;
 import dev.weft.training.encoding.CalendarCycle;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.EncodingException;
 import dev.weft.training.encoding.EncodingOptions;
 import dev.weft.training.encoding.Feature;
 import dev.weft.training.encoding.Feature.Scaling;
+import dev.weft.training.encoding.InputOptions;
+import dev.weft.training.encoding.KeyType;
 import dev.weft.training.encoding.PredictionTarget;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.exact.Moments;
@@ -21,10 +20,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Decides an encoding from the profile of a whole source. */
 public final class EncodingFitter {
-    
 
     /** A value that fewer than one row in this many has is rare. */
     private static final int RARITY = 100_000;
@@ -58,8 +57,16 @@ public final class EncodingFitter {
                                     .formatted(profile.skippedRows()));
         }
         ColumnRoles roles = profile.roles();
-        List<Integer> embedded = Stream.concat(roles.embedded().stream(), Arrays.stream(roles.features()).filter(this::isWideText).boxed()).distinct().toList();
-List<Feature> features = Arrays.stream(roles.features()).mapToObj(position -> embedded.contains(position) ? embedded(position, embedded.indexOf(position)) : feature(position)).toList();
+        List<Integer> embedded = Stream.concat(
+                        roles.embedded().stream(),
+                        Arrays.stream(roles.features()).filter(this::isWideText).boxed())
+                .distinct()
+                .toList();
+        List<Feature> features = Arrays.stream(roles.features())
+                .mapToObj(position -> embedded.contains(position)
+                        ? embedded(position, embedded.indexOf(position))
+                        : feature(position))
+                .toList();
         Optional<PredictionTarget> target = roles.hasLabel() ? Optional.of(target(roles.label())) : Optional.empty();
         Optional<Encoding.Id> id = roles.hasId()
                 ? Optional.of(new Encoding.Id(
@@ -68,10 +75,11 @@ List<Feature> features = Arrays.stream(roles.features()).mapToObj(position -> em
         int exampleBytes = Float.BYTES;
         for (int feature = 0; feature < features.size(); feature++) {
             SourceProfile.Summary summary = profile.summary(roles.features()[feature]);
-long terms = Math.max(summary.values().total(), summary.keys().total());
+            long terms = Math.max(summary.values().total(), summary.keys().total());
             exampleBytes += features.get(feature).spooledBytes(Math.ceilDiv(terms, profile.rows()));
         }
-        return new Encoding(InputGroups.ordered(features, options.inputs()),
+        return new Encoding(
+                InputGroups.ordered(features, options.inputs()),
                 target,
                 id,
                 profile.rows(),
@@ -86,16 +94,26 @@ long terms = Math.max(summary.values().total(), summary.keys().total());
     }
 
     private boolean isWideText(int position) {
-    return options.embedsWideText() && column(position).kind() == SourceColumn.Kind.CATEGORY
-        && profile.summary(position).values().counts().filter(counts -> counts.size() <= InputOptions.CATEGORIES_DEFAULT).isEmpty();
-}
+        return options.embedsWideText()
+                && column(position).kind() == SourceColumn.Kind.CATEGORY
+                && profile.summary(position)
+                        .values()
+                        .counts()
+                        .filter(counts -> counts.size() <= InputOptions.CATEGORIES_DEFAULT)
+                        .isEmpty();
+    }
 
-private Feature embedded(int position, int input) {
-    SourceColumn column = column(position);
-    return new Feature.Embedded(column.name(), input, KeyType.of(column).orElseThrow(), KeyType.isBag(column), profile.summary(position).keys().estimate());
-}
+    private Feature embedded(int position, int input) {
+        SourceColumn column = column(position);
+        return new Feature.Embedded(
+                column.name(),
+                input,
+                KeyType.of(column).orElseThrow(),
+                KeyType.isBag(column),
+                profile.summary(position).keys().estimate());
+    }
 
-private Feature feature(int position) {
+    private Feature feature(int position) {
         String name = column(position).name();
         List<Moments> moments = profile.summary(position).moments();
         Moments only = moments.isEmpty() ? new Moments() : moments.getFirst();
@@ -107,8 +125,13 @@ private Feature feature(int position) {
                 new Feature.Moment(name, scaling(name, only, true), List.of(CalendarCycle.WEEK, CalendarCycle.YEAR));
             case TIMESTAMP -> new Feature.Moment(name, scaling(name, only, true), List.of(CalendarCycle.values()));
             case TIME -> new Feature.Moment(name, scaling(name, only, true), List.of(CalendarCycle.DAY));
-            case CATEGORY -> new Feature.Category(name, vocabulary(position, options.inputs().maxCategories().orElse(InputOptions.CATEGORIES_DEFAULT)));
-            case BAG -> new Feature.Bag(name, vocabulary(position, options.inputs().maxTerms().orElse(InputOptions.TERMS_DEFAULT)));
+            case CATEGORY ->
+                new Feature.Category(
+                        name,
+                        vocabulary(position, options.inputs().maxCategories().orElse(InputOptions.CATEGORIES_DEFAULT)));
+            case BAG ->
+                new Feature.Bag(
+                        name, vocabulary(position, options.inputs().maxTerms().orElse(InputOptions.TERMS_DEFAULT)));
             case VECTOR -> {
                 if (moments.isEmpty()) {
                     throw new EncodingException("Column '%s' is always NULL, so its length is unknown".formatted(name));

@@ -22,20 +22,28 @@ public final class InputGroups {
     /** Refuses a group that names anything but features of its own. */
     static void check(InputOptions options, ColumnRoles roles) {
         Set<Integer> free = Arrays.stream(roles.features()).boxed().collect(Collectors.toCollection(HashSet::new));
-        options.groups().forEach((name, columns) -> columns.forEach(column -> {
-            int position = SourceColumn.positionOf(column, roles.columns());
-            if (!free.remove(position)) {
-                throw new EncodingException("Input '%s' names column '%s', which is no feature or is named twice".formatted(name, column));
-            }
-            if (roles.embedded().contains(position) && columns.size() > 1) {
-                throw new EncodingException("Input '%s' names column '%s', which is embedded and so must be an input by itself".formatted(name, column));
-            }
-        }));
+        options.groups()
+                .forEach((name, columns) -> columns.forEach(column -> {
+                    int position = SourceColumn.positionOf(column, roles.columns());
+                    if (!free.remove(position)) {
+                        throw new EncodingException(
+                                "Input '%s' names column '%s', which is no feature or is named twice"
+                                        .formatted(name, column));
+                    }
+                    if (roles.embedded().contains(position) && columns.size() > 1) {
+                        throw new EncodingException(
+                                "Input '%s' names column '%s', which is embedded and so must be an input by itself"
+                                        .formatted(name, column));
+                    }
+                }));
     }
 
     static List<Feature> ordered(List<Feature> features, InputOptions options) {
-        List<Feature> grouped = options.groups().values().stream().flatMap(columns -> denseMembers(features, columns).stream()).toList();
-        return Stream.concat(features.stream().filter(feature -> !grouped.contains(feature)), grouped.stream()).toList();
+        List<Feature> grouped = options.groups().values().stream()
+                .flatMap(columns -> denseMembers(features, columns).stream())
+                .toList();
+        return Stream.concat(features.stream().filter(feature -> !grouped.contains(feature)), grouped.stream())
+                .toList();
     }
 
     /** What a program sees of an encoding beside {@code features[i]}. */
@@ -43,7 +51,9 @@ public final class InputGroups {
         List<ExtraInputs.Group> groups = new ArrayList<>();
         int end = encoding.featureWidth();
         for (var group : options.groups().reversed().entrySet()) {
-            int width = denseMembers(encoding.features(), group.getValue()).stream().mapToInt(Feature::width).sum();
+            int width = denseMembers(encoding.features(), group.getValue()).stream()
+                    .mapToInt(Feature::width)
+                    .sum();
             end -= width;
             if (width > 0) {
                 groups.addFirst(new ExtraInputs.Group(group.getKey(), end, width));
@@ -63,7 +73,8 @@ public final class InputGroups {
 
     private static List<Feature> denseMembers(List<Feature> features, List<String> columns) {
         return columns.stream()
-                .flatMap(column -> features.stream().filter(feature -> feature.column().equalsIgnoreCase(column)))
+                .flatMap(column ->
+                        features.stream().filter(feature -> feature.column().equalsIgnoreCase(column)))
                 .filter(feature -> !(feature instanceof Feature.Embedded))
                 .toList();
     }

@@ -1,11 +1,11 @@
 package dev.weft.training.encoding.fit;
 
-import dev.weft.training.encoding.KeyEncoder;
-import dev.weft.training.encoding.KeyType;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.weft.training.encoding.Cells;
 import dev.weft.training.encoding.EncodingException;
+import dev.weft.training.encoding.KeyEncoder;
+import dev.weft.training.encoding.KeyType;
 import dev.weft.training.encoding.RowPage;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.exact.Moments;
@@ -56,11 +56,11 @@ public final class SourceProfile {
         skippedRows += page.size() - labelled.length;
         for (int column : roles.features()) {
             if (roles.embedded().contains(column) || roles.columns().get(column).kind() == SourceColumn.Kind.CATEGORY) {
-    addKeys(column, page.column(column), labelled);
-}
-if (!roles.embedded().contains(column)) {
-    addFeature(column, page.column(column), labelled);
-}
+                addKeys(column, page.column(column), labelled);
+            }
+            if (!roles.embedded().contains(column)) {
+                addFeature(column, page.column(column), labelled);
+            }
         }
         if (roles.hasLabel() && !roles.regression()) {
             ValueCounts classes = summaries.get(roles.label()).values();
@@ -76,7 +76,7 @@ if (!roles.embedded().contains(column)) {
         for (int column = 0; column < summaries.size(); column++) {
             Summary theirs = other.summaries.get(column);
             summaries.get(column).values().add(theirs.values());
-summaries.get(column).keys().add(theirs.keys());
+            summaries.get(column).keys().add(theirs.keys());
             if (!theirs.moments().isEmpty()) {
                 List<Moments> ours = momentsOfLength(column, theirs.moments().size());
                 for (int element = 0; element < ours.size(); element++) {
@@ -118,21 +118,21 @@ summaries.get(column).keys().add(theirs.keys());
     }
 
     private void addKeys(int column, Cells cells, int[] labelled) {
-    DistinctCount keys = summaries.get(column).keys();
-    boolean bag = KeyType.isBag(roles.columns().get(column));
-    for (int row : labelled) {
-        if (cells.isNull(row)) {
-            continue;
-        }
-        if (bag) {
-            cells.termIds(row, (id, _) -> keys.add(KeyEncoder.keyOf(id)));
-        } else {
-            keys.add(KeyEncoder.keyOf(cells.hash(row)));
+        DistinctCount keys = summaries.get(column).keys();
+        boolean bag = KeyType.isBag(roles.columns().get(column));
+        for (int row : labelled) {
+            if (cells.isNull(row)) {
+                continue;
+            }
+            if (bag) {
+                cells.termIds(row, (id, _) -> keys.add(KeyEncoder.keyOf(id)));
+            } else {
+                keys.add(KeyEncoder.keyOf(cells.hash(row)));
+            }
         }
     }
-}
 
-private void addFeature(int column, Cells cells, int[] labelled) {
+    private void addFeature(int column, Cells cells, int[] labelled) {
         SourceColumn.Kind kind = roles.columns().get(column).kind();
         ValueCounts values = summaries.get(column).values();
         double[] vector = new double[0];

@@ -28,12 +28,12 @@ public record ExampleFormat(boolean classified, List<Field> fields) {
         SPARSE,
         /** The days since 1970 as a double, from which the reader computes the sines and cosines. */
         MOMENT,
-/** See {@link SpooledKeys}. The one dense input says whether there are none. */
-KEYS
-}
+        /** See {@link SpooledKeys}. The one dense input says whether there are none. */
+        KEYS
+    }
 
     /** The last two are present for their own forms alone. */
-public record Field(Form form, int width, Optional<Feature.Moment> moment, Optional<Feature.Embedded> embedded) {}
+    public record Field(Form form, int width, Optional<Feature.Moment> moment, Optional<Feature.Embedded> embedded) {}
 
     public static ExampleFormat of(Encoding encoding) {
         List<Field> fields = new ArrayList<>();
@@ -43,7 +43,10 @@ public record Field(Form form, int width, Optional<Feature.Moment> moment, Optio
                     form == Form.FLOATS && !fields.isEmpty() && fields.getLast().form() == Form.FLOATS;
             int width = feature.width() + (joins ? fields.removeLast().width() : 0);
             fields.add(new Field(
-                    form, width, feature instanceof Feature.Moment moment ? Optional.of(moment) : Optional.empty(), feature instanceof Feature.Embedded embedded ? Optional.of(embedded) : Optional.empty()));
+                    form,
+                    width,
+                    feature instanceof Feature.Moment moment ? Optional.of(moment) : Optional.empty(),
+                    feature instanceof Feature.Embedded embedded ? Optional.of(embedded) : Optional.empty()));
         }
         return new ExampleFormat(encoding.target().orElse(null) instanceof PredictionTarget.Classes, fields);
     }
@@ -53,7 +56,7 @@ public record Field(Form form, int width, Optional<Feature.Moment> moment, Optio
             case Feature.Category _ -> Form.ONE_HOT;
             case Feature.Bag _ -> Form.SPARSE;
             case Feature.Moment _ -> Form.MOMENT;
-case Feature.Embedded _ -> Form.KEYS;
+            case Feature.Embedded _ -> Form.KEYS;
             default -> Form.FLOATS;
         };
     }
@@ -85,8 +88,12 @@ case Feature.Embedded _ -> Form.KEYS;
                         into[position] = (entry & 1) == 0 ? 1 : example.getFloat();
                     }
                 }
-                case KEYS -> into[offset] = SpooledKeys.read(example, field.embedded().orElseThrow().bag(), null) ? 0 : 1;
-case MOMENT ->
+                case KEYS ->
+                    into[offset] = SpooledKeys.read(
+                                    example, field.embedded().orElseThrow().bag(), null)
+                            ? 0
+                            : 1;
+                case MOMENT ->
                     field.moment().orElseThrow().expand(Double.longBitsToDouble(example.getLong()), into, offset);
             }
             offset += field.width();
@@ -94,7 +101,7 @@ case MOMENT ->
     }
 
     /** Reads on from the label, and adds the example's row of a sparse input. */
-public void readKeys(ByteCursor example, int input, SparseRows.Builder into) {
+    public void readKeys(ByteCursor example, int input, SparseRows.Builder into) {
         for (Field field : fields) {
             switch (field.form()) {
                 case FLOATS -> example.skip((long) field.width() * Float.BYTES);
@@ -105,14 +112,14 @@ public void readKeys(ByteCursor example, int input, SparseRows.Builder into) {
                     }
                 }
                 case MOMENT -> example.skip(Double.BYTES);
-case KEYS -> {
-    Feature.Embedded embedded = field.embedded().orElseThrow();
-    SpooledKeys.read(example, embedded.bag(), embedded.input() == input ? into : null);
-    if (embedded.input() == input) {
-        into.endRow();
-        return;
-    }
-}
+                case KEYS -> {
+                    Feature.Embedded embedded = field.embedded().orElseThrow();
+                    SpooledKeys.read(example, embedded.bag(), embedded.input() == input ? into : null);
+                    if (embedded.input() == input) {
+                        into.endRow();
+                        return;
+                    }
+                }
             }
         }
     }

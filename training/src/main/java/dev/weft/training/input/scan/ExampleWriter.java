@@ -1,11 +1,11 @@
 package dev.weft.training.input.scan;
 
-import dev.weft.training.encoding.KeyEncoder;
 import dev.weft.training.encoding.BagCounter;
 import dev.weft.training.encoding.Cells;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.Feature;
 import dev.weft.training.encoding.FeatureEncoder;
+import dev.weft.training.encoding.KeyEncoder;
 import dev.weft.training.encoding.RowPage;
 import dev.weft.training.encoding.SourceColumn;
 import java.util.Arrays;
@@ -55,10 +55,10 @@ final class ExampleWriter {
                 yield (cells, row, out) -> writeBag(counter, counter.count(cells, row), out);
             }
             case Feature.Embedded embedded -> {
-    var keys = new KeyEncoder(embedded);
-    yield (cells, row, out) -> SpooledKeys.write(keys, keys.count(cells, row), embedded.bag(), out);
-}
-default -> {
+                var keys = new KeyEncoder(embedded);
+                yield (cells, row, out) -> SpooledKeys.write(keys, keys.count(cells, row), embedded.bag(), out);
+            }
+            default -> {
                 FeatureEncoder.Writer dense = FeatureEncoder.writer(feature);
                 float[] inputs = new float[feature.width()];
                 yield (cells, row, out) -> {

@@ -35,7 +35,9 @@ final class ValidateCollector implements ScanCollector {
                     .filter(row -> exampleReader.isHeldOut(rows, row))
                     .toArray();
             await(threads.submit(() -> scorer.score(
-                    features, rows, held,
+                    features,
+                    rows,
+                    held,
                     (index, prediction) -> add(exampleReader.label(rows, held[index]), prediction))));
         };
     }

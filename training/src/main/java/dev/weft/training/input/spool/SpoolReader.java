@@ -1,8 +1,5 @@
 package dev.weft.training.input.spool;
 
-import dev.weft.tensor.sparse.SparseRows;
-import dev.weft.training.input.scan.ByteCursor;
-import dev.weft.training.input.scan.ExampleFormat;
 import com.google.common.base.Suppliers;
 import dev.weft.language.Operator.BatchPart;
 import dev.weft.store.Store;
@@ -10,8 +7,11 @@ import dev.weft.store.StoreException;
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Rect;
 import dev.weft.tensor.Span;
+import dev.weft.tensor.sparse.SparseRows;
 import dev.weft.training.input.BatchReader;
 import dev.weft.training.input.Spool;
+import dev.weft.training.input.scan.ByteCursor;
+import dev.weft.training.input.scan.ExampleFormat;
 import dev.weft.training.input.spool.SpoolIndex.Stretch;
 import java.nio.file.Path;
 import java.util.Deque;
@@ -78,24 +78,24 @@ final class SpoolReader implements BatchReader {
         int first = rect.rows().from();
         visit(known, iteration, rect.rows(), (row, records, record) -> filler.fill(row - first, records.open(record)));
         noteRead(known, iteration);
-}
+    }
 
-@Override
-public SparseRows readKeys(long iteration, int input, Span rows) {
-    Known known = require(iteration);
-    ExampleFormat format = known.index().get().shape().examples();
-    SparseRows.Builder keys = new SparseRows.Builder(rows.length());
-    visit(known, iteration, rows, (_, records, record) -> {
-        ByteCursor example = records.open(record);
-        format.readLabel(example);
-        format.readKeys(example, input, keys);
-    });
-    noteRead(known, iteration);
-    return keys.build();
-}
+    @Override
+    public SparseRows readKeys(long iteration, int input, Span rows) {
+        Known known = require(iteration);
+        ExampleFormat format = known.index().get().shape().examples();
+        SparseRows.Builder keys = new SparseRows.Builder(rows.length());
+        visit(known, iteration, rows, (_, records, record) -> {
+            ByteCursor example = records.open(record);
+            format.readLabel(example);
+            format.readKeys(example, input, keys);
+        });
+        noteRead(known, iteration);
+        return keys.build();
+    }
 
-private void noteRead(Known known, long iteration) {
-if (current.getAndSet(iteration) != iteration) {
+    private void noteRead(Known known, long iteration) {
+        if (current.getAndSet(iteration) != iteration) {
             Thread.startVirtualThread(() -> advanceTo(known.index().get(), iteration));
         }
     }

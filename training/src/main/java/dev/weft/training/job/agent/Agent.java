@@ -1,9 +1,5 @@
 package dev.weft.training.job.agent;
 
-import dev.weft.language.KeyedTable;
-import dev.weft.tensor.Span;
-import dev.weft.tensor.sparse.SparseRows;
-import java.util.function.ObjLongConsumer;
 import com.google.common.base.Suppliers;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
@@ -12,6 +8,7 @@ import dev.weft.executor.FrozenVersion;
 import dev.weft.executor.RunCallbacks;
 import dev.weft.executor.RunSpec;
 import dev.weft.executor.ScratchException;
+import dev.weft.language.KeyedTable;
 import dev.weft.language.Operator.BatchPart;
 import dev.weft.language.Slot;
 import dev.weft.store.Lease;
@@ -19,6 +16,8 @@ import dev.weft.store.Store;
 import dev.weft.store.StoreException;
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Rect;
+import dev.weft.tensor.Span;
+import dev.weft.tensor.sparse.SparseRows;
 import dev.weft.training.input.BatchReader;
 import dev.weft.training.job.protocol.AttemptAssignment;
 import dev.weft.training.job.protocol.LeasedGrant;
@@ -35,6 +34,7 @@ import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 
 /** This node's part in one attempt. It connects the executor to the batches, the store and the driver. */
@@ -117,29 +117,31 @@ final class Agent implements RunCallbacks, AutoCloseable {
     @Override
     public void readBatch(long iteration, BatchPart part, Rect rect, Matrix into) {
         fromSpool(() -> {
-    batches.read(iteration, part, rect, into);
-    return into;
-});
-}
+            batches.read(iteration, part, rect, into);
+            return into;
+        });
+    }
 
-private <T> T fromSpool(Supplier<T> read) {
-try { return read.get(); } catch (StoreException e) {
+    private <T> T fromSpool(Supplier<T> read) {
+        try {
+            return read.get();
+        } catch (StoreException e) {
             reporter.failed(NodeFailure.of(Kind.SPOOL, e.getMessage()));
             throw e;
         }
     }
 
     @Override
-public SparseRows readKeys(long iteration, int input, Span rows) {
-    return fromSpool(() -> batches.readKeys(iteration, input, rows));
-}
+    public SparseRows readKeys(long iteration, int input, Span rows) {
+        return fromSpool(() -> batches.readKeys(iteration, input, rows));
+    }
 
-@Override
-public void readRows(KeyedTable table, Span buckets, ObjLongConsumer<Matrix> consumer) {
-    saver.writerOf(table, buckets).resume(startingVersion.get(), consumer);
-}
+    @Override
+    public void readRows(KeyedTable table, Span buckets, ObjLongConsumer<Matrix> consumer) {
+        saver.writerOf(table, buckets).resume(startingVersion.get(), consumer);
+    }
 
-@Override
+    @Override
     public void keep(FrozenVersion version) {
         saver.save(version, leases.remove(version.number()));
     }

@@ -1,32 +1,32 @@
 package dev.weft.training.job.agent;
 
-import dev.weft.language.KeyedTable;
-import dev.weft.tensor.Span;
-import dev.weft.training.version.ShardWriter;
-import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import dev.weft.cluster.base.Clock;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.executor.FrozenVersion;
 import dev.weft.executor.ScratchException;
+import dev.weft.language.KeyedTable;
 import dev.weft.store.CopyPlacement;
 import dev.weft.store.Lease;
 import dev.weft.store.Store;
 import dev.weft.store.StoreException;
 import dev.weft.store.StoreException.Reason;
+import dev.weft.tensor.Span;
 import dev.weft.training.job.protocol.NodeFailure;
 import dev.weft.training.job.protocol.NodeFailure.Kind;
 import dev.weft.training.job.protocol.ProgressReport;
 import dev.weft.training.version.BlockShape;
 import dev.weft.training.version.PartWriter;
+import dev.weft.training.version.ShardWriter;
 import dev.weft.training.version.VersionPart;
 import io.airlift.log.Logger;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Writes a node's share of each kept version, in order, while later iterations run. */
 final class VersionSaver implements AutoCloseable {
@@ -43,7 +43,7 @@ final class VersionSaver implements AutoCloseable {
     private final MemorySegment stage;
     private final Queue<Task> tasks = new ArrayDeque<>();
     private final Map<KeyedTable, ShardWriter> shardWriters = new ConcurrentHashMap<>();
-private final Thread thread;
+    private final Thread thread;
     private boolean closed;
 
     VersionSaver(Store store, Clock clock, BlockShape block, ProgressReporter reporter) {
@@ -68,11 +68,11 @@ private final Thread thread;
     }
 
     /** The one that writes this node's share of a keyed table in all versions of the run. */
-ShardWriter writerOf(KeyedTable table, Span buckets) {
-    return shardWriters.computeIfAbsent(table, _ -> new ShardWriter(store, table, buckets));
-}
+    ShardWriter writerOf(KeyedTable table, Span buckets) {
+        return shardWriters.computeIfAbsent(table, _ -> new ShardWriter(store, table, buckets));
+    }
 
-private synchronized Task next() throws InterruptedException {
+    private synchronized Task next() throws InterruptedException {
         while (tasks.isEmpty()) {
             wait();
         }
@@ -117,7 +117,9 @@ private synchronized Task next() throws InterruptedException {
             try (PartWriter writer =
                     new PartWriter(store.create(task.lease, CopyPlacement.modelVersion()), block, stage)) {
                 version.forEachTile(tile -> writer.add(tile.slot(), tile.rect(), tile.values()));
-List<ShardWriter.Written> shards = version.rows().stream().map(rows -> writerOf(rows.table(), rows.buckets()).write(rows, task.lease)).toList();
+                List<ShardWriter.Written> shards = version.rows().stream()
+                        .map(rows -> writerOf(rows.table(), rows.buckets()).write(rows, task.lease))
+                        .toList();
                 // The executor may want the memory back before the disks are done.
                 version.close();
                 return Optional.of(writer.finish().with(shards));

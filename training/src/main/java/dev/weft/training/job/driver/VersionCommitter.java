@@ -77,7 +77,9 @@ final class VersionCommitter {
         }
         List<StoredTile> tiles = VersionPart.tilesOf(commit.parts());
         CoverageCheck.check(resumePoint.recipe().model().program().step(commit.version()), tiles);
-CoverageCheck.checkKeyed(resumePoint.recipe().model().program().keyedTables(), VersionManifest.of(tiles, VersionPart.shardsOf(commit.parts()), history));
+        CoverageCheck.checkKeyed(
+                resumePoint.recipe().model().program().keyedTables(),
+                VersionManifest.of(tiles, VersionPart.shardsOf(commit.parts()), history));
         Optional<Float> heldOut = resumePoint.restoring().isPresent()
                 ? resumePoint.restoring().get().heldOutLoss()
                 : validate(commit, tiles, lease);
@@ -86,7 +88,10 @@ CoverageCheck.checkKeyed(resumePoint.recipe().model().program().keyedTables(), V
                 .toList();
         history = history.append(losses, store, lease, SMALL_FILES);
         StoredFile manifest = store.writeManifest(
-                lease, SMALL_FILES, VersionManifest.of(tiles, VersionPart.shardsOf(commit.parts()), history).toManifest());
+                lease,
+                SMALL_FILES,
+                VersionManifest.of(tiles, VersionPart.shardsOf(commit.parts()), history)
+                        .toManifest());
 
         // The conditions make up for a stale snapshot, so the first try can do without a round trip.
         Snapshot snapshot = cluster.catalog().latest();
@@ -121,7 +126,10 @@ CoverageCheck.checkKeyed(resumePoint.recipe().model().program().keyedTables(), V
             return Optional.empty();
         }
         StoredFile draft = store.writeManifest(
-                lease, SMALL_FILES, VersionManifest.of(tiles, VersionPart.shardsOf(commit.parts()), LossHistory.EMPTY).toManifest());
+                lease,
+                SMALL_FILES,
+                VersionManifest.of(tiles, VersionPart.shardsOf(commit.parts()), LossHistory.EMPTY)
+                        .toManifest());
         float loss = validator.heldOutLoss(resumePoint.recipe(), record(commit, draft));
         if (!Float.isFinite(loss)) {
             throw ModelException.invalid(

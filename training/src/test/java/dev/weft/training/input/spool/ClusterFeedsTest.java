@@ -3,7 +3,6 @@ package dev.weft.training.input.spool;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.weft.training.encoding.InputOptions;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.Json;
 import dev.weft.language.Operator.BatchPart;
@@ -14,6 +13,7 @@ import dev.weft.tensor.Rect;
 import dev.weft.testkit.MemoryCluster;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.EncodingOptions;
+import dev.weft.training.encoding.InputOptions;
 import dev.weft.training.input.BatchReader;
 import dev.weft.training.input.Feed;
 import dev.weft.training.input.FeedException;
@@ -188,7 +188,8 @@ final class ClusterFeedsTest {
 
     private void fit() {
         FrozenQuery source = table.freeze(new SourceQuery("", "", "", ""), null);
-        var options = new EncodingOptions(Optional.empty(), Optional.empty(), false, false, Map.of(), InputOptions.NONE, false);
+        var options = new EncodingOptions(
+                Optional.empty(), Optional.empty(), false, false, Map.of(), InputOptions.NONE, false);
         spec = new FeedSpec(source, feeds.getFirst().fit(source, options), 7, BATCH);
         table.scans = 0;
     }

@@ -1,7 +1,5 @@
 package dev.weft.training.simulation.world;
 
-import dev.weft.tensor.Span;
-import dev.weft.tensor.sparse.SparseRows;
 import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.language.Operator;
@@ -11,6 +9,8 @@ import dev.weft.store.OpenLease;
 import dev.weft.store.Store;
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Rect;
+import dev.weft.tensor.Span;
+import dev.weft.tensor.sparse.SparseRows;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.EncodingOptions;
 import dev.weft.training.input.BatchReader;
@@ -126,11 +126,11 @@ public final class ToyFeeds implements Feeds {
             public void prefetch(long iteration) {}
 
             @Override
-public SparseRows readKeys(long iteration, int input, Span rows) {
-    throw new UnsupportedOperationException("A simulated model has no keys");
-}
+            public SparseRows readKeys(long iteration, int input, Span rows) {
+                throw new UnsupportedOperationException("A simulated model has no keys");
+            }
 
-@Override
+            @Override
             public void read(long iteration, Operator.BatchPart part, Rect rect, Matrix into) {
                 Spool spool = spools.stream()
                         .filter(added -> added.covers(iteration))

@@ -1,6 +1,7 @@
 package dev.weft.sql.models.files;
 
 import static dev.weft.training.model.ModelException.invalid;
+
 import dev.weft.cluster.base.Heap;
 import dev.weft.executor.FrozenRows;
 import dev.weft.language.KeyBuckets;
@@ -17,7 +18,6 @@ import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-
 
 /**
  * The rows of a keyed table, as they are read from a file. A file may have them in any order and a run needs them sorted, so
@@ -36,7 +36,9 @@ final class ImportedRows implements FrozenRows {
     ImportedRows(KeyedParameter parameter, Safetensors head, Arena arena) {
         this.parameter = parameter;
         Safetensors.Tensor ids = tensor(head, parameter.keysName());
-        if (ids.element() != Safetensors.Element.I64 || ids.shape().size() != 1 || ids.shape().getFirst() < 0) {
+        if (ids.element() != Safetensors.Element.I64
+                || ids.shape().size() != 1
+                || ids.shape().getFirst() < 0) {
             throw invalid("The model needs '%s' to be a vector of type I64", ids.name());
         }
         long count = ids.shape().getFirst();
@@ -44,7 +46,9 @@ final class ImportedRows implements FrozenRows {
             Safetensors.Tensor vectors = tensor(head, Parameter.nameOf(slot));
             List<Long> shape = List.of(count, (long) table().widthOf(slot));
             if (!vectors.shape().equals(shape) || vectors.element() == Safetensors.Element.I64) {
-                throw invalid("The model needs '%s' to be %s floats, a row for each key, not %s", vectors.name(), shape, vectors.shape());
+                throw invalid(
+                        "The model needs '%s' to be %s floats, a row for each key, not %s",
+                        vectors.name(), shape, vectors.shape());
             }
         }
         long countMax = Math.min(KEYS_MAX, BYTES_MAX / Float.BYTES / table().width());
@@ -64,7 +68,8 @@ final class ImportedRows implements FrozenRows {
         Optional<Slot> slot = slotOf(tensor);
         if (slot.isPresent()) {
             if (keys.length > 0) {
-                tensor.element().read(file, values.window(new Rect(Span.of(keys.length), table().columnsOf(slot.get()))));
+                tensor.element()
+                        .read(file, values.window(new Rect(Span.of(keys.length), table().columnsOf(slot.get()))));
             }
             return;
         }
@@ -109,15 +114,25 @@ final class ImportedRows implements FrozenRows {
     @Override
     public void read(Span among, Matrix into) {
         for (int row = 0; row < among.length(); row++) {
-            MemorySegment.copy(values.data(), values.byteOffset(sources[among.from() + row], 0), into.data(), into.byteOffset(row, 0), (long) values.cols() * Float.BYTES);
+            MemorySegment.copy(
+                    values.data(),
+                    values.byteOffset(sources[among.from() + row], 0),
+                    into.data(),
+                    into.byteOffset(row, 0),
+                    (long) values.cols() * Float.BYTES);
         }
     }
 
     private Optional<Slot> slotOf(Safetensors.Tensor tensor) {
-        return parameter.slots().stream().filter(slot -> Parameter.nameOf(slot).equals(tensor.name())).findFirst();
+        return parameter.slots().stream()
+                .filter(slot -> Parameter.nameOf(slot).equals(tensor.name()))
+                .findFirst();
     }
 
     private static Safetensors.Tensor tensor(Safetensors head, String name) {
-        return head.tensors().stream().filter(tensor -> tensor.name().equals(name)).findFirst().orElseThrow(() -> invalid("The file lacks the tensor '%s'", name));
+        return head.tensors().stream()
+                .filter(tensor -> tensor.name().equals(name))
+                .findFirst()
+                .orElseThrow(() -> invalid("The file lacks the tensor '%s'", name));
     }
 }

@@ -1,20 +1,20 @@
 package dev.weft.sql.models.files;
 
-import dev.weft.sql.spi.web.WebService.Body;
 import dev.weft.language.KeyedTable;
 import dev.weft.language.Slot;
+import dev.weft.sql.spi.web.WebService.Body;
 import dev.weft.store.Store;
 import dev.weft.training.encoding.KeyEncoder;
 import dev.weft.training.model.Model;
 import dev.weft.training.version.RowCursor;
 import dev.weft.training.version.StoredShard;
 import dev.weft.training.version.VersionManifest;
+import java.io.BufferedOutputStream;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
 import java.util.function.Function;
-import java.io.BufferedOutputStream;
 
 /**
  * A keyed table as files have it: a tensor with the ids of its stored keys, and for each slot a matrix with a row for each
@@ -27,7 +27,11 @@ record KeyedParameter(KeyedTable table, List<Slot> slots) {
 
     static List<KeyedParameter> allOf(Model model) {
         return model.program().keyedTables().stream()
-                .map(table -> new KeyedParameter(table, table.slots().stream().filter(slot -> !Parameter.isOptimizers(model, slot)).toList()))
+                .map(table -> new KeyedParameter(
+                        table,
+                        table.slots().stream()
+                                .filter(slot -> !Parameter.isOptimizers(model, slot))
+                                .toList()))
                 .filter(parameter -> !parameter.slots.isEmpty())
                 .toList();
     }
@@ -44,14 +48,22 @@ record KeyedParameter(KeyedTable table, List<Slot> slots) {
     /** Little-endian, in ascending order of their keys. */
     Body ids(Store store, VersionManifest version) {
         ByteBuffer id = ByteBuffer.allocate(Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
-        return body(store, version, Long.BYTES, rows -> id.putLong(0, KeyEncoder.idOf(rows.key())).array());
+        return body(
+                store,
+                version,
+                Long.BYTES,
+                rows -> id.putLong(0, KeyEncoder.idOf(rows.key())).array());
     }
 
     /** Little-endian floats, in the order of the ids. */
     Body vectors(Store store, VersionManifest version, Slot slot) {
         long from = (long) table.columnsOf(slot).from() * Float.BYTES;
         int bytes = table.widthOf(slot) * Float.BYTES;
-        return body(store, version, bytes, rows -> rows.row().data().asSlice(from, bytes).toArray(ValueLayout.JAVA_BYTE));
+        return body(
+                store,
+                version,
+                bytes,
+                rows -> rows.row().data().asSlice(from, bytes).toArray(ValueLayout.JAVA_BYTE));
     }
 
     private Body body(Store store, VersionManifest version, int rowBytes, Function<RowCursor, byte[]> bytes) {

@@ -1,9 +1,9 @@
 package dev.weft.sql.models.files;
 
-import dev.weft.sql.models.files.onnx.OnnxVectors;
 import dev.weft.cluster.base.Json;
 import dev.weft.language.Slot;
 import dev.weft.sql.models.files.onnx.Onnx;
+import dev.weft.sql.models.files.onnx.OnnxVectors;
 import dev.weft.sql.spi.web.WebService.Body;
 import dev.weft.store.Store;
 import dev.weft.tensor.Matrix;
@@ -50,12 +50,13 @@ final class ModelExport {
         List<Safetensors.Tensor> tensors = new ArrayList<>();
         List<Body> pieces = new ArrayList<>();
         long offset = 0;
-// The ids come first, where their eight bytes are aligned.
-for (KeyedParameter keyed : KeyedParameter.allOf(model)) {
-    tensors.add(new Safetensors.Tensor(keyed.keysName(), Safetensors.Element.I64, List.of(keyed.count(versionManifest)), offset));
-    pieces.add(keyed.ids(store, versionManifest));
-    offset += pieces.getLast().length();
-}
+        // The ids come first, where their eight bytes are aligned.
+        for (KeyedParameter keyed : KeyedParameter.allOf(model)) {
+            tensors.add(new Safetensors.Tensor(
+                    keyed.keysName(), Safetensors.Element.I64, List.of(keyed.count(versionManifest)), offset));
+            pieces.add(keyed.ids(store, versionManifest));
+            offset += pieces.getLast().length();
+        }
         for (Parameter parameter : parameters) {
             if (!parameter.optimizers()) {
                 List<Long> shape = List.of((long) parameter.shape().rows(), (long)
@@ -66,19 +67,24 @@ for (KeyedParameter keyed : KeyedParameter.allOf(model)) {
             }
         }
         for (KeyedParameter keyed : KeyedParameter.allOf(model)) {
-    long count = keyed.count(versionManifest);
-    for (Slot slot : keyed.slots()) {
-        tensors.add(new Safetensors.Tensor(Parameter.nameOf(slot), Safetensors.Element.F32, List.of(count, (long) keyed.table().widthOf(slot)), offset));
-        pieces.add(keyed.vectors(store, versionManifest, slot));
-        offset += pieces.getLast().length();
-    }
-}
-pieces.addFirst(Body.of(new Safetensors(tensors, metadata).toBytes()));
+            long count = keyed.count(versionManifest);
+            for (Slot slot : keyed.slots()) {
+                tensors.add(new Safetensors.Tensor(
+                        Parameter.nameOf(slot),
+                        Safetensors.Element.F32,
+                        List.of(count, (long) keyed.table().widthOf(slot)),
+                        offset));
+                pieces.add(keyed.vectors(store, versionManifest, slot));
+                offset += pieces.getLast().length();
+            }
+        }
+        pieces.addFirst(Body.of(new Safetensors(tensors, metadata).toBytes()));
         return Body.of(pieces);
     }
 
     Body onnx(Encoding encoding) {
-        return Onnx.of(model, version.number(), encoding, slot -> elements(parameterIn(slot)), this::vectorsIn, metadata());
+        return Onnx.of(
+                model, version.number(), encoding, slot -> elements(parameterIn(slot)), this::vectorsIn, metadata());
     }
 
     private Map<String, String> metadata() {
@@ -94,11 +100,19 @@ pieces.addFirst(Body.of(new Safetensors(tensors, metadata).toBytes()));
     }
 
     private OnnxVectors vectorsIn(Slot slot) {
-    KeyedParameter keyed = KeyedParameter.allOf(model).stream().filter(each -> each.table().has(slot)).findFirst().orElseThrow();
-    return new OnnxVectors(keyed.table(), slot, keyed.count(versionManifest), keyed.ids(store, versionManifest), keyed.vectors(store, versionManifest, slot));
-}
+        KeyedParameter keyed = KeyedParameter.allOf(model).stream()
+                .filter(each -> each.table().has(slot))
+                .findFirst()
+                .orElseThrow();
+        return new OnnxVectors(
+                keyed.table(),
+                slot,
+                keyed.count(versionManifest),
+                keyed.ids(store, versionManifest),
+                keyed.vectors(store, versionManifest, slot));
+    }
 
-private Parameter parameterIn(Slot slot) {
+    private Parameter parameterIn(Slot slot) {
         return parameters.stream()
                 .filter(parameter -> parameter.slot().equals(slot))
                 .findFirst()

@@ -3,8 +3,6 @@ package dev.weft.sql.models.files;
 import static dev.weft.training.model.ModelException.invalid;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.airlift.http.client.Request;
-import jakarta.ws.rs.core.Response;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.sql.spi.Extension;
 import dev.weft.sql.spi.web.WebService;
@@ -20,6 +18,8 @@ import dev.weft.training.model.Model;
 import dev.weft.training.model.Models;
 import dev.weft.training.version.Version;
 import dev.weft.training.version.Versions;
+import io.airlift.http.client.Request;
+import jakarta.ws.rs.core.Response;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;

@@ -2,7 +2,6 @@ package dev.weft.sql.models.files;
 
 import static dev.weft.training.model.ModelException.invalid;
 
-import java.lang.foreign.Arena;
 import com.google.common.collect.Maps;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.Json;
@@ -22,6 +21,7 @@ import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.Version;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.foreign.Arena;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -70,17 +70,28 @@ record ModelImport(ClusterNode cluster, Store store, Feeds feeds) {
     private Version write(Model model, Safetensors head, InputStream file, Lease lease) throws IOException {
         List<Parameter> all = Parameter.allOf(model, 0);
         int block = ClusterPlanner.geometryOf(model, 0).block();
-        try (var writer = new VersionWriter(store, lease, new BlockShape(block, block)); Arena arena = Arena.ofConfined()) {
-    List<ImportedRows> keyed = KeyedParameter.allOf(model).stream().map(parameter -> new ImportedRows(parameter, head, arena)).toList();
-    Map<Safetensors.Tensor, Parameter> matched = match(head.tensors().stream().filter(tensor -> keyed.stream().noneMatch(rows -> rows.owns(tensor))).toList(), all);
-    for (Safetensors.Tensor tensor : head.tensors()) {
-        if (matched.containsKey(tensor)) {
-            writer.add(matched.get(tensor), band -> tensor.element().read(file, band));
-        } else {
-            keyed.stream().filter(rows -> rows.owns(tensor)).findFirst().orElseThrow().read(tensor, file);
-        }
-    }
-    keyed.forEach(writer::add);
+        try (var writer = new VersionWriter(store, lease, new BlockShape(block, block));
+                Arena arena = Arena.ofConfined()) {
+            List<ImportedRows> keyed = KeyedParameter.allOf(model).stream()
+                    .map(parameter -> new ImportedRows(parameter, head, arena))
+                    .toList();
+            Map<Safetensors.Tensor, Parameter> matched = match(
+                    head.tensors().stream()
+                            .filter(tensor -> keyed.stream().noneMatch(rows -> rows.owns(tensor)))
+                            .toList(),
+                    all);
+            for (Safetensors.Tensor tensor : head.tensors()) {
+                if (matched.containsKey(tensor)) {
+                    writer.add(matched.get(tensor), band -> tensor.element().read(file, band));
+                } else {
+                    keyed.stream()
+                            .filter(rows -> rows.owns(tensor))
+                            .findFirst()
+                            .orElseThrow()
+                            .read(tensor, file);
+                }
+            }
+            keyed.forEach(writer::add);
             for (Parameter moment : all.stream().filter(Parameter::optimizers).toList()) {
                 writer.add(moment, Matrix::clear);
             }
@@ -98,10 +109,10 @@ record ModelImport(ClusterNode cluster, Store store, Feeds feeds) {
         String names = String.join(", ", wanted.keySet().stream().limit(12).toList());
         Map<Safetensors.Tensor, Parameter> matched = new LinkedHashMap<>();
         for (Safetensors.Tensor tensor : tensors) {
-if (tensor.element() == Safetensors.Element.I64) {
-throw invalid("Tensor '%s' is of type I64, not F64, F32, F16 or BF16", tensor.name());
-}
-Parameter parameter = wanted.remove(tensor.name());
+            if (tensor.element() == Safetensors.Element.I64) {
+                throw invalid("Tensor '%s' is of type I64, not F64, F32, F16 or BF16", tensor.name());
+            }
+            Parameter parameter = wanted.remove(tensor.name());
             if (parameter == null) {
                 throw invalid("The model has no matrix '%s'; it has %s", tensor.name(), names);
             }

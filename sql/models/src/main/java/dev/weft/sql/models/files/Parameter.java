@@ -20,7 +20,7 @@ record Parameter(Slot slot, Shape shape, boolean optimizers) {
 
     static List<Parameter> allOf(Model model, long version) {
         var step = model.program().step(version);
-        
+
         return step.state().entrySet().stream()
                 .map(entry -> new Parameter(
                         entry.getKey(),
@@ -30,20 +30,20 @@ record Parameter(Slot slot, Shape shape, boolean optimizers) {
     }
 
     static boolean isOptimizers(Model model, Slot slot) {
-return model.options().optimization().isPresent() && isMoment(slot);
-}
+        return model.options().optimization().isPresent() && isMoment(slot);
+    }
 
-private static boolean isMoment(Slot slot) {
+    private static boolean isMoment(Slot slot) {
         return Minimization.parameterOf(slot.family(), 1).isPresent()
                 || Minimization.parameterOf(slot.family(), 2).isPresent();
     }
 
     /** The matrix's name in a safetensors file: {@code weights.2} for {@code weights[2]}. */
     String name() {
-return nameOf(slot);
-}
+        return nameOf(slot);
+    }
 
-static String nameOf(Slot slot) {
+    static String nameOf(Slot slot) {
         return slot.family() + slot.indices().stream().map(index -> "." + index).collect(Collectors.joining());
     }
 

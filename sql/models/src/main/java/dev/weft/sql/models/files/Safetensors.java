@@ -25,8 +25,8 @@ record Safetensors(List<Tensor> tensors, Map<String, String> metadata) {
 
     enum Element {
         /** Only for the ids of keys. */
-I64(8, ByteBuffer::getLong),
-F64(8, ByteBuffer::getDouble),
+        I64(8, ByteBuffer::getLong),
+        F64(8, ByteBuffer::getDouble),
         F32(4, ByteBuffer::getFloat),
         F16(2, bytes -> Float.float16ToFloat(bytes.getShort())),
         BF16(2, bytes -> Float.intBitsToFloat(bytes.getShort() << 16));

@@ -2,8 +2,6 @@ package dev.weft.sql.models.files;
 
 import dev.weft.executor.FrozenRows;
 import dev.weft.language.Program;
-import dev.weft.training.version.ShardWriter;
-import dev.weft.language.Step;
 import dev.weft.store.CopyPlacement;
 import dev.weft.store.Lease;
 import dev.weft.store.Store;
@@ -14,6 +12,7 @@ import dev.weft.training.version.BlockShape;
 import dev.weft.training.version.CoverageCheck;
 import dev.weft.training.version.LossHistory;
 import dev.weft.training.version.PartWriter;
+import dev.weft.training.version.ShardWriter;
 import dev.weft.training.version.StoredTile;
 import dev.weft.training.version.Version;
 import dev.weft.training.version.VersionManifest;
@@ -41,7 +40,7 @@ final class VersionWriter implements AutoCloseable {
     private final MemorySegment stage;
     private final List<VersionPart> parts = new ArrayList<>();
     private final List<ShardWriter.Written> shards = new ArrayList<>();
-private PartWriter file;
+    private PartWriter file;
     private long fileBytes;
 
     VersionWriter(Store store, Lease lease, BlockShape block) {
@@ -69,20 +68,17 @@ private PartWriter file;
     }
 
     void add(FrozenRows rows) {
-shards.add(new ShardWriter(store, rows.table(), rows.buckets()).write(rows, lease));
-}
+        shards.add(new ShardWriter(store, rows.table(), rows.buckets()).write(rows, lease));
+    }
 
-/** Ends the version's files and writes its manifest. It returns once every copy is synced. */
+    /** Ends the version's files and writes its manifest. It returns once every copy is synced. */
     Version finish(Program program) {
-parts.add(file.finish().with(shards));
+        parts.add(file.finish().with(shards));
         List<StoredTile> tiles = VersionPart.tilesOf(parts);
         VersionManifest contents = VersionManifest.of(tiles, VersionPart.shardsOf(parts), LossHistory.EMPTY);
-CoverageCheck.check(program.step(0), tiles);
-CoverageCheck.checkKeyed(program.keyedTables(), contents);
-        StoredFile manifest = store.writeManifest(
-                lease,
-                CopyPlacement.modelVersion(),
-                contents.toManifest());
+        CoverageCheck.check(program.step(0), tiles);
+        CoverageCheck.checkKeyed(program.keyedTables(), contents);
+        StoredFile manifest = store.writeManifest(lease, CopyPlacement.modelVersion(), contents.toManifest());
         return Version.of(0, parts, manifest, Optional.empty(), Version.NO_JOB);
     }
 

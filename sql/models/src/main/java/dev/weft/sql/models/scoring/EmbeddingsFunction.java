@@ -30,6 +30,7 @@ import dev.weft.training.encoding.KeyEncoder;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.ModelException;
 import dev.weft.training.scoring.Scorers;
+import dev.weft.training.scoring.Scorers.Subject;
 import dev.weft.training.scoring.VersionVectors;
 import io.trino.spi.Page;
 import io.trino.spi.block.ArrayBlockBuilder;
@@ -55,7 +56,6 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import dev.weft.training.scoring.Scorers.Subject;
 
 /**
  * {@code embeddings(model, feature, input)}: each row of the input, with the vector that a version of the model has for the
@@ -86,24 +86,40 @@ public final class EmbeddingsFunction extends AbstractConnectorTableFunction imp
                 ScoringFunction.withVersion(
                         ModelArgument.SPECIFICATION,
                         Arguments.required(FEATURE, VARCHAR),
-                        TableArgumentSpecification.builder().name(INPUT).rowSemantics().passThroughColumns().build()),
+                        TableArgumentSpecification.builder()
+                                .name(INPUT)
+                                .rowSemantics()
+                                .passThroughColumns()
+                                .build()),
                 GENERIC_TABLE,
                 "Adds the vectors that a model has learned for a column's values");
         this.scorers = scorers;
     }
 
     @Override
-    public TableFunctionAnalysis analyze(ConnectorSession session, ConnectorTransactionHandle transaction, Map<String, Argument> arguments, ConnectorAccessControl accessControl) {
+    public TableFunctionAnalysis analyze(
+            ConnectorSession session,
+            ConnectorTransactionHandle transaction,
+            Map<String, Argument> arguments,
+            ConnectorAccessControl accessControl) {
         return UserErrors.reported(() -> {
-            Subject subject = ScoringFunction.subjectOf(transaction, arguments, accessControl, StandardNetwork.EMBEDDINGS);
-            Feature.Embedded feature = featureOf(subject, Arguments.text(arguments, FEATURE).orElse(""));
+            Subject subject =
+                    ScoringFunction.subjectOf(transaction, arguments, accessControl, StandardNetwork.EMBEDDINGS);
+            Feature.Embedded feature =
+                    featureOf(subject, Arguments.text(arguments, FEATURE).orElse(""));
             Operator.Lookup lookup = lookupOf(subject.model(), feature);
             InputColumns input = InputColumns.select((TableArgument) arguments.get(INPUT), List.of(feature.column()));
             FeatureEncoder.checkKind(feature, input.columns().getFirst());
             return TableFunctionAnalysis.builder()
                     .returnedType(Descriptor.descriptor(List.of("embedding"), List.of(VECTOR)))
                     .requiredColumns(INPUT, input.positions())
-                    .handle(new Handle(Json.write(new Request(subject, feature, lookup.slot(), lookup.shape().cols())), input))
+                    .handle(new Handle(
+                            Json.write(new Request(
+                                    subject,
+                                    feature,
+                                    lookup.slot(),
+                                    lookup.shape().cols())),
+                            input))
                     .build();
         });
     }
@@ -128,17 +144,24 @@ public final class EmbeddingsFunction extends AbstractConnectorTableFunction imp
                         "Model '%s' does not embed a column '%s'; it embeds %s",
                         subject.model().name(),
                         column,
-                        embedded.isEmpty() ? "none" : embedded.stream().map(Feature::column).collect(Collectors.joining(", "))));
+                        embedded.isEmpty()
+                                ? "none"
+                                : embedded.stream().map(Feature::column).collect(Collectors.joining(", "))));
     }
 
     /** A program may look a column up in several tables. The first is then the one that counts. */
     private static Operator.Lookup lookupOf(Model model, Feature.Embedded feature) {
         Program program = model.program();
-        return Stream.concat(Stream.of(program.step(program.steadyFrom())), program.scoring(program.steadyFrom(), 1).stream())
+        return Stream.concat(
+                        Stream.of(program.step(program.steadyFrom())),
+                        program.scoring(program.steadyFrom(), 1).stream())
                 .flatMap(step -> step.operators().stream())
-                .flatMap(operator -> operator instanceof Operator.Lookup lookup && lookup.input() == feature.input() ? Stream.of(lookup) : Stream.empty())
+                .flatMap(operator -> operator instanceof Operator.Lookup lookup && lookup.input() == feature.input()
+                        ? Stream.of(lookup)
+                        : Stream.empty())
                 .findFirst()
-                .orElseThrow(() -> ModelException.invalid("The program of model '%s' never looks up column '%s'", model.name(), feature.column()));
+                .orElseThrow(() -> ModelException.invalid(
+                        "The program of model '%s' never looks up column '%s'", model.name(), feature.column()));
     }
 
     private final class Processor implements TableFunctionDataProcessor, AutoCloseable {
@@ -164,7 +187,9 @@ public final class EmbeddingsFunction extends AbstractConnectorTableFunction imp
                 return usedInput();
             }
             if (work == null) {
-                Page slice = page.getRegion(rowsDoneOfPage, Math.clamp(SLICE_ELEMENTS / request.width(), 1, page.getPositionCount() - rowsDoneOfPage));
+                Page slice = page.getRegion(
+                        rowsDoneOfPage,
+                        Math.clamp(SLICE_ELEMENTS / request.width(), 1, page.getPositionCount() - rowsDoneOfPage));
                 work = rowsDone < BRIEF_ROWS
                         ? new BackgroundWork<>(scorers.threads(), CpuAccount.current(), () -> embed(slice))
                         : new BackgroundWork<>(scorers.pacedThreads(), _ -> {}, () -> embed(slice));
@@ -187,7 +212,11 @@ public final class EmbeddingsFunction extends AbstractConnectorTableFunction imp
             BlockBuilder passThrough = BIGINT.createFixedSizeBlockBuilder(rows);
             try (Arena arena = Arena.ofConfined()) {
                 Matrix found = Matrix.allocate(arena, rows, request.width());
-                vectors.lookUp(request.slot(), new KeyEncoder(request.feature()).encode(cells, IntStream.range(0, rows).toArray(), rows), found);
+                vectors.lookUp(
+                        request.slot(),
+                        new KeyEncoder(request.feature())
+                                .encode(cells, IntStream.range(0, rows).toArray(), rows),
+                        found);
                 for (int row = 0; row < rows; row++) {
                     if (cells.isNull(row)) {
                         embeddings.appendNull();

@@ -13,7 +13,8 @@ public final class ScoreExtension implements Extension {
 
     public ScoreExtension(Scorers scorers) {
         functions = List.of(
-                new EmbeddingsFunction(scorers), new PredictFunction(scorers, name -> queries.type(name)),
+                new EmbeddingsFunction(scorers),
+                new PredictFunction(scorers, name -> queries.type(name)),
                 new EvaluateFunction(scorers, name -> queries.type(name)));
     }
 

@@ -3,8 +3,6 @@ package dev.weft.sql.models.scoring;
 import static io.trino.spi.function.table.ReturnTypeSpecification.GenericTable.GENERIC_TABLE;
 import static io.trino.spi.type.BigintType.BIGINT;
 
-import io.trino.spi.function.table.ArgumentSpecification;
-import java.util.stream.Stream;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.sql.models.input.ModelArgument;
@@ -23,6 +21,7 @@ import io.trino.spi.connector.ConnectorSession;
 import io.trino.spi.connector.ConnectorTransactionHandle;
 import io.trino.spi.function.table.AbstractConnectorTableFunction;
 import io.trino.spi.function.table.Argument;
+import io.trino.spi.function.table.ArgumentSpecification;
 import io.trino.spi.function.table.ConnectorTableFunctionHandle;
 import io.trino.spi.function.table.TableArgument;
 import io.trino.spi.function.table.TableArgumentSpecification;
@@ -33,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * A table function of {@code (model, input, version)}. The version is fixed here, from the statement's one snapshot.
@@ -91,16 +91,23 @@ abstract class ScoringFunction<H extends ScoringFunction.ScoringHandle> extends 
             ConnectorTransactionHandle transaction,
             Map<String, Argument> arguments,
             ConnectorAccessControl accessControl) {
-        return UserErrors.reported(() -> analyze(subjectOf(transaction, arguments, accessControl, TableGuard.SCORES), (TableArgument) arguments.get(INPUT)));
+        return UserErrors.reported(
+                () -> analyze(subjectOf(transaction, arguments, accessControl, TableGuard.SCORES), (TableArgument)
+                        arguments.get(INPUT)));
     }
 
     /** A function's own arguments, followed by those that choose a version. */
     static List<ArgumentSpecification> withVersion(ArgumentSpecification... own) {
-        return Stream.concat(Stream.of(own), Stream.of(Arguments.optional(VERSION, BIGINT, null))).toList();
+        return Stream.concat(Stream.of(own), Stream.of(Arguments.optional(VERSION, BIGINT, null)))
+                .toList();
     }
 
     /** @param use the table of the model that the user must be allowed to read */
-    static Subject subjectOf(ConnectorTransactionHandle transaction, Map<String, Argument> arguments, ConnectorAccessControl accessControl, String use) {
+    static Subject subjectOf(
+            ConnectorTransactionHandle transaction,
+            Map<String, Argument> arguments,
+            ConnectorAccessControl accessControl,
+            String use) {
         Snapshot snapshot = StatementScope.of(transaction).snapshot();
         Model model = ModelArgument.resolve(arguments, snapshot, accessControl, use);
         OptionalLong version = Arguments.value(arguments, VERSION, Long.class)

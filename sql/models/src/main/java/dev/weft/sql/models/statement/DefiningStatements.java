@@ -98,7 +98,8 @@ final class DefiningStatements {
                 .holdingOut(definition.options().holdout());
         try (OpenLease open = store.openLease("CREATE MODEL " + create.model())) {
             Model.Inputs inputs = Model.Inputs.write(encoding, definition.options(), store, open.lease());
-            Model model = new Model(create.model(), UUID.randomUUID().toString(), Instant.now(), definition.fittedTo(encoding), inputs);
+            Model model = new Model(
+                    create.model(), UUID.randomUUID().toString(), Instant.now(), definition.fittedTo(encoding), inputs);
             limits.plan(source.user(), () -> check(model, create.program()));
             catalog.update(snapshot -> isWanted(create, snapshot)
                     ? open.lease()

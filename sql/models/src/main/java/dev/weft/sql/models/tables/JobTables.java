@@ -7,6 +7,7 @@ import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.membership.Member;
+import dev.weft.language.Slot;
 import dev.weft.sql.spi.statement.StatementScope;
 import dev.weft.sql.spi.table.ProvidedTable;
 import dev.weft.sql.spi.table.TableProvider;
@@ -20,6 +21,8 @@ import dev.weft.training.job.records.Job;
 import dev.weft.training.job.records.Jobs;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.Models;
+import dev.weft.training.version.StoredRun;
+import dev.weft.training.version.StoredShard;
 import dev.weft.training.version.StoredTile;
 import dev.weft.training.version.Version;
 import dev.weft.training.version.VersionManifest;
@@ -134,7 +137,13 @@ public final class JobTables implements TableProvider {
                 if (Predicates.admits(predicate, "model", model.name())
                         && Predicates.admits(predicate, "version", version.number(), version.number())) {
                     VersionManifest versionManifest = VersionManifest.read(store, version.manifest());
-                    Map<FileRef, List<Member>> holders = store.locate(versionManifest.tileFiles());
+                    Map<FileRef, List<Member>> holders = store.locate(versionManifest.stateFiles());
+                    for (StoredShard shard : versionManifest.shards()) {
+                        shard.runs()
+                                .forEach(run -> shard.slots()
+                                        .forEach(slot -> rows.add(
+                                                row(model, version, shard, run, slot, holders.get(run.file())))));
+                    }
                     versionManifest
                             .tiles()
                             .forEach(tile -> rows.add(row(model, version, tile, holders.get(tile.file()))));
@@ -156,6 +165,25 @@ public final class JobTables implements TableProvider {
                 (long) tile.rect().cols().length(),
                 tile.rect().bytes(),
                 tile.file().toString(),
+                holders.stream().map(Member::id).toList(),
+                holders.stream().map(Member::machine).toList());
+    }
+
+    /** A run has some of the keys, scattered over the table, so it has no offset. */
+    private static List<Object> row(
+            Model model, Version version, StoredShard shard, StoredRun run, Slot slot, List<Member> holders) {
+        long cols = shard.columnsOf(slot).length();
+        return Arrays.asList(
+                model.name(),
+                version.number(),
+                slot.family(),
+                BlockTable.layerOf(slot),
+                null,
+                0L,
+                run.rows(),
+                cols,
+                run.rows() * cols * Float.BYTES,
+                run.file().toString(),
                 holders.stream().map(Member::id).toList(),
                 holders.stream().map(Member::machine).toList());
     }

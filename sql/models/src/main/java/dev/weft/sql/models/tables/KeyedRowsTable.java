@@ -4,6 +4,7 @@ import static dev.weft.sql.models.matrix.MatrixType.MATRIX;
 import static dev.weft.sql.models.tables.Predicates.admits;
 import static io.trino.spi.type.BigintType.BIGINT;
 
+import com.google.common.collect.AbstractIterator;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.membership.Member;
 import dev.weft.language.Slot;
@@ -26,7 +27,6 @@ import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import com.google.common.collect.AbstractIterator;
 
 /** A family of keyed tables in one version, with a row for each key that training has met. Its block has one row. */
 final class KeyedRowsTable {
@@ -44,18 +44,24 @@ final class KeyedRowsTable {
     static ProvidedTable of(Store store, long version, List<StoredShard> shards, Predicate<Slot> wanted) {
         List<VersionScan.Rows> scans = shards.stream()
                 .filter(shard -> !shard.runs().isEmpty())
-                .flatMap(shard -> shard.slots().stream().filter(wanted).map(slot -> new VersionScan.Rows(version, shard, slot, shard.buckets())))
+                .flatMap(shard -> shard.slots().stream()
+                        .filter(wanted)
+                        .map(slot -> new VersionScan.Rows(version, shard, slot, shard.buckets())))
                 .toList();
         return new ProvidedTable.Distributed(
                 COLUMNS,
                 scans.stream().mapToLong(scan -> scan.shard().keys()).sum(),
                 scans.stream().mapToLong(scan -> scan.shard().bytes()).sum(),
-                predicate -> scans.stream().filter(scan -> isWanted(scan, predicate)).flatMap(scan -> parts(store, scan)).toList());
+                predicate -> scans.stream()
+                        .filter(scan -> isWanted(scan, predicate))
+                        .flatMap(scan -> parts(store, scan))
+                        .toList());
     }
 
     static ConnectorPageSource read(Store store, VersionScan.Rows scan, List<ColumnMetadata> columns) {
         Rect part = new Rect(Span.of(1), scan.shard().columnsOf(scan.slot()));
-        boolean wantsBlocks = columns.stream().anyMatch(column -> column.getName().equals("block"));
+        boolean wantsBlocks =
+                columns.stream().anyMatch(column -> column.getName().equals("block"));
         RowCursor cursor = scan.shard().rows(store, scan.buckets());
         Iterator<RowSource.Row> rows = new AbstractIterator<>() {
             @Override
@@ -73,22 +79,27 @@ final class KeyedRowsTable {
                 };
             }
         };
-        return new RowSource(columns, rows, Math.clamp(PAGE_ELEMENTS / part.cols().length(), 1, 4096));
+        return new RowSource(
+                columns, rows, Math.clamp(PAGE_ELEMENTS / part.cols().length(), 1, 4096));
     }
 
     private static boolean isWanted(VersionScan.Rows scan, TupleDomain<String> predicate) {
         Long layer = BlockTable.layerOf(scan.slot());
-        return admits(predicate, "version", scan.version(), scan.version()) && (layer == null || admits(predicate, "layer", layer, layer));
+        return admits(predicate, "version", scan.version(), scan.version())
+                && (layer == null || admits(predicate, "layer", layer, layer));
     }
 
     /** They run where the oldest run is, since that is the largest. */
     private static Stream<WorkUnit> parts(Store store, VersionScan.Rows scan) {
-        List<String> holders = store.holders(scan.shard().runs().getLast().file()).stream().map(Member::id).toList();
+        List<String> holders = store.holders(scan.shard().runs().getLast().file()).stream()
+                .map(Member::id)
+                .toList();
         Span all = scan.buckets();
         int count = Math.clamp(scan.shard().bytes() / PART_BYTES, 1, all.length());
         IntUnaryOperator border = part -> all.from() + (int) ((long) all.length() * part / count);
         return IntStream.range(0, count)
                 .mapToObj(part -> new Span(border.applyAsInt(part), border.applyAsInt(part + 1)))
-                .map(buckets -> WorkUnit.near(holders, Json.write(new VersionScan.Rows(scan.version(), scan.shard(), scan.slot(), buckets))));
+                .map(buckets -> WorkUnit.near(
+                        holders, Json.write(new VersionScan.Rows(scan.version(), scan.shard(), scan.slot(), buckets))));
     }
 }

@@ -98,34 +98,42 @@ public final class ModelTables implements TableProvider {
 
     /** Refuses a program whose state could not be read, because another table has its name. */
     public static void checkNames(Model model) {
-        Stream.concat(slotsOf(model), keyedSlotsOf(model)).map(slot -> slot.family().toLowerCase(Locale.ROOT))
+        Stream.concat(slotsOf(model), keyedSlotsOf(model))
+                .map(slot -> slot.family().toLowerCase(Locale.ROOT))
                 .filter(name -> name.equals(OPTIMIZER_STATE) || OF_EVERY_MODEL.contains(name))
                 .findFirst()
                 .ifPresent(name -> {
                     throw ModelException.invalid(
                             "The state '%s' needs another name: models have a table of that one", name);
                 });
-keyedSlotsOf(model)
-    .filter(keyed -> keyed.indices().size() > 1 || slotsOf(model).anyMatch(slot -> slot.family().equals(keyed.family())))
-    .findFirst()
-    .ifPresent(slot -> {
-        throw ModelException.invalid("The state '%s' has key_space rows, so all tables of that name must, with at most one index after the iteration", slot.family());
-    });
+        keyedSlotsOf(model)
+                .filter(keyed -> keyed.indices().size() > 1
+                        || slotsOf(model).anyMatch(slot -> slot.family().equals(keyed.family())))
+                .findFirst()
+                .ifPresent(slot -> {
+                    throw ModelException.invalid(
+                            "The state '%s' has key_space rows, so all tables of that name must, with at most one index after the iteration",
+                            slot.family());
+                });
     }
 
     private static List<String> tablesOf(Model model) {
         Stream<String> optimizer = model.options().optimization().map(_ -> OPTIMIZER_STATE).stream();
-        return Stream.of(slotsOf(model).map(slot -> tableOf(model, slot)), keyedSlotsOf(model).map(Slot::family), optimizer, OF_EVERY_MODEL.stream())
+        return Stream.of(
+                        slotsOf(model).map(slot -> tableOf(model, slot)),
+                        keyedSlotsOf(model).map(Slot::family),
+                        optimizer,
+                        OF_EVERY_MODEL.stream())
                 .flatMap(names -> names)
                 .distinct()
                 .toList();
     }
 
     private static Stream<Slot> keyedSlotsOf(Model model) {
-return model.program().keyedTables().stream().flatMap(table -> table.slots().stream());
-}
+        return model.program().keyedTables().stream().flatMap(table -> table.slots().stream());
+    }
 
-private static Stream<Slot> slotsOf(Model model) {
+    private static Stream<Slot> slotsOf(Model model) {
         Program program = model.program();
         return Stream.of(program.step(0), program.step(program.steadyFrom()))
                 .flatMap(step -> step.state().keySet().stream());
@@ -180,9 +188,13 @@ private static Stream<Slot> slotsOf(Model model) {
 
     private ProvidedTable blocks(Model model, String table, long version, VersionManifest versionManifest) {
         if (keyedSlotsOf(model).anyMatch(slot -> slot.family().equals(table))) {
-    return KeyedRowsTable.of(store, version, versionManifest.shards(), slot -> slot.family().equals(table));
-}
-boolean manyIndices = slotsOf(model)
+            return KeyedRowsTable.of(
+                    store,
+                    version,
+                    versionManifest.shards(),
+                    slot -> slot.family().equals(table));
+        }
+        boolean manyIndices = slotsOf(model)
                 .anyMatch(slot ->
                         tableOf(model, slot).equals(table) && slot.indices().size() > 1);
         List<ColumnMetadata> plain = manyIndices ? BlockTable.INDEXED_COLUMNS : BlockTable.COLUMNS;
@@ -235,7 +247,7 @@ boolean manyIndices = slotsOf(model)
         return switch (Json.read(payload, VersionScan.class)) {
             case VersionScan.Blocks blocks -> BlockTable.read(store, blocks, columns, predicate);
             case VersionScan.Rows rows -> KeyedRowsTable.read(store, rows, columns);
-case VersionScan.Losses losses -> HistoryTable.read(store, losses, columns);
+            case VersionScan.Losses losses -> HistoryTable.read(store, losses, columns);
         };
     }
 }

@@ -1,13 +1,13 @@
 package dev.weft.sql.models.tables;
 
-import dev.weft.language.Slot;
-import dev.weft.tensor.Span;
-import dev.weft.training.version.StoredShard;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.weft.language.Slot;
 import dev.weft.tensor.Rect;
+import dev.weft.tensor.Span;
 import dev.weft.training.version.LossHistory;
+import dev.weft.training.version.StoredShard;
 import dev.weft.training.version.StoredTile;
 import java.util.List;
 
@@ -21,7 +21,6 @@ sealed interface VersionScan {
     record Piece(StoredTile tile, Rect rect) {}
 
     record Losses(LossHistory history, int batchSize) implements VersionScan {}
-
 
     /** One slot of some buckets of a keyed table. */
     record Rows(long version, StoredShard shard, Slot slot, Span buckets) implements VersionScan {}

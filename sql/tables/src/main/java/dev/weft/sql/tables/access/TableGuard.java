@@ -45,9 +45,9 @@ public record TableGuard(Access access) implements ConnectorAccessControl {
     public static final String FOREIGN_VIEW = "$foreign_view";
 
     /** The column of a model's tables of vectors that has the source's own keys. */
-public static final String KEY_COLUMN = "key_id";
+    public static final String KEY_COLUMN = "key_id";
 
-private static final Set<String> ABOUT_THE_SOURCE = Set.of("inputs", BATCHES);
+    private static final Set<String> ABOUT_THE_SOURCE = Set.of("inputs", BATCHES);
     /** The schemas that anyone may read, because their tables show each user only their own rows. */
     private static final Set<String> OPEN_SCHEMAS = Set.of(TableFunction.SCHEMA, "information_schema");
 
@@ -64,10 +64,12 @@ private static final Set<String> ABOUT_THE_SOURCE = Set.of("inputs", BATCHES);
             return;
         }
         require(permissions.may(SELECT, object), "select from " + object);
-        if (object instanceof Securable.Model && (ABOUT_THE_SOURCE.contains(table.getTableName()) || columns.contains(KEY_COLUMN))) {
+        if (object instanceof Securable.Model
+                && (ABOUT_THE_SOURCE.contains(table.getTableName()) || columns.contains(KEY_COLUMN))) {
             require(
                     seesSource(permissions, table),
-                    (columns.contains(KEY_COLUMN) ? "see the keys of " : "see the inputs or batches of ") + object + " without the right to read its source");
+                    (columns.contains(KEY_COLUMN) ? "see the keys of " : "see the inputs or batches of ") + object
+                            + " without the right to read its source");
         }
     }
 

@@ -36,15 +36,20 @@ public final class Onnx {
     private final Step step;
     private final long iteration;
     private final String features;
-private final int featureWidth;
-private final OnnxInputs inputs = new OnnxInputs(graph);
-private final Function<Slot, OnnxVectors> vectors;
-private final Map<Slot, Function<OnnxInputs.Keys, String>> lookups = new HashMap<>();
+    private final int featureWidth;
+    private final OnnxInputs inputs = new OnnxInputs(graph);
+    private final Function<Slot, OnnxVectors> vectors;
+    private final Map<Slot, Function<OnnxInputs.Keys, String>> lookups = new HashMap<>();
 
-    private Onnx(Step step, long iteration, Encoding encoding, Function<Slot, Body> weights, Function<Slot, OnnxVectors> vectors) {
-this.vectors = vectors;
-this.featureWidth = encoding.featureWidth();
-this.step = step;
+    private Onnx(
+            Step step,
+            long iteration,
+            Encoding encoding,
+            Function<Slot, Body> weights,
+            Function<Slot, OnnxVectors> vectors) {
+        this.vectors = vectors;
+        this.featureWidth = encoding.featureWidth();
+        this.step = step;
         this.iteration = iteration;
         this.weights = weights;
         this.features = inputs.encode(encoding);
@@ -52,7 +57,12 @@ this.step = step;
 
     /** @param weights a slot's rows, as little-endian floats */
     public static Body of(
-            Model model, long version, Encoding encoding, Function<Slot, Body> weights, Function<Slot, OnnxVectors> vectors, Map<String, String> metadata) {
+            Model model,
+            long version,
+            Encoding encoding,
+            Function<Slot, Body> weights,
+            Function<Slot, OnnxVectors> vectors,
+            Map<String, String> metadata) {
         Step step = model.program()
                 .scoring(version, SOME_ROWS)
                 .orElseThrow(() -> ModelException.invalid("Model '%s' has no PREDICT to export", model.name()));
@@ -71,8 +81,18 @@ this.step = step;
             case Operator.Read(var shape, var slot) ->
                 slots.computeIfAbsent(
                         slot, _ -> graph.matrix(slot.toString(), shape.rows(), shape.cols(), weights.apply(slot)));
-            case Operator.Batch(var shape, var _, int first) -> shape.cols() == featureWidth ? features : graph.apply("Slice", features, graph.longs(first), graph.longs(first + shape.cols()), graph.longs(1));
-case Operator.Lookup(var _, int input, var slot) -> lookups.computeIfAbsent(slot, _ -> vectors.apply(slot).addTo(graph)).apply(inputs.sparseInputs().get(input));
+            case Operator.Batch(var shape, var _, int first) ->
+                shape.cols() == featureWidth
+                        ? features
+                        : graph.apply(
+                                "Slice",
+                                features,
+                                graph.longs(first),
+                                graph.longs(first + shape.cols()),
+                                graph.longs(1));
+            case Operator.Lookup(var _, int input, var slot) ->
+                lookups.computeIfAbsent(slot, _ -> vectors.apply(slot).addTo(graph))
+                        .apply(inputs.sparseInputs().get(input));
             case Operator.Product product ->
                 graph.apply(
                         "Gemm",

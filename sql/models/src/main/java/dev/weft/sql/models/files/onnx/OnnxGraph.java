@@ -157,7 +157,7 @@ final class OnnxGraph {
         return switch (value) {
             case Integer number -> attribute.add(3, number).add(20, 2);
             case String text -> attribute.add(4, text).add(20, 3);
-case long[] numbers -> attribute.addPacked(8, numbers).add(20, 7);
+            case long[] numbers -> attribute.addPacked(8, numbers).add(20, 7);
             case List<?> list
             when list.getFirst() instanceof Integer -> {
                 list.forEach(number -> attribute.add(8, (Integer) number));

@@ -4,12 +4,12 @@ import static dev.weft.sql.models.files.onnx.OnnxGraph.Type.DOUBLE;
 import static dev.weft.sql.models.files.onnx.OnnxGraph.Type.FLOAT;
 import static dev.weft.sql.models.files.onnx.OnnxGraph.Type.STRING;
 
-import java.util.HashMap;
 import dev.weft.training.encoding.CalendarCycle;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.Feature;
 import dev.weft.training.encoding.Feature.Scaling;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToDoubleFunction;
@@ -18,17 +18,17 @@ import java.util.stream.LongStream;
 
 /** What {@code FeatureEncoder} does, in ONNX: from an input for each column to the matrix of features. */
 record OnnxInputs(OnnxGraph graph, Map<Integer, Keys> sparseInputs) {
-static final String ROWS = "rows";
+    static final String ROWS = "rows";
 
-/** What an embedded column's input takes for NULL. */
-private static final long NO_ID = Long.MIN_VALUE;
+    /** What an embedded column's input takes for NULL. */
+    private static final long NO_ID = Long.MIN_VALUE;
 
-/** Two matrices with a row for each example: the ids of its keys, and their weights. */
-record Keys(String ids, String weights) {}
+    /** Two matrices with a row for each example: the ids of its keys, and their weights. */
+    record Keys(String ids, String weights) {}
 
-OnnxInputs(OnnxGraph graph) {
-this(graph, new HashMap<>());
-}
+    OnnxInputs(OnnxGraph graph) {
+        this(graph, new HashMap<>());
+    }
 
     String encode(Encoding encoding) {
         return sideBySide(encoding.features().stream().map(this::encode).toList());
@@ -48,7 +48,7 @@ this(graph, new HashMap<>());
                         FLOAT);
             }
             case Feature.Bag bag -> bag(bag);
-case Feature.Embedded embedded -> embedded(embedded);
+            case Feature.Embedded embedded -> embedded(embedded);
         };
     }
 
@@ -77,18 +77,20 @@ case Feature.Embedded embedded -> embedded(embedded);
     }
 
     /** Declares the inputs of a sparse one, and returns the dense input that says whether a row has no key. */
-private String embedded(Feature.Embedded feature) {
-    String length = feature.column() + "_terms";
-    String ids = feature.bag() ? graph.input(feature.column(), OnnxGraph.Type.INT64, ROWS, length) : column(feature, OnnxGraph.Type.INT64);
-    String weights = feature.bag()
-            ? graph.input(feature.column() + ".weights", FLOAT, ROWS, length)
-            : graph.cast(graph.apply("Not", graph.apply("Equal", ids, graph.longs(NO_ID))), FLOAT);
-    sparseInputs.put(feature.input(), new Keys(ids, weights));
-    String total = graph.apply("ReduceSum", graph.apply("Abs", weights), graph.longs(1));
-    return graph.cast(graph.apply("Equal", total, graph.scalar(0)), FLOAT);
-}
+    private String embedded(Feature.Embedded feature) {
+        String length = feature.column() + "_terms";
+        String ids = feature.bag()
+                ? graph.input(feature.column(), OnnxGraph.Type.INT64, ROWS, length)
+                : column(feature, OnnxGraph.Type.INT64);
+        String weights = feature.bag()
+                ? graph.input(feature.column() + ".weights", FLOAT, ROWS, length)
+                : graph.cast(graph.apply("Not", graph.apply("Equal", ids, graph.longs(NO_ID))), FLOAT);
+        sparseInputs.put(feature.input(), new Keys(ids, weights));
+        String total = graph.apply("ReduceSum", graph.apply("Abs", weights), graph.longs(1));
+        return graph.cast(graph.apply("Equal", total, graph.scalar(0)), FLOAT);
+    }
 
-private String bag(Feature.Bag bag) {
+    private String bag(Feature.Bag bag) {
         String length = bag.column() + "_terms";
         String terms = graph.input(bag.column(), STRING, ROWS, length);
         String weights = graph.input(bag.column() + ".weights", FLOAT, ROWS, length);

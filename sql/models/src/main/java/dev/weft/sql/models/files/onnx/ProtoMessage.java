@@ -2,8 +2,8 @@ package dev.weft.sql.models.files.onnx;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.ByteArrayOutputStream;
 import dev.weft.sql.spi.web.WebService.Body;
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -39,21 +39,21 @@ final class ProtoMessage {
     }
 
     ProtoMessage addPacked(int field, long[] values) {
-    var bytes = new ByteArrayOutputStream();
-    Arrays.stream(values).forEach(value -> bytes.writeBytes(bytesOf(value)));
-    return add(field, Body.of(bytes.toByteArray()));
-}
+        var bytes = new ByteArrayOutputStream();
+        Arrays.stream(values).forEach(value -> bytes.writeBytes(bytesOf(value)));
+        return add(field, Body.of(bytes.toByteArray()));
+    }
 
-Body toBody() {
+    Body toBody() {
         return Body.of(List.copyOf(pieces));
     }
 
     private ProtoMessage varint(long value) {
-pieces.add(Body.of(bytesOf(value)));
-return this;
-}
+        pieces.add(Body.of(bytesOf(value)));
+        return this;
+    }
 
-private static byte[] bytesOf(long value) {
+    private static byte[] bytesOf(long value) {
         byte[] bytes = new byte[10];
         int length = 0;
         long rest = value;
