@@ -19,6 +19,7 @@
     <module>sql/tables</module>
     <module>sql/models</module>
     <module>sql/io</module>
+    <module>sql/lake</module>
     <module>sql/trino</module>
     <module>server</module>
     <module>testing/testkit</module>

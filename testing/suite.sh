@@ -11,7 +11,7 @@ logs=$build/test-logs
 
 # These start clusters of their own, and each is a part by itself, longest first. The others share a few clusters.
 long_tests=(PromisesTest TrainingPromisesTest DurabilityTest GuardedClusterTest UnattendedTest SharingTest
-    NodeOptionsTest WorkerLossTest MillionFilesTest FeedFaultsTest HungryQueriesTest LostDisksTest TroubledNodesTest IdleMemoryTest SmallNodesTest)
+    NodeOptionsTest AttachedCatalogsTest WorkerLossTest MillionFilesTest FeedFaultsTest HungryQueriesTest LostDisksTest TroubledNodesTest IdleMemoryTest SmallNodesTest)
 
 # ./weft test quick leaves out these unit tests, which take longer than a few seconds, and the acceptance and fuzz modules.
 slow_unit_tests=(GatewayChaosTest GatewayFailureTest LoneGatewayTest ClonedGatewayTest SimulationTest GrowthTest
@@ -35,6 +35,9 @@ install_tools_for() {
             fail "the tests need some Debian packages. Install them with: sudo apt-get install ${missing[*]}"
         echo "weft: installing the Debian packages that the tests need: ${missing[*]}" >&2
         apt-get install -qy "${missing[@]}" || { apt-get update -q && apt-get install -qy "${missing[@]}"; }
+    fi
+    if grep -q 'S3Server' "$@" && [ ! -d "$root/testing/acceptance/src/test/s3proxy/target/dependency" ]; then
+        maven -q -f testing/acceptance/src/test/s3proxy org.apache.maven.plugins:maven-dependency-plugin:3.8.1:copy-dependencies
     fi
     if [ -n "$needs_npm" ]; then
         (cd "$root/testing/acceptance/src/test/node" && { npm ls >/dev/null 2>&1 || npm install --ignore-scripts --no-audit --no-fund; })

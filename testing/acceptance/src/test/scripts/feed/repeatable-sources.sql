@@ -29,7 +29,7 @@ CREATE MODEL rep_bad WITH (label = 'sensor') AS SELECT sensor, approx_distinct(v
 CREATE MODEL rep_bad WITH (label = 'sensor') AS SELECT sensor, last_value(value) OVER (ORDER BY sensor) AS value FROM readings;
 > ERROR: A model's query cannot use last_value() with this frame: its result depends on the order of tied rows; give it a ROWS frame
 CREATE MODEL rep_bad WITH (label = 'alive') AS SELECT stored_bytes, alive FROM weft.system.nodes;
-> ERROR: A model's query cannot read weft.system.nodes, which has no snapshots; copy it into a table first
+> ERROR: A model's query cannot read weft.system.nodes, which has no snapshots; copy it into a table first, with CREATE TABLE nodes AS SELECT * FROM weft.system.nodes
 
 -- Sums are exact, so they are the same in any order. Plain addition would lose the 1.
 CREATE MODEL rep_sums WITH (label = 'sensor', hidden = ARRAY[2]) AS

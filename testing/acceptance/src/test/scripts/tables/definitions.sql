@@ -114,7 +114,7 @@ DROP SCHEMA main CASCADE;
 CREATE TABLE system.mine (x INTEGER);
 > ERROR: Schema 'system' is read-only
 DROP CATALOG tpch;
-> ERROR: Access Denied: Cannot drop catalog tpch
+> ERROR: line 1:14: The catalog tpch is built in
 
 -- Layouts that make no sense.
 CREATE TABLE t (x INTEGER) WITH (partitioned_by = ARRAY['y']);

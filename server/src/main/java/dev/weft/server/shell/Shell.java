@@ -23,7 +23,7 @@ import org.jline.terminal.TerminalBuilder;
 
 /** The interactive loop: editing over several lines, history, completion, and Ctrl-C to cancel. */
 public final class Shell {
-    private static final Pattern SETS_A_PASSWORD = Pattern.compile("(?i)\\b(CREATE|ALTER)\\s+USER\\b");
+    private static final Pattern HOLDS_A_SECRET = Pattern.compile("(?i)\\b(CREATE|ALTER|REPLACE)\\s+(USER|CATALOG)\\b");
     private static final Pattern OWN_COMMAND =
             Pattern.compile("\\s*(quit|exit|help|format\\s+(aligned|csv|json))\\s*;?\\s*", Pattern.CASE_INSENSITIVE);
     private static final String HELP = """
@@ -127,7 +127,7 @@ public final class Shell {
                 .history(new DefaultHistory() {
                     @Override
                     public void add(Instant time, String line) {
-                        if (!SETS_A_PASSWORD.matcher(line).find()) {
+                        if (!HOLDS_A_SECRET.matcher(line).find()) {
                             super.add(time, line);
                         }
                     }

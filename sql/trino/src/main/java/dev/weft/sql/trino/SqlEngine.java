@@ -13,6 +13,9 @@ import dev.weft.sql.tables.access.Access;
 import dev.weft.sql.tables.connector.WeftConnector;
 import dev.weft.sql.tables.connector.scope.OpenScopes;
 import dev.weft.sql.trino.admission.TokenBucketQuota;
+import dev.weft.sql.trino.attach.CatalogStatements;
+import dev.weft.sql.trino.attach.Credentials;
+import dev.weft.sql.trino.attach.LakeConnectors;
 import dev.weft.sql.trino.command.CommandFunction;
 import dev.weft.sql.trino.command.Commands;
 import dev.weft.sql.trino.guard.SessionProperties;
@@ -77,7 +80,11 @@ public final class SqlEngine implements AutoCloseable {
         Locale.setDefault(Locale.US);
         prepare(node, settings);
         OpenScopes scopes = new OpenScopes(store);
-        Commands commands = new Commands(extensions, store);
+        var credentials = new Credentials(node.secret());
+        var lake = new LakeConnectors(access, credentials, scopes.outcomes(), settings.directory());
+        var catalogStatements = new CatalogStatements(node.catalog(), access, credentials, lake);
+        Commands commands = new Commands(
+                Stream.concat(extensions.stream(), Stream.of(catalogStatements)).toList(), store);
         TokenBucketQuota ration = new TokenBucketQuota(node.self().cores(), settings.training(), System::nanoTime);
         SqlEngine engine = new SqlEngine(
                 new Bootstrap(TrinoModules.of(node, settings.exposure(), commands, scopes, ration, extensions))
@@ -96,6 +103,8 @@ public final class SqlEngine implements AutoCloseable {
                 .toList();
         PluginInstaller plugins = engine.part(PluginInstaller.class);
         extensions.forEach(extension -> extension.plugins().forEach(plugins::installPlugin));
+        lake.engineStarted(engine.trino);
+        plugins.installPlugin(lake);
         plugins.installPlugin(new Catalogs(context -> new WeftConnector(
                 node,
                 store,

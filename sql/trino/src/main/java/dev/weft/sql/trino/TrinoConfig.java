@@ -109,7 +109,7 @@ final class TrinoConfig {
 
     private void gateway(int cores) {
         set("catalog.store", "memory");
-        // The catalogs never change, so there is no need to ask the workers about them.
+        // Catalogs are rarely dropped, so one stays on the workers until they restart, and nobody asks them about it.
         set("catalog.prune.enabled", false);
         set("query.max-history", 100);
         set("query.min-expire-age", "10s");

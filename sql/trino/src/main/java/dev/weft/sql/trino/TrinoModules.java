@@ -21,6 +21,9 @@ import dev.weft.sql.trino.admission.RequestMeter;
 import dev.weft.sql.trino.admission.RestartYoungestQuery;
 import dev.weft.sql.trino.admission.TokenBucketQuota;
 import dev.weft.sql.trino.assignment.AssignmentAnalyzers;
+import dev.weft.sql.trino.attach.AttachedCatalogManager;
+import dev.weft.sql.trino.attach.CredentialFilter;
+import dev.weft.sql.trino.attach.Credentials;
 import dev.weft.sql.trino.command.Commands;
 import dev.weft.sql.trino.command.Dialect;
 import dev.weft.sql.trino.command.LateColumns;
@@ -59,6 +62,7 @@ import io.airlift.node.NodeModule;
 import io.airlift.tracing.TracingModule;
 import io.trino.SystemSessionPropertiesProvider;
 import io.trino.connector.CatalogManagerModule;
+import io.trino.connector.CoordinatorDynamicCatalogManager;
 import io.trino.cost.ComposableStatsCalculator;
 import io.trino.cost.StatsCalculator;
 import io.trino.eventlistener.EventListenerModule;
@@ -133,6 +137,7 @@ final class TrinoModules {
                 binder.install(WebResource.serving(extensions));
                 jaxrsBinder(binder).bindInstance(new LateColumns(commands));
                 jaxrsBinder(binder).bindInstance(new RetryAdvice(scopes.outcomes()));
+                jaxrsBinder(binder).bindInstance(new CredentialFilter(new Credentials(node.secret())));
                 jaxrsBinder(binder).bind(StartupGate.class);
             } else {
                 binder.bind(InternalNodeManager.class).toInstance(new WorkerInternalNodeManager());
@@ -151,7 +156,13 @@ final class TrinoModules {
                 new AccessControlModule(),
                 new EventListenerModule(),
                 new ExchangeManagerModule(),
-                new CatalogManagerModule(),
+                new Replacing(new CatalogManagerModule(), binder -> {
+                    if (node.self().gateway()) {
+                        binder.bind(CoordinatorDynamicCatalogManager.class)
+                                .to(AttachedCatalogManager.class)
+                                .in(Singleton.class);
+                    }
+                }),
                 new TransactionManagerModule(),
                 new NodeStateManagerModule(),
                 new WarningCollectorModule(),
@@ -199,10 +210,10 @@ final class TrinoModules {
     }
 
     /**
-     * Trino's main module with our replacements. A bare override would hide the inner module from the bootstrap, which
+     * One of Trino's modules with our replacements. A bare override would hide the inner module from the bootstrap, which
      * must hand it the configuration.
      */
-    private record Replacing(ServerMainModule server, Module replacements) implements ConfigurationAwareModule {
+    private record Replacing(ConfigurationAwareModule server, Module replacements) implements ConfigurationAwareModule {
         @Override
         public void setConfigurationFactory(ConfigurationFactory factory) {
             server.setConfigurationFactory(factory);

@@ -27,6 +27,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Three gateways and a worker beyond loopback, with no option but the secret. Users sign in on different gateways. */
 final class GuardedClusterTest {
@@ -221,9 +222,58 @@ final class GuardedClusterTest {
 
     @Test
     void notEvenAnAdministratorReachesANodesFiles() {
-        denied(admin, "CREATE CATALOG files USING tpch", "DROP CATALOG tpch");
+        fails(admin, "CREATE CATALOG files USING tpch", "USING iceberg or USING parquet");
+        fails(admin, "DROP CATALOG tpch", "is built in");
+        denied(
+                admin,
+                "CREATE CATALOG files USING parquet WITH (location = '/')",
+                "CREATE CATALOG files USING iceberg WITH (location = 'file://" + cluster.dir + "')");
+        fails(
+                admin,
+                "CREATE CATALOG files USING parquet WITH (location = 's3://b', \"s3.security-mapping.config-file\" = '"
+                        + cluster.secret + "')",
+                "has no property");
         fails(admin, "CREATE TABLE planted (x varchar) WITH (location = '/etc')", "does not exist");
         fails(admin, "SELECT * FROM TABLE(read_parquet_upload('" + cluster.secret + "'))", "no such upload");
+    }
+
+    @Test
+    void anAttachedCatalogIsOpenedByGrants(@TempDir Path folder) {
+        Sql lena = user("lena", 1);
+        String attach = "CATALOG lake USING iceberg WITH (location = '" + folder + "'";
+        denied(lena, "CREATE " + attach + ")");
+        admin.execute("CREATE " + attach + ")");
+        admin.execute("CREATE TABLE lake.main.t AS SELECT 1 x");
+        assertThat(lena.column("SHOW CATALOGS")).doesNotContain("lake");
+        denied(lena, "SELECT * FROM lake.main.t", "SHOW TABLES FROM lake.main", "DROP CATALOG lake");
+
+        admin.execute("GRANT SELECT ON CATALOG lake TO lena");
+        assertThat(lena.column("SELECT * FROM lake.main.t")).containsExactly(1);
+        assertThat(lena.column("SHOW TABLES FROM lake.main")).containsExactly("t");
+        denied(
+                lena,
+                "INSERT INTO lake.main.t VALUES 2",
+                "CREATE TABLE lake.main.u AS SELECT 1 x",
+                "GRANT ALL ON CATALOG lake TO lena");
+
+        admin.execute("GRANT ALL ON CATALOG lake TO lena");
+        lena.execute("INSERT INTO lake.main.t VALUES 2");
+        lena.execute("CREATE TABLE lake.main.u AS SELECT 1 x");
+        denied(
+                lena,
+                "DROP TABLE lake.main.t",
+                "DELETE FROM lake.main.t",
+                "CREATE OR REPLACE TABLE lake.main.t AS SELECT 1 x",
+                "ALTER TABLE lake.main.t EXECUTE optimize");
+
+        admin.execute("CREATE OR REPLACE " + attach + ", read_only = true)");
+        assertThat(lena.longValue("SELECT count(*) FROM lake.main.t")).isEqualTo(2);
+        denied(admin, "DROP TABLE lake.main.t", "INSERT INTO lake.main.t VALUES 3");
+
+        admin.execute("DROP CATALOG lake");
+        admin.execute("CREATE " + attach + ")");
+        denied(lena, "SELECT * FROM lake.main.t");
+        admin.execute("DROP CATALOG lake");
     }
 
     @Test

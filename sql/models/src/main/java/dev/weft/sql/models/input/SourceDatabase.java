@@ -79,8 +79,8 @@ final class SourceDatabase implements SourceEngine {
                     catalog.equals("weft") && frozen.versions().containsKey(table.substring(catalog.length() + 1));
             if (!stored && !GENERATED_CATALOGS.contains(catalog)) {
                 throw new FeedException(
-                        "A model's query cannot read %s, which has no snapshots; copy it into a table first"
-                                .formatted(table));
+                        ("A model's query cannot read %1$s, which has no snapshots; copy it into a table first, with CREATE TABLE %2$s AS SELECT * FROM %1$s")
+                                .formatted(table, table.substring(table.lastIndexOf('.') + 1)));
             }
         }
         List<String> tables = frozen.versions().entrySet().stream()

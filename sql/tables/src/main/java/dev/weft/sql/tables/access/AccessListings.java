@@ -5,6 +5,7 @@ import dev.weft.sql.tables.access.syntax.Securable;
 import dev.weft.sql.tables.accounts.Account;
 import dev.weft.sql.tables.accounts.Accounts;
 import dev.weft.sql.tables.accounts.Rights;
+import dev.weft.sql.tables.attached.AttachedCatalog;
 import dev.weft.sql.tables.catalog.Tables;
 import dev.weft.training.model.Models;
 import java.util.ArrayList;
@@ -45,6 +46,7 @@ final class AccessListings {
 
     private static List<Securable> everything(Snapshot snapshot) {
         List<Securable> objects = new ArrayList<>(List.of(new Securable.Catalog()));
+        AttachedCatalog.all(snapshot).forEach(catalog -> objects.add(new Securable.Attached(catalog.name())));
         for (String schema : Tables.schemas(snapshot)) {
             objects.add(new Securable.Schema(schema));
             Tables.relations(snapshot, schema).keySet().forEach(name -> objects.add(new Securable.Table(name)));

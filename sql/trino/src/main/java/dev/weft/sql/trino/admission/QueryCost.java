@@ -2,6 +2,7 @@ package dev.weft.sql.trino.admission;
 
 import dev.weft.sql.spi.statement.Command;
 import dev.weft.sql.tables.connector.handle.ScanHandle;
+import dev.weft.sql.trino.attach.AttachedCatalogManager;
 import io.trino.cost.CostProvider;
 import io.trino.cost.TableStatsProvider;
 import io.trino.sql.planner.plan.JoinNode;
@@ -43,11 +44,13 @@ enum QueryCost {
         };
     }
 
-    /** The tables that have no statistics are those that describe the system. */
+    /** The tables that have no statistics are those that describe the system, and attached ones of any size. */
     private static double rowsScanned(TableScanNode scan, TableStatsProvider tables) {
         double rows = tables.getTableStatistics(scan.getTable()).getRowCount().getValue();
         if (Double.isNaN(rows)) {
-            return 0;
+            boolean attached = !AttachedCatalogManager.BUILT_IN.contains(
+                    scan.getTable().catalogHandle().getCatalogName().toString());
+            return attached ? Double.POSITIVE_INFINITY : 0;
         }
         if (scan.getTable().connectorHandle() instanceof ScanHandle handle
                 && handle.provider().isPresent()) {

@@ -4,6 +4,7 @@ import com.google.common.collect.Sets;
 import dev.weft.sql.tables.access.Access;
 import dev.weft.sql.tables.access.Permissions;
 import dev.weft.sql.tables.access.SignIn;
+import dev.weft.sql.tables.access.syntax.Securable;
 import io.trino.plugin.base.security.DefaultSystemAccessControl;
 import io.trino.spi.connector.CatalogSchemaTableName;
 import io.trino.spi.connector.SchemaTableName;
@@ -31,7 +32,7 @@ public final class SystemGuard extends DefaultSystemAccessControl {
         this.access = access;
     }
 
-    /** Nobody may create a catalog: the gateways would not agree on it, and a connector can read a node's files. */
+    /** Weft takes these two statements before Trino sees them. Trino's own would change one gateway alone. */
     @Override
     public void checkCanCreateCatalog(SystemSecurityContext context, String catalog) {
         AccessDeniedException.denyCreateCatalog(catalog);
@@ -43,8 +44,8 @@ public final class SystemGuard extends DefaultSystemAccessControl {
     }
 
     /**
-     * Nobody may set a catalog's session properties. Only the sample catalogs have any, and they set how many splits a
-     * scan has.
+     * Nobody may set a catalog's session properties. They set how many splits a scan has, how large
+     * its buffers are, and the like.
      */
     @Override
     public void checkCanSetCatalogSessionProperty(SystemSecurityContext context, String catalog, String property) {
@@ -53,7 +54,14 @@ public final class SystemGuard extends DefaultSystemAccessControl {
 
     @Override
     public boolean canAccessCatalog(SystemSecurityContext context, String catalog) {
-        return OPEN_CATALOGS.contains(catalog) || isAdministrator(context.getIdentity());
+        return OPEN_CATALOGS.contains(catalog)
+                || isAdministrator(context.getIdentity())
+                || hasGrantOn(catalog, context.getIdentity());
+    }
+
+    private boolean hasGrantOn(String catalog, Identity identity) {
+        return SignIn.isConfirmed(identity.getExtraCredentials())
+                && access.permissions(identity.getUser()).sees(new Securable.Attached(catalog));
     }
 
     @Override

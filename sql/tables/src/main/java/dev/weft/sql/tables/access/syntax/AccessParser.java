@@ -112,8 +112,8 @@ public final class AccessParser {
 
     private Securable object() {
         if (tokens.accept("CATALOG")) {
-            tokens.expect("weft");
-            return new Securable.Catalog();
+            String name = tokens.name("a catalog's name");
+            return name.equals("weft") ? new Securable.Catalog() : new Securable.Attached(name);
         }
         if (tokens.accept("MODEL")) {
             return new Securable.Model(path(1, "a model's name").getLast());
@@ -137,7 +137,7 @@ public final class AccessParser {
             path.add(tokens.name(what));
         } while (path.size() <= partsMax && tokens.accept("."));
         if (path.size() > partsMax && !path.removeFirst().equals("weft")) {
-            throw tokens.error(first, "Only the catalog weft has grants");
+            throw tokens.error(first, "Outside the catalog weft, a grant covers a whole catalog: use ON CATALOG");
         }
         return path;
     }

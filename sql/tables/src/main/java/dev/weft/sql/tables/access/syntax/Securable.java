@@ -11,6 +11,7 @@ import static dev.weft.sql.tables.accounts.Privilege.UPDATE;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.sql.tables.accounts.Privilege;
 import dev.weft.sql.tables.accounts.Rights;
+import dev.weft.sql.tables.attached.AttachedCatalog;
 import dev.weft.sql.tables.catalog.Tables;
 import dev.weft.training.model.Models;
 import io.trino.spi.connector.SchemaTableName;
@@ -56,6 +57,24 @@ public sealed interface Securable {
         @Override
         public String toString() {
             return "catalog weft";
+        }
+    }
+
+    /** A catalog of tables outside Weft. A grant covers all of them. */
+    record Attached(String name) implements Securable {
+        @Override
+        public String key() {
+            return AttachedCatalog.key(name);
+        }
+
+        @Override
+        public Set<Privilege> privileges() {
+            return Set.of(SELECT, INSERT, CREATE);
+        }
+
+        @Override
+        public String toString() {
+            return "catalog " + name;
         }
     }
 

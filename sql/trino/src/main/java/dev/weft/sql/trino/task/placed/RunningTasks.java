@@ -87,7 +87,7 @@ public final class RunningTasks implements RemoteTaskFactory {
                 new TaskStats(Instant.now(), null));
         boolean ofSystem = QueryOrigin.isSystem(session);
         PlacedTask task = new PlacedTask(
-                new TaskAssignment(id, session, fragment, summary, filters),
+                new TaskAssignment(id, session, fragment, credentials, summary, filters),
                 hosts.at(address),
                 new TaskStatusTracker(initial, listeners, failure -> learnFrom(address, failure, ofSystem)),
                 new Outbox(fragment::isPartitionedSources, buffers),

@@ -1,0 +1,22 @@
+package dev.weft.sql.lake;
+
+import dev.weft.sql.lake.iceberg.IcebergFactory;
+import dev.weft.sql.lake.parquet.ParquetFactory;
+import io.trino.plugin.iceberg.IcebergPlugin;
+import io.trino.spi.Plugin;
+import io.trino.spi.connector.ConnectorFactory;
+import java.util.List;
+import java.util.Set;
+
+/** The way into this module, which the engine finds by its name. */
+public final class LakePlugin implements Plugin {
+    @Override
+    public Set<Class<?>> getFunctions() {
+        return new IcebergPlugin().getFunctions();
+    }
+
+    @Override
+    public Iterable<ConnectorFactory> getConnectorFactories() {
+        return List.of(new IcebergFactory(), new ParquetFactory());
+    }
+}

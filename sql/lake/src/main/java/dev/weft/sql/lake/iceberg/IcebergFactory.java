@@ -1,0 +1,96 @@
+package dev.weft.sql.lake.iceberg;
+
+import static com.google.inject.multibindings.MapBinder.newMapBinder;
+import static com.google.inject.multibindings.OptionalBinder.newOptionalBinder;
+
+import com.google.inject.Module;
+import com.google.inject.util.Modules;
+import dev.weft.sql.lake.folder.LakeFolder;
+import dev.weft.sql.lake.folder.StorageSettings;
+import dev.weft.sql.spi.Overlay;
+import io.trino.filesystem.TrinoFileSystemFactory;
+import io.trino.metastore.HiveMetastoreFactory;
+import io.trino.metastore.RawHiveMetastoreFactory;
+import io.trino.plugin.iceberg.IcebergConnectorFactory;
+import io.trino.plugin.iceberg.IcebergFileSystemFactory;
+import io.trino.plugin.iceberg.catalog.IcebergHiveMetastoreModule;
+import io.trino.plugin.iceberg.catalog.IcebergTableOperationsProvider;
+import io.trino.plugin.iceberg.catalog.TrinoCatalogFactory;
+import io.trino.plugin.iceberg.catalog.hms.TrinoHiveCatalogFactory;
+import io.trino.spi.StandardErrorCode;
+import io.trino.spi.TrinoException;
+import io.trino.spi.connector.Connector;
+import io.trino.spi.connector.ConnectorContext;
+import io.trino.spi.connector.ConnectorFactory;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** Trino's Iceberg connector, over a folder or over a catalog service. */
+public final class IcebergFactory implements ConnectorFactory {
+    private static final String TYPE = "iceberg.catalog.type";
+    private static final Set<String> SERVICES = Set.of("rest", "hive_metastore", "glue");
+
+    @Override
+    public String getName() {
+        return "iceberg";
+    }
+
+    @Override
+    public Connector create(String catalog, Map<String, String> properties, ConnectorContext context) {
+        // The cache goes by names, and a table that is dropped and made again in a folder repeats them.
+        Map<String, String> settings =
+                new HashMap<>(Map.of("iceberg.metadata-cache.enabled", "false", "bootstrap.quiet", "true"));
+        if (properties.containsKey(TYPE)) {
+            if (!SERVICES.contains(properties.get(TYPE).toLowerCase(Locale.ROOT))) {
+                throw new TrinoException(
+                        StandardErrorCode.INVALID_CATALOG_PROPERTY, TYPE + " must be rest, hive_metastore or glue");
+            }
+            StorageSettings.checkOnly(properties, TYPE, "s3.", "iceberg.rest-catalog.", "hive.metastore.");
+            settings.put("fs.s3.enabled", "true");
+            settings.putAll(StorageSettings.s3(properties));
+            settings.putAll(properties);
+            return IcebergConnectorFactory.createConnector(
+                    catalog, settings, context, Modules.EMPTY_MODULE, Optional.empty());
+        }
+        var folder = new LakeFolder(properties);
+        settings.put("iceberg.unique-table-location", "false");
+        Connector connector = IcebergConnectorFactory.createConnector(
+                catalog, settings, context, storage(folder), Optional.of(new IcebergHiveMetastoreModule()));
+        return Overlay.of(Connector.class, connector, new Closing(connector, folder));
+    }
+
+    private static Module storage(LakeFolder folder) {
+        return binder -> {
+            binder.bind(LakeFolder.class).toInstance(folder);
+            binder.bind(HiveMetastoreFactory.class)
+                    .annotatedWith(RawHiveMetastoreFactory.class)
+                    .toInstance(HiveMetastoreFactory.ofInstance(new IcebergMetastore(folder), false));
+            binder.bind(TrinoCatalogFactory.class)
+                    .to(TrinoHiveCatalogFactory.class)
+                    .asEagerSingleton();
+            binder.bind(IcebergTableOperationsProvider.class)
+                    .to(FolderTableOperations.Provider.class)
+                    .asEagerSingleton();
+            newOptionalBinder(binder, IcebergFileSystemFactory.class)
+                    .setBinding()
+                    .toInstance((_, _) -> folder.files());
+            for (String scheme : List.of("file", "local", "s3", "s3a", "s3n")) {
+                newMapBinder(binder, String.class, TrinoFileSystemFactory.class)
+                        .addBinding(scheme)
+                        .toInstance(_ -> folder.files());
+            }
+        };
+    }
+
+    private record Closing(Connector base, LakeFolder folder) implements Connector {
+        @Override
+        public void shutdown() {
+            base.shutdown();
+            folder.close();
+        }
+    }
+}

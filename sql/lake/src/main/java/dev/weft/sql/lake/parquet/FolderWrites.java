@@ -1,0 +1,206 @@
+package dev.weft.sql.lake.parquet;
+
+import static dev.weft.sql.lake.parquet.TableFiles.refusal;
+
+import dev.weft.cluster.base.Json;
+import dev.weft.sql.io.unload.ParquetOutput;
+import dev.weft.sql.lake.folder.LakeFolder;
+import dev.weft.sql.tables.catalog.WeftError;
+import io.airlift.log.Logger;
+import io.airlift.slice.Slice;
+import io.trino.filesystem.Location;
+import io.trino.plugin.hive.HiveStorageFormat;
+import io.trino.plugin.hive.HiveTableHandle;
+import io.trino.spi.StandardErrorCode;
+import io.trino.spi.TrinoException;
+import io.trino.spi.connector.ColumnHandle;
+import io.trino.spi.connector.ColumnMetadata;
+import io.trino.spi.connector.ConnectorInsertTableHandle;
+import io.trino.spi.connector.ConnectorMetadata;
+import io.trino.spi.connector.ConnectorOutputMetadata;
+import io.trino.spi.connector.ConnectorOutputTableHandle;
+import io.trino.spi.connector.ConnectorSession;
+import io.trino.spi.connector.ConnectorTableHandle;
+import io.trino.spi.connector.ConnectorTableLayout;
+import io.trino.spi.connector.ConnectorTableMetadata;
+import io.trino.spi.connector.RetryMode;
+import io.trino.spi.connector.RowChangeParadigm;
+import io.trino.spi.connector.SaveMode;
+import io.trino.spi.connector.SchemaNotFoundException;
+import io.trino.spi.statistics.ComputedStatistics;
+import io.trino.spi.statistics.TableStatisticsMetadata;
+import io.trino.spi.type.Type;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
+
+/** {@code CREATE TABLE AS} into a new folder. Every node writes files there, and the gateway then publishes their manifest. */
+final class FolderWrites implements ConnectorMetadata {
+    private final LakeFolder folder;
+
+    /** The write that has begun and has not tried to commit. */
+    private final AtomicReference<FolderSink.Target> unfinished = new AtomicReference<>();
+
+    FolderWrites(LakeFolder folder) {
+        this.folder = folder;
+    }
+
+    static TrinoException cannotChange() {
+        return refusal(
+                "A folder of Parquet is written once, by CREATE TABLE AS; attach an Iceberg catalog for tables that change");
+    }
+
+    @Override
+    public Optional<Type> getSupportedType(ConnectorSession session, Map<String, Object> properties, Type type) {
+        return Optional.of(ParquetOutput.writableType(type));
+    }
+
+    @Override
+    public Optional<ConnectorTableLayout> getNewTableLayout(ConnectorSession session, ConnectorTableMetadata table) {
+        return Optional.empty();
+    }
+
+    @Override
+    public TableStatisticsMetadata getStatisticsCollectionMetadataForWrite(
+            ConnectorSession session, ConnectorTableMetadata table, boolean replace) {
+        return TableStatisticsMetadata.empty();
+    }
+
+    @Override
+    public ConnectorOutputTableHandle beginCreateTable(
+            ConnectorSession session,
+            ConnectorTableMetadata table,
+            Optional<ConnectorTableLayout> layout,
+            RetryMode retries,
+            boolean replace) {
+        if (replace) {
+            throw cannotChange();
+        }
+        if (!table.getTable().getSchemaName().equals(LakeFolder.SCHEMA)) {
+            throw new SchemaNotFoundException(table.getTable().getSchemaName());
+        }
+        for (String property : List.of("partitioned_by", "bucketed_by", "sorted_by")) {
+            if (table.getProperties().get(property) instanceof List<?> columns && !columns.isEmpty()) {
+                throw refusal("A folder of Parquet is written without " + property
+                        + "; an Iceberg table can be partitioned and sorted");
+            }
+        }
+        if (table.getProperties().containsKey("external_location")
+                || table.getProperties().get("format") != HiveStorageFormat.PARQUET) {
+            throw refusal("A table in this catalog is Parquet, in the subfolder of its own name");
+        }
+        table.getColumns().forEach(column -> ParquetMetastore.hiveType(column.getName(), column.getType()));
+        var target = new FolderSink.Target(
+                folder.locate(table.getTable().getTableName()).toString(),
+                UUID.randomUUID().toString(),
+                table.getColumns().stream().map(ColumnMetadata::getName).toList(),
+                table.getColumns().stream().map(ColumnMetadata::getType).toList());
+        unfinished.set(target);
+        return target;
+    }
+
+    @Override
+    public Optional<ConnectorOutputMetadata> finishCreateTable(
+            ConnectorSession session,
+            ConnectorOutputTableHandle handle,
+            Collection<Slice> fragments,
+            Collection<ComputedStatistics> statistics) {
+        var target = (FolderSink.Target) handle;
+        Location table = Location.of(target.location());
+        // Without any file, an empty table would have no columns.
+        Collection<Slice> written = fragments.isEmpty() ? new FolderSink(folder, target).finishEmpty() : fragments;
+        List<String> files = written.stream().map(Slice::toStringUtf8).sorted().toList();
+        Set<String> present = new HashSet<>();
+        folder.walk(table, (path, _) -> present.add(path));
+        if (!present.containsAll(files)) {
+            throw refusal("Files that other nodes wrote to " + table
+                    + " cannot be seen here; do all nodes share that folder? Nothing was changed");
+        }
+        if (unfinished.getAndSet(null) == null) {
+            throw new TrinoException(StandardErrorCode.GENERIC_USER_ERROR, "The statement has ended");
+        }
+        try {
+            if (!folder.publish(table.appendPath(TableFiles.MANIFEST), Json.toBytes(new TableFiles.Manifest(files)))) {
+                unfinished.set(target);
+                throw new TrinoException(
+                        StandardErrorCode.ALREADY_EXISTS, "Another statement created " + table + " first");
+            }
+        } catch (IOException e) {
+            throw WeftError.OUTCOME_UNKNOWN.withoutRestart(
+                    "The commit to " + table
+                            + " was interrupted. The table may or may not exist, so look before repeating the statement",
+                    null);
+        }
+        // Other programs know nothing of the manifest, and would read what failed attempts left.
+        Set<String> kept = Set.copyOf(files);
+        delete(table, path -> TableFiles.isOwn(path) && !kept.contains(path));
+        return Optional.empty();
+    }
+
+    @Override
+    public void createTable(ConnectorSession session, ConnectorTableMetadata table, SaveMode mode) {
+        throw cannotChange();
+    }
+
+    @Override
+    public ConnectorInsertTableHandle beginInsert(
+            ConnectorSession session, ConnectorTableHandle table, List<ColumnHandle> columns, RetryMode retries) {
+        throw cannotChange();
+    }
+
+    @Override
+    public Optional<ConnectorTableHandle> applyDelete(ConnectorSession session, ConnectorTableHandle table) {
+        throw cannotChange();
+    }
+
+    @Override
+    public RowChangeParadigm getRowChangeParadigm(ConnectorSession session, ConnectorTableHandle table) {
+        throw cannotChange();
+    }
+
+    /** Only what Weft wrote is deleted. Files that merely lie in an attached folder are someone else's. */
+    @Override
+    public void dropTable(ConnectorSession session, ConnectorTableHandle handle) {
+        Location table = folder.locate(((HiveTableHandle) handle).getTableName());
+        folder.walk(table, (path, _) -> {
+            if (!TableFiles.isOwn(path) && !path.equals(TableFiles.MANIFEST)) {
+                throw refusal(table + " holds files that Weft did not write, so Weft does not delete it");
+            }
+        });
+        folder.reach(() -> {
+            folder.files().deleteFile(table.appendPath(TableFiles.MANIFEST));
+            folder.files().deleteDirectory(table);
+            return null;
+        });
+    }
+
+    void abandon() {
+        FolderSink.Target target = unfinished.getAndSet(null);
+        if (target != null) {
+            delete(Location.of(target.location()), path -> path.startsWith(TableFiles.prefix(target.write())));
+        }
+    }
+
+    /** A file that stays does no harm to Weft's own readers, so a failure is only logged. */
+    private void delete(Location table, Predicate<String> unwanted) {
+        try {
+            List<Location> files = new ArrayList<>();
+            folder.walk(table, (path, _) -> {
+                if (unwanted.test(path)) {
+                    files.add(table.appendPath(path));
+                }
+            });
+            folder.files().deleteFiles(files);
+        } catch (IOException | TrinoException e) {
+            Logger.get(FolderWrites.class).warn("Cannot delete unfinished files in %s: %s", table, e.getMessage());
+        }
+    }
+}

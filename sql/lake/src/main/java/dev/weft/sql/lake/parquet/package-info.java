@@ -1,0 +1,2 @@
+/** Folders of Parquet files as tables. */
+package dev.weft.sql.lake.parquet;

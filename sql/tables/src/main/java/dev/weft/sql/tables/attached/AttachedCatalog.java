@@ -1,0 +1,37 @@
+package dev.weft.sql.tables.attached;
+
+import dev.weft.cluster.catalog.Snapshot;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Tables that live outside Weft, under one name.
+ *
+ * @param connector {@code iceberg} or {@code parquet}
+ * @param properties as the administrator gave them, except that the credentials among them are encrypted
+ */
+public record AttachedCatalog(int format, String name, String connector, Map<String, String> properties) {
+    private static final String PREFIX = "attached/";
+    private static final int FORMAT = 1;
+
+    public AttachedCatalog {
+        properties = Map.copyOf(properties);
+    }
+
+    public static AttachedCatalog of(String name, String connector, Map<String, String> properties) {
+        return new AttachedCatalog(FORMAT, name, connector, properties);
+    }
+
+    public static String key(String name) {
+        return PREFIX + name;
+    }
+
+    public static Optional<AttachedCatalog> find(Snapshot snapshot, String name) {
+        return snapshot.get(key(name), AttachedCatalog.class);
+    }
+
+    public static List<AttachedCatalog> all(Snapshot snapshot) {
+        return snapshot.scan(PREFIX, AttachedCatalog.class);
+    }
+}

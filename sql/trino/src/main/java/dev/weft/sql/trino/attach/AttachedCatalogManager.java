@@ -1,0 +1,116 @@
+package dev.weft.sql.trino.attach;
+
+import com.google.inject.Inject;
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.catalog.CatalogUnavailable;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.sql.tables.attached.AttachedCatalog;
+import io.airlift.log.Logger;
+import io.trino.connector.CatalogConnector;
+import io.trino.connector.CatalogFactory;
+import io.trino.connector.CatalogHandle;
+import io.trino.connector.ConnectorServices;
+import io.trino.connector.CoordinatorDynamicCatalogManager;
+import io.trino.metadata.Catalog;
+import io.trino.server.ForStartup;
+import io.trino.spi.catalog.CatalogName;
+import io.trino.spi.catalog.CatalogProperties;
+import io.trino.spi.catalog.CatalogStore;
+import io.trino.spi.connector.ConnectorName;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+
+/**
+ * A gateway's catalogs. The attached ones are looked up in the cluster's record by each statement that names one, so all
+ * gateways agree on them, and a connector is made only when it is first needed.
+ */
+public final class AttachedCatalogManager extends CoordinatorDynamicCatalogManager {
+    public static final Set<String> BUILT_IN = Set.of("weft", "system", "tpch", "tpcds", "memory");
+
+    private final dev.weft.cluster.catalog.Catalog records;
+    private final CatalogStore versions;
+    private final CatalogFactory factory;
+
+    /** A dropped catalog stays here, because statements that began earlier may still use it. */
+    private final Map<CatalogHandle, CatalogConnector> attached = new ConcurrentHashMap<>();
+
+    @Inject
+    AttachedCatalogManager(
+            ClusterNode node, CatalogStore store, CatalogFactory factory, @ForStartup Executor executor) {
+        super(store, factory, executor);
+        this.records = node.catalog();
+        this.versions = store;
+        this.factory = factory;
+    }
+
+    @Override
+    public Set<CatalogName> getCatalogNames() {
+        Set<CatalogName> names = new HashSet<>(super.getCatalogNames());
+        AttachedCatalog.all(snapshot()).forEach(catalog -> names.add(new CatalogName(catalog.name())));
+        return names;
+    }
+
+    @Override
+    public Optional<Catalog> getCatalog(CatalogName name) {
+        if (BUILT_IN.contains(name.toString())) {
+            return super.getCatalog(name);
+        }
+        return AttachedCatalog.find(snapshot(), name.toString()).map(catalog -> {
+            CatalogProperties properties = versions.createCatalogProperties(
+                    name, new ConnectorName(catalog.connector()), catalog.properties());
+            try {
+                return connector(properties).getCatalog();
+            } catch (RuntimeException e) {
+                // Throwing would fail every listing of catalogs, for every user.
+                Logger.get(AttachedCatalogManager.class).warn("Cannot open the catalog %s: %s", name, e.getMessage());
+                return Catalog.failedCatalog(name, properties.version(), properties.connectorName());
+            }
+        });
+    }
+
+    /** Called when this gateway gets a task, which another gateway may have planned. */
+    @Override
+    public void ensureCatalogsLoaded(List<CatalogProperties> catalogs) {
+        for (CatalogProperties catalog : catalogs) {
+            if (BUILT_IN.contains(catalog.name().toString())) {
+                super.ensureCatalogsLoaded(List.of(catalog));
+            } else {
+                connector(catalog);
+            }
+        }
+    }
+
+    @Override
+    public Optional<CatalogProperties> getCatalogProperties(CatalogHandle handle) {
+        CatalogConnector connector = attached.get(handle.getRootCatalogHandle());
+        return connector == null ? super.getCatalogProperties(handle) : connector.getCatalogProperties();
+    }
+
+    @Override
+    public ConnectorServices getConnectorServices(CatalogHandle handle) {
+        CatalogConnector connector = attached.get(handle.getRootCatalogHandle());
+        return connector == null
+                ? super.getConnectorServices(handle)
+                : connector.getMaterializedConnector(handle.getType());
+    }
+
+    private CatalogConnector connector(CatalogProperties properties) {
+        return attached.computeIfAbsent(
+                CatalogHandle.createRootCatalogHandle(properties.name(), properties.version()),
+                _ -> factory.createCatalog(properties));
+    }
+
+    /** Without a majority, catalogs can still be listed. Nobody who needs a password can use one then. */
+    private Snapshot snapshot() {
+        try {
+            return records.snapshot();
+        } catch (CatalogUnavailable _) {
+            return records.latest();
+        }
+    }
+}

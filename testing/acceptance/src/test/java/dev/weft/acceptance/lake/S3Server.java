@@ -1,0 +1,78 @@
+package dev.weft.acceptance.lake;
+
+import dev.weft.harness.Await;
+import dev.weft.harness.Distribution;
+import dev.weft.harness.PortRange;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** S3Proxy, a real S3 server that checks signatures, as a process of its own. It keeps each bucket as a folder. */
+final class S3Server implements AutoCloseable {
+    static final String ACCESS_KEY = "AKIACANARYACCESS";
+    static final String SECRET_KEY = "canary/secret+key";
+
+    private final PortRange ports = PortRange.claim(1);
+    private final Path dir;
+    private Process process;
+
+    S3Server(Path dir) throws IOException {
+        this.dir = dir;
+        Files.createDirectories(bucket());
+        Files.writeString(
+                dir.resolve("s3.properties"), """
+                s3proxy.endpoint=%s
+                s3proxy.authorization=aws-v2-or-v4
+                s3proxy.identity=%s
+                s3proxy.credential=%s
+                jclouds.provider=filesystem-nio2
+                jclouds.identity=none
+                jclouds.credential=none
+                jclouds.filesystem.basedir=%s
+                """.formatted(endpoint(), ACCESS_KEY, SECRET_KEY, bucket().getParent()));
+        start();
+    }
+
+    /** The files of the bucket {@code lake}. */
+    Path bucket() {
+        return dir.resolve("buckets/lake");
+    }
+
+    String endpoint() {
+        return "http://127.0.0.1:" + ports.first();
+    }
+
+    void start() throws IOException {
+        process = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin/java").toString(),
+                        "-Xmx512m",
+                        "-cp",
+                        Distribution.sourceRoot().resolve("testing/acceptance/src/test/s3proxy/target/dependency")
+                                + "/*",
+                        "org.gaul.s3proxy.Main",
+                        "--properties",
+                        dir.resolve("s3.properties").toString())
+                .redirectErrorStream(true)
+                .redirectOutput(dir.resolve("s3.log").toFile())
+                .start();
+        Await.until("the S3 server listens", () -> {
+            try (var _ = new Socket(InetAddress.getLoopbackAddress(), ports.first())) {
+                return true;
+            } catch (IOException _) {
+                return false;
+            }
+        });
+    }
+
+    void kill() {
+        process.destroyForcibly().onExit().join();
+    }
+
+    @Override
+    public void close() {
+        kill();
+        ports.close();
+    }
+}
