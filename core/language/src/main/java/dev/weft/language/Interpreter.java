@@ -3,6 +3,7 @@ package dev.weft.language;
 import dev.weft.language.Operator.BatchPart;
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Rect;
+import dev.weft.tensor.ShiftedColumns;
 import dev.weft.tensor.Span;
 import dev.weft.tensor.elementwise.Elementwise;
 import dev.weft.tensor.fold.Folds;
@@ -93,6 +94,11 @@ public record Interpreter(
                     case ROWS -> Folds.rows(fold, values.apply(input), out, false);
                     case COLS -> Folds.cols(fold, values.apply(input), out, false);
                 }
+                yield out;
+            }
+            case Operator.Columns(var shape, int input, int offset) -> {
+                Matrix out = allocate(shape);
+                ShiftedColumns.copy(values.apply(input), offset, out);
                 yield out;
             }
             case Operator.Transpose(var shape, int input) -> {

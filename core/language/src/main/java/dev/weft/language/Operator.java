@@ -46,6 +46,9 @@ public sealed interface Operator {
 
     record Transpose(Shape shape, int input) implements Operator {}
 
+    /** Column c of the result is column c + offset of the input, or zeros if there is none. This slices, or pads. */
+    record Columns(Shape shape, int input, int offset) implements Operator {}
+
     enum Axis {
         ROWS,
         COLS
@@ -65,6 +68,7 @@ public sealed interface Operator {
             case Product product -> List.of(product.left(), product.right());
             case Apply apply -> apply.inputs();
             case Reduce reduce -> List.of(reduce.input());
+            case Columns columns -> List.of(columns.input());
             case Transpose transpose -> List.of(transpose.input());
         };
     }

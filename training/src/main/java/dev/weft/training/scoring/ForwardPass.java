@@ -5,6 +5,7 @@ import dev.weft.language.Shape;
 import dev.weft.language.Slot;
 import dev.weft.language.Step;
 import dev.weft.tensor.Matrix;
+import dev.weft.tensor.ShiftedColumns;
 import dev.weft.tensor.elementwise.Elementwise;
 import dev.weft.tensor.fold.Folds;
 import dev.weft.tensor.product.Products;
@@ -154,6 +155,7 @@ final class ForwardPass {
             case Operator.Lookup lookup ->
                 weights.vectors().lookUp(lookup.slot(), examples.keys(lookup.input(), out.rows()), out);
             case Operator.Read read -> weights.read(read.slot(), out);
+            case Operator.Columns columns -> ShiftedColumns.copy(values[columns.input()], columns.offset(), out);
             case Operator.Transpose transpose -> Transposes.copy(values[transpose.input()], out);
             case Operator.Product product ->
                 stored(product)

@@ -14,6 +14,7 @@ import dev.weft.planner.task.BroadcastTree;
 import dev.weft.planner.task.Work;
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Rect;
+import dev.weft.tensor.ShiftedColumns;
 import dev.weft.tensor.Span;
 import dev.weft.tensor.elementwise.Elementwise;
 import dev.weft.tensor.fold.Folds;
@@ -133,6 +134,11 @@ final class ComputeThread {
                 }
             }
             case Work.Transpose _ -> Transposes.copy(read(frameExecution, first), write(frameExecution, last));
+            case Work.ShiftColumns(int offset) ->
+                ShiftedColumns.copy(
+                        read(frameExecution, first),
+                        offset + last.rect().cols().from() - first.rect().cols().from(),
+                        write(frameExecution, last));
             case Work.Copy _ -> read(frameExecution, first).copyTo(write(frameExecution, last));
             case Work.Await _, Work.RequestVectors _ -> {}
             case Work.LookUp(var lookup) ->

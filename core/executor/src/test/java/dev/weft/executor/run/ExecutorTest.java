@@ -8,6 +8,12 @@ import dev.weft.language.ExtraInputs;
 import dev.weft.language.Program;
 import dev.weft.language.Signature;
 import dev.weft.language.compile.ProgramCompiler;
+import dev.weft.language.network.NetworkDesign;
+import dev.weft.language.network.NetworkDesign.InitialWeights;
+import dev.weft.language.network.NetworkDesign.Normalization;
+import dev.weft.language.network.Optimization;
+import dev.weft.language.network.Optimization.DecayShape;
+import dev.weft.language.network.Optimization.RateSchedule;
 import dev.weft.language.network.StandardNetwork;
 import dev.weft.language.network.StandardNetwork.Activation;
 import dev.weft.language.network.StandardNetwork.Optimizer;
@@ -68,6 +74,54 @@ final class ExecutorTest {
         Program program =
                 bind(StandardNetwork.text(options), batch, pick(random, 1, 13, 70), classes ? pick(random, 2, 19) : 1);
         check(program, random);
+    }
+
+    static IntStream fewerSeeds() {
+        return seeds().limit(seeds().count() / 3);
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("fewerSeeds")
+    void residualNetworksWithClippingGiveTheReferenceBits(int seed) throws IOException {
+        Random random = new Random(seed * 49_979_687L);
+        int stream = pick(random, 2, 31, 128, 211);
+        Options options = new Options(
+                pick(random, Task.values()),
+                List.of(stream, pick(random, 7, 97, stream), stream, stream, stream),
+                pick(random, Activation.RELU, Activation.GELU),
+                pick(random, 0.0, 0.2),
+                random.nextBoolean(),
+                new NetworkDesign(pick(random, 1, 2), pick(random, Normalization.values()), InitialWeights.AUTO, 0),
+                new Optimization(
+                        pick(random, Optimizer.values()),
+                        0.01,
+                        pick(random, 0.0, 0.1),
+                        new RateSchedule(2, 3, DecayShape.COSINE, 0.1)));
+        check(
+                bind(
+                        StandardNetwork.text(options),
+                        pick(random, 1, 64, 300, 1100),
+                        pick(random, 13, 70),
+                        1 + (options.task() == Task.CLASSIFICATION ? 4 : 0)),
+                random);
+    }
+
+    /** Slices of the features, of activations and of weights, and a loss that compares every two rows of the batch. */
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("fewerSeeds")
+    void slicedAndJoinedColumnsGiveTheReferenceBits(int seed) throws IOException {
+        Random random = new Random(seed * 67_867_967L);
+        int width = pick(random, 3, 90, 400);
+        int cut = 1 + random.nextInt(width - 1);
+        String text = """
+                w[0][1] AS (random_blocks(20, %1$d, stream => 1, scale => 0.2)),
+                w[0][2] AS (random_blocks(%1$d + 13, %1$d, stream => 2, scale => 0.1)),
+                h[i:1...] AS (tanh(matmul(concat(columns(features[i], 4, 7), features[i]), w[i-1][1]))),
+                mixed[i:1...] AS (concat(columns(h[i], %2$d + 1, %1$d - %2$d), features[i], columns(h[i], 1, %2$d))),
+                u[i:1...] AS (l2_normalize(matmul(mixed[i], columns(w[i-1][2], %1$d - %2$d + 1, %2$d)))),
+                cost[i:1...] AS (mean(log_softmax(matmul(u[i], transpose(columns(h[i], 1, %2$d))))) + mean(mixed[i]))
+                MINIMIZE cost[i] OVER w""".formatted(width, cut);
+        check(bind(text, pick(random, 1, 64, 300, 700), 13, 0), random);
     }
 
     @ParameterizedTest(name = "seed {0}")

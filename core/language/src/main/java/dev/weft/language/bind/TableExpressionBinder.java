@@ -5,6 +5,7 @@ import dev.weft.language.syntax.MatrixFunction;
 import dev.weft.language.syntax.TextPosition;
 import dev.weft.language.template.BlockQuery;
 import dev.weft.language.template.FromItem;
+import dev.weft.language.template.IndexExpression;
 import dev.weft.language.template.Term;
 import dev.weft.tensor.Fold;
 import io.trino.sql.tree.Expression;
@@ -68,16 +69,23 @@ final class TableExpressionBinder {
 
     private Block call(TextPosition position, MatrixFunction function, FunctionCall call) {
         List<Expression> arguments = CallBinder.plainArguments(position, call);
-        CallBinder.requireArguments(position, function.sqlName(), arguments, function.tables());
+        int tables =
+                function == MatrixFunction.CONCAT ? Math.max(function.tables(), arguments.size()) : function.tables();
+        CallBinder.requireArguments(position, function.sqlName(), arguments, tables + function.numbers());
         if (function == MatrixFunction.GRADIENT
                 && !(arguments.getLast() instanceof Identifier table && namesTable(table))) {
             throw start.of(arguments.getLast())
                     .error("the second argument of GRADIENT must name one table, such as w[i-1]");
         }
         List<Term> operands = arguments.stream()
+                .limit(tables)
                 .map(argument -> expressions.block(argument).term())
                 .toList();
-        return whole(new Term.Call(position, function, operands));
+        List<IndexExpression> numbers = arguments.stream()
+                .skip(tables)
+                .map(argument -> expressions.steadyInteger(argument, "a number of columns"))
+                .toList();
+        return whole(new Term.Call(position, function, operands, numbers));
     }
 
     private FromItem sumOfUnion(FunctionCall call) {

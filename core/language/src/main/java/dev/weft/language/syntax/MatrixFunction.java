@@ -15,12 +15,22 @@ public enum MatrixFunction {
     CROSS_ENTROPY(2),
     LAYER_NORM(1),
     RMS_NORM(1),
-    L2_NORMALIZE(1);
+    L2_NORMALIZE(1),
+    COLUMNS(1, 2),
+    PAD_COLUMNS(1, 2),
+    /** It takes more than two tables as well. */
+    CONCAT(2);
 
     private final int tables;
+    private final int numbers;
 
     MatrixFunction(int tables) {
+        this(tables, 0);
+    }
+
+    MatrixFunction(int tables, int numbers) {
         this.tables = tables;
+        this.numbers = numbers;
     }
 
     public static Optional<MatrixFunction> named(String name) {
@@ -36,5 +46,10 @@ public enum MatrixFunction {
     /** How many tables it takes. */
     public int tables() {
         return tables;
+    }
+
+    /** How many whole numbers follow the tables. */
+    public int numbers() {
+        return numbers;
     }
 }

@@ -36,5 +36,7 @@ public sealed interface Term {
     /** The sum of all elements. */
     record Total(Term operand) implements Term {}
 
-    record Call(TextPosition position, MatrixFunction function, List<Term> operands) implements Term {}
+    /** @param numbers the arguments after the tables, which do not depend on the iteration */
+    record Call(TextPosition position, MatrixFunction function, List<Term> operands, List<IndexExpression> numbers)
+            implements Term {}
 }

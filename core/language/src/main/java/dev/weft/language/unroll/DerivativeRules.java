@@ -42,6 +42,10 @@ record DerivativeRules(MatrixAlgebra algebra) {
                         new Rule(y, g -> algebra.product(algebra.transposed(x), spread(g, node))));
             case MatrixOperation.Transposed(var x) ->
                 List.of(new Rule(x, g -> MatrixAlgebra.asNumber(g).isPresent() ? g : algebra.transposed(g)));
+            case MatrixOperation.Columns(var x, int offset) ->
+                List.of(new Rule(
+                        x,
+                        g -> algebra.columns(spread(g, node), -offset, x.cols().length())));
             case MatrixOperation.Reduced(var fold, var over, var x) ->
                 List.of(new Rule(x, g -> fold == Fold.SUM ? g : shareAmongMaxima(g, over, x, node)));
         };

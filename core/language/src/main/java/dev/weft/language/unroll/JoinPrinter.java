@@ -184,6 +184,14 @@ final class JoinPrinter {
                         : "SELECT 0 AS r, c, %s AS m FROM %s GROUP BY c"
                                 .formatted(aggregate.formatted("col"), table(operand));
             }
+            // Which blocks a column lies in depends on their shape, so this one step has no join to stand for it.
+            case MatrixOperation.Columns(var operand, int offset) -> {
+                int count = node.cols().length();
+                int more = count - operand.cols().length();
+                yield more > 0
+                        ? "pad_columns(%s, %d, %d)".formatted(table(operand), -offset, more + offset)
+                        : "columns(%s, %d, %d)".formatted(table(operand), offset + 1, count);
+            }
             case MatrixOperation.Product(var left, var right) -> product(left, right);
             case MatrixOperation.Unary _, MatrixOperation.Binary _, MatrixOperation.Power _ -> elementwise(node);
             case MatrixOperation.Named _,

@@ -158,6 +158,10 @@ final class MatrixAlgebra {
         return node(new MatrixOperation.Reduced(fold, over, operand), operators.reduce(fold, over, valueOf(operand)));
     }
 
+    MatrixNode columns(MatrixNode operand, int offset, int count) {
+        return node(new MatrixOperation.Columns(operand, offset), operators.columns(valueOf(operand), offset, count));
+    }
+
     MatrixNode rowSums(MatrixNode operand) {
         return reduce(Fold.SUM, Axis.COLS, operand);
     }

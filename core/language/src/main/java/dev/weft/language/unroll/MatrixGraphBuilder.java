@@ -49,6 +49,12 @@ final class MatrixGraphBuilder {
         return add(new Operator.Reduce(shape, fold, over, input.operator()));
     }
 
+    MatrixValue columns(MatrixValue input, int offset, int count) {
+        MatrixValue operand = stored(input);
+        Shape from = operand.stored();
+        return add(new Operator.Columns(new Shape(from.rows(), count, from.batched()), operand.operator(), offset));
+    }
+
     /** @param positional whether the formula draws random numbers, which depend on the row and column */
     MatrixValue apply(Formula formula, List<MatrixValue> inputs, List<Scalar> parameters, boolean positional) {
         boolean flip = !positional

@@ -105,7 +105,43 @@ record TermLowering(
             case LAYER_NORM -> rows.normalised(x, true);
             case RMS_NORM -> rows.normalised(x, false);
             case L2_NORMALIZE -> rows.unitRows(x);
+            case COLUMNS -> {
+                int first = call.numbers().getFirst().integer(instance.variables());
+                int count = call.numbers().getLast().integer(instance.variables());
+                if (first < 1 || count < 1 || first - 1L + count > x.cols().length()) {
+                    throw iteration.error(
+                            call.position(),
+                            instance,
+                            "a table of %s has no %d columns from column %d on; they count from 1"
+                                    .formatted(x, count, first));
+                }
+                yield algebra.columns(x, first - 1, count);
+            }
+            case PAD_COLUMNS -> {
+                int before = call.numbers().getFirst().integer(instance.variables());
+                int after = call.numbers().getLast().integer(instance.variables());
+                if (before < 0 || after < 0) {
+                    throw iteration.error(call.position(), instance, "pad_columns cannot add fewer than 0 columns");
+                }
+                yield algebra.columns(x, -before, Math.addExact(x.cols().length(), Math.addExact(before, after)));
+            }
+            case CONCAT -> concat(call.position(), operands);
         };
+    }
+
+    /** The sum of the tables, each padded to its place. */
+    private MatrixNode concat(TextPosition position, List<MatrixNode> tables) {
+        MatrixAlgebra algebra = iteration.algebra();
+        int width = tables.stream().mapToInt(table -> table.cols().length()).reduce(0, Math::addExact);
+        MatrixNode first = tables.getFirst();
+        MatrixNode sum = algebra.columns(first, 0, width);
+        int before = first.cols().length();
+        for (MatrixNode table : tables.subList(1, tables.size())) {
+            require(table.rows().length() == first.rows().length(), position, "concat of", first, table);
+            sum = algebra.lowered(algebra.plus(sum, algebra.columns(table, -before, width)));
+            before += table.cols().length();
+        }
+        return sum;
     }
 
     /** The labels of a regression have one column, so any others are one-hot classes. */

@@ -35,6 +35,10 @@ final class Float64Interpreter {
                         (given.part() == Operator.BatchPart.FEATURES ? batch.features() : batch.labels())[row][col];
             case Operator.Apply apply -> (row, col) -> evaluate(apply, apply.formula(), row, col);
             case Operator.Transpose transpose -> (row, col) -> valueOf(transpose.input())[col][row];
+            case Operator.Columns(var _, int input, int offset) ->
+                (row, col) -> col + offset >= 0 && col + offset < valueOf(input)[0].length
+                        ? valueOf(input)[row][col + offset]
+                        : 0;
             case Operator.Product product -> {
                 double[][] left = oriented(product.left(), product.transposeLeft());
                 double[][] right = oriented(product.right(), product.transposeRight());

@@ -94,6 +94,13 @@ final class GradientTest {
         assertThat(gradient("pow(abs(w[i-1]), 1.5)")[1]).isZero();
     }
 
+    @Test
+    void slicesAndConcatenationsMoveColumns() {
+        assertThat(gradient("pow(columns(w[i-1], 3, 1), 2)")).containsExactly(0, 0, 6, 0);
+        assertThat(gradient("columns(concat(w[i-1], 10 * w[i-1]), 4, 2)")).containsExactly(10, 0, 0, 1);
+        assertThat(gradient("columns(pad_columns(w[i-1], 2, 1), 1, 3)")).containsExactly(1, 0, 0, 0);
+    }
+
     /** The two tables are one operator, but only one of them is on the way to the loss twice. */
     @Test
     void tablesWithEqualValuesHaveGradientsOfTheirOwn() {

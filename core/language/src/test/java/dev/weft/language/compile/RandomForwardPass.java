@@ -15,7 +15,6 @@ final class RandomForwardPass {
     static final int FEATURES = 3;
     static final int LABELS = 2;
 
-    /** The batch has a length of its own, so that a table with that many rows has one for each example. */
     private static final List<Integer> WIDTHS = List.of(1, 2, 3, 5);
 
     private static final List<String> UNARY = List.of(
@@ -89,7 +88,7 @@ final class RandomForwardPass {
     private Table grow(Table x) {
         String name = x.reference;
         int width = pick(WIDTHS);
-        return switch (random.nextInt(11)) {
+        return switch (random.nextInt(13)) {
             case 0, 1, 2 -> define(pick(UNARY).formatted("(" + pick(UNARY).formatted(name) + ")"), x.rows, x.cols);
             case 3, 4 -> {
                 String other = operand(random.nextBoolean() ? x.rows : 1, random.nextBoolean() ? x.cols : 1);
@@ -118,6 +117,13 @@ final class RandomForwardPass {
                         x.rows,
                         x.cols);
             }
+            case 10 -> {
+                int first = random.nextInt(x.cols);
+                int count = 1 + random.nextInt(x.cols - first);
+                yield define("columns(%s, %d, %d)".formatted(name, first + 1, count), x.rows, count);
+            }
+            case 11 ->
+                define("concat(%s, %s, %1$s)".formatted(name, operand(x.rows, width)), x.rows, 2 * x.cols + width);
             default -> define("cross_entropy(%s, sigmoid(%s))".formatted(name, existing(x.rows, x.cols)), x.rows, 1);
         };
     }

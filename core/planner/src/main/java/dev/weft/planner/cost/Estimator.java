@@ -166,7 +166,7 @@ public final class Estimator {
             case Work.MultiplyUnpacked _ ->
                 task.flops() + FLOPS_PER_ELEMENT_PACKED * (streamed(task, slices) + read(task));
             case Work.Pack _ -> FLOPS_PER_ELEMENT_PACKED * written;
-            case Work.Compute _, Work.Aggregate _, Work.Transpose _, Work.Copy _, Work.Fetch _ ->
+            case Work.Compute _, Work.Aggregate _, Work.Transpose _, Work.ShiftColumns _, Work.Copy _, Work.Fetch _ ->
                 FLOPS_PER_ELEMENT_TOUCHED * (written + read(task));
             case Work.Send _ -> FLOPS_PER_ELEMENT_ENCODED * read(task);
             case Work.Receive _ -> FLOPS_PER_ELEMENT_ENCODED * written;

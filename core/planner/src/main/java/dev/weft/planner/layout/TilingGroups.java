@@ -28,6 +28,7 @@ public final class TilingGroups {
                 }
                 case Operator.Batch _,
                         Operator.Lookup _,
+                        Operator.Columns _,
                         Operator.Product _,
                         Operator.Reduce _,
                         Operator.Transpose _ -> {}

@@ -110,7 +110,7 @@ public final class OperatorPlacement {
         consumers.add(new ArrayList<>());
         operator.inputs().forEach(input -> consumers.get(input).add(id));
         free[id] = operator instanceof Operator.Batch
-                || (operator instanceof Operator.Apply
+                || ((operator instanceof Operator.Apply || operator instanceof Operator.Columns)
                         && operator.inputs().stream().allMatch(input -> free[input]));
         if (operator instanceof Operator.Read(var shape, var slot)) {
             List<Tile> tiles =
@@ -133,6 +133,7 @@ public final class OperatorPlacement {
             case Operator.Apply apply -> placeApply(id, apply);
             case Operator.Product product -> settle(id, productBoxes(id, product));
             case Operator.Reduce reduce -> settle(id, reduceBoxes(id, reduce));
+            case Operator.Columns columns -> settle(id, shiftedBoxes(columns));
             case Operator.Transpose transpose ->
                 settle(
                         id,
@@ -261,6 +262,22 @@ public final class OperatorPlacement {
                         : new WorkBox(
                                 new Rect(tile.rect().rows(), ONE), tile.rect().cols(), tile.node()))
                 .toList();
+    }
+
+    /** Columns stay where they are, and zeros are made beside the first and the last. */
+    private List<WorkBox> shiftedBoxes(Operator.Columns columns) {
+        int inputCols = shape(columns.input()).cols();
+        int cols = columns.shape().cols();
+        List<WorkBox> parts = new ArrayList<>();
+        for (Tile tile : tiles(columns.input())) {
+            Span span = tile.rect().cols();
+            int from = span.from() == 0 ? 0 : Math.max(0, span.from() - columns.offset());
+            int to = span.to() == inputCols ? cols : Math.min(cols, span.to() - columns.offset());
+            if (from < to) {
+                parts.add(WorkBox.whole(new Rect(tile.rect().rows(), new Span(from, to)), tile.node()));
+            }
+        }
+        return parts;
     }
 
     private List<WorkBox> splitRows(WorkBox box) {

@@ -30,6 +30,13 @@ final class Operands {
                                 ? new Rect(box.inner(), result.cols())
                                 : new Rect(result.rows(), box.inner()));
             case Operator.Transpose _ -> List.of(result.transpose());
+            case Operator.Columns(var _, int input, int offset) -> {
+                // A box that holds only padding reads the nearest column, since an operand cannot be empty.
+                int cols = operators.get(input).shape().cols();
+                int from = Math.clamp((long) result.cols().from() + offset, 0, cols - 1);
+                int to = Math.clamp((long) result.cols().to() + offset, from + 1, cols);
+                yield List.of(new Rect(result.rows(), new Span(from, to)));
+            }
         };
     }
 

@@ -153,7 +153,12 @@ final class TaskGenerator {
         List<Span> rows = List.of(result.rows());
         List<Span> cols = List.of(result.cols());
         switch (operators.get(id)) {
-            case Operator.Read _, Operator.Batch _, Operator.Lookup _, Operator.Reduce _, Operator.Transpose _ -> {}
+            case Operator.Read _,
+                    Operator.Batch _,
+                    Operator.Lookup _,
+                    Operator.Reduce _,
+                    Operator.Transpose _,
+                    Operator.Columns _ -> {}
             case Operator.Apply apply
             when !apply.shape().batched() ->
                 rows = Rects.pieces(
@@ -221,6 +226,7 @@ final class TaskGenerator {
             }
             case Operator.Apply apply -> new Work.Compute(apply);
             case Operator.Reduce reduce -> new Work.Aggregate(reduce, continues);
+            case Operator.Columns columns -> new Work.ShiftColumns(columns.offset());
             case Operator.Transpose _ -> new Work.Transpose();
             case Operator.Product product
             when layout.thrift().repacks() ->

@@ -95,7 +95,8 @@ final class TaskPositions {
         return switch (operator) {
             case Operator.Read _, Operator.Transpose _, Operator.Lookup _ -> Granularity.ONCE;
             case Operator.Batch _ -> Granularity.GROUP;
-            case Operator.Apply apply -> apply.shape().batched() ? Granularity.MICRO_BATCH : Granularity.ONCE;
+            case Operator.Apply _, Operator.Columns _ ->
+                operator.shape().batched() ? Granularity.MICRO_BATCH : Granularity.ONCE;
             case Operator.Reduce reduce when !isBatched(reduce.input()) -> Granularity.ONCE;
             case Operator.Reduce reduce ->
                 reduce.over() == Operator.Axis.ROWS ? Granularity.GROUP : Granularity.MICRO_BATCH;

@@ -26,6 +26,9 @@ public sealed interface Work {
 
     record Transpose() implements Work {}
 
+    /** Column c of the whole result is column c + offset of the whole operand, or zeros where it reads no such column. */
+    record ShiftColumns(int offset) implements Work {}
+
     record Copy() implements Work {}
 
     /** Touches nothing. It keeps the next task that writes its view from starting before the view that it reads is made. */

@@ -102,6 +102,7 @@ public final class Onnx {
             case Operator.Apply apply -> elementwise(apply);
             case Operator.Reduce reduce ->
                 reduce(reduce.fold(), reduce.over() == Operator.Axis.ROWS ? 0 : 1, values.get(reduce.input()));
+            case Operator.Columns columns -> columns(columns);
             case Operator.Transpose transpose -> graph.apply("Transpose", values.get(transpose.input()));
         };
     }
@@ -120,6 +121,16 @@ public final class Onnx {
                 "Expand",
                 result,
                 shape.batched() ? graph.shapeLike(features, shape.cols()) : graph.longs(shape.rows(), shape.cols()));
+    }
+
+    private String columns(Operator.Columns columns) {
+        String input = values.get(columns.input());
+        int offset = columns.offset();
+        int count = columns.shape().cols();
+        int more = count - shapeOf(columns.input()).cols();
+        return more > 0
+                ? graph.apply("Pad", input, graph.longs(0, -offset, 0, more + offset))
+                : graph.apply("Slice", input, graph.longs(offset), graph.longs(offset + count), graph.longs(1));
     }
 
     private String reduce(Fold fold, int axis, String value) {
