@@ -21,6 +21,9 @@ public interface Feeds {
     /** Reads the whole source once and decides how its columns become numbers. It runs on a gateway. */
     Encoding fit(FrozenQuery source, EncodingOptions options);
 
+    /** Scans the source for the number of rows that one pass of training reads. It runs on a gateway. */
+    long countRows(FeedSpec spec);
+
     /** Opens a job's feed, on the gateway that drives the job. The feed does no work until it is asked for a spool. */
     Feed open(FeedSpec spec);
 

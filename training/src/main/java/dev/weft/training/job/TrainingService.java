@@ -1,5 +1,7 @@
 package dev.weft.training.job;
 
+import dev.weft.training.version.TrainingRecipe;
+import dev.weft.training.input.FeedSpec;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Registration;
@@ -107,16 +109,17 @@ public final class TrainingService implements AutoCloseable {
     }
 
     /** @param rider adds to the transaction that records the job */
-    public Receipt submit(ModelRef wanted, TrainRequest trainRequest, UnaryOperator<Transaction.Builder> rider) {
+    public Receipt submit(ModelRef wanted, TrainRequest asked, UnaryOperator<Transaction.Builder> rider) {
         try (PinnedSnapshot pin = store.pin()) {
             Model model = wanted.get(pin.snapshot());
-            Optional<Receipt> earlier = alreadyOrdered(pin.snapshot(), model, trainRequest);
+            Optional<Receipt> earlier = alreadyOrdered(pin.snapshot(), model, asked);
             if (earlier.isPresent()) {
                 return earlier.get();
             }
             Jobs.requireIdle(Transaction.on(pin.snapshot()), model);
-            clusterPlanner.checkTrainable(model, trainRequest.nodes());
+            clusterPlanner.checkTrainable(model, asked.nodes());
             FrozenQuery source = feeds.freeze(model.definition().source(), pin.snapshot());
+            TrainRequest trainRequest = inIterations(asked, model, source);
             Snapshot decidedAt = cluster.catalog()
                     .update(snapshot ->
                             alreadyOrdered(snapshot, model, trainRequest).isPresent()
@@ -127,6 +130,19 @@ public final class TrainingService implements AutoCloseable {
             return alreadyOrdered(decidedAt, model, trainRequest)
                     .orElseGet(() -> new Accepted(Jobs.draft(decidedAt, model, trainRequest, source)));
         }
+    }
+
+    private TrainRequest inIterations(TrainRequest asked, Model model, FrozenQuery source) {
+        if (!(asked.extent() instanceof TrainRequest.Epochs epochs)) {
+            return asked;
+        }
+        FeedSpec spec = new TrainingRecipe(0, model, source).feedSpec(store);
+        return asked.withExtent(epochs.over(feeds.countRows(spec), spec.batchSize()));
+    }
+
+    /** Without a scan, from the size that the source had when the model was created. */
+    public long expectedIterations(Model model, TrainRequest.Epochs epochs) {
+        return epochs.over(model.encoding(store).trainingRows(), model.options().batchSize()).count();
     }
 
     private static Optional<Receipt> alreadyOrdered(Snapshot snapshot, Model model, TrainRequest trainRequest) {

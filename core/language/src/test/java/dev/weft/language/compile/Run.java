@@ -50,6 +50,11 @@ final class Run {
         return outcome.result().map(loss -> (double) loss.get(0, 0)).orElse(Double.NaN);
     }
 
+    void set(Slot slot, double[][] values) {
+        slots = new HashMap<>(slots);
+        slots.put(slot, matrix(values));
+    }
+
     Run skip(int iterations) {
         for (int iteration = 0; iteration < iterations; iteration++) {
             step(Batch.NONE);

@@ -38,7 +38,7 @@ public record SourceScan(String id, Task task) {
         }
     }
 
-    /** Counts the copies of some rows, given by their hashes in ascending order. */
+    /** Counts all rows, and the copies of some that are given by their hashes in ascending order. */
     public record Count(Encoding encoding, long[] suspects) implements Task {
         @Override
         public boolean encodesFewRows() {

@@ -1,5 +1,6 @@
 package dev.weft.training.input.spool;
 
+import java.util.concurrent.atomic.LongAdder;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.catalog.Snapshot;
@@ -88,6 +89,23 @@ public final class ClusterFeeds implements Feeds, Validator {
                             (column, limit) -> sourceEngine.commonValues(source, roles, column, limit))
                     .encoding(sourceEngine.storedRows(source));
         });
+    }
+
+    @Override
+    public long countRows(FeedSpec spec) {
+        long rows = persistently(() -> {
+            LongAdder total = new LongAdder();
+            var task = new SourceScan.Count(spec.encoding(), new long[0]);
+            try (ScanResult scanResult = ScanResult.of(node, sourceEngine, spec.source(), task)) {
+                scanResult.forEachReport(long[].class, (_, counts) -> total.add(counts[0]));
+            }
+            return total.sum();
+        });
+        if (rows == 0) {
+            throw new FeedException("The model's source is empty: its query returns no row with a known label");
+        }
+        sizes.remember(spec, rows);
+        return rows;
     }
 
     @Override

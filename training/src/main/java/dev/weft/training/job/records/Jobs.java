@@ -52,6 +52,7 @@ public final class Jobs {
             case TrainRequest.Iterations(long count) -> OptionalLong.of(Math.max(0, start) + count);
             case TrainRequest.ToVersion(long version) -> OptionalLong.of(version);
             case TrainRequest.For _ -> OptionalLong.empty();
+            case TrainRequest.Epochs _ -> throw new IllegalArgumentException("The source's rows have not been counted");
         };
         Optional<Instant> deadline = trainRequest.extent() instanceof TrainRequest.For(var time)
                 ? Optional.of(trainRequest.receivedAt().plus(time))

@@ -1,5 +1,7 @@
 package dev.weft.training.job.records;
 
+import java.math.RoundingMode;
+import java.math.BigDecimal;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
@@ -14,7 +16,7 @@ import java.time.Instant;
  */
 public record TrainRequest(Extent extent, int commitEvery, int nodes, String user, String queryId, Instant receivedAt) {
     @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "kind")
-    @JsonSubTypes({@Type(Iterations.class), @Type(ToVersion.class), @Type(For.class)})
+    @JsonSubTypes({@Type(Iterations.class), @Type(ToVersion.class), @Type(For.class), @Type(Epochs.class)})
     public sealed interface Extent {}
 
     public record Iterations(long count) implements Extent {}
@@ -22,6 +24,17 @@ public record TrainRequest(Extent extent, int commitEvery, int nodes, String use
     public record ToVersion(long version) implements Extent {}
 
     public record For(Duration time) implements Extent {}
+
+    /** Passes over the source. When the job is submitted, the rows of its snapshot are counted to give its iterations. */
+    public record Epochs(BigDecimal count) implements Extent {
+        /** Every batch is full, so the last one may reach into the next pass. */
+        public Iterations over(long rows, int batchSize) {
+            return new Iterations(count.multiply(BigDecimal.valueOf(rows))
+                    .divide(BigDecimal.valueOf(batchSize), 0, RoundingMode.CEILING)
+                    .min(BigDecimal.valueOf(Long.MAX_VALUE >> 16))
+                    .longValueExact());
+        }
+    }
 
     public TrainRequest withExtent(Extent other) {
         return new TrainRequest(other, commitEvery, nodes, user, queryId, receivedAt);

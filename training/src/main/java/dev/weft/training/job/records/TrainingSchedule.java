@@ -33,7 +33,7 @@ public record TrainingSchedule(
     public static Transaction set(Snapshot snapshot, Model model, CronTimetable timetable, TrainRequest order) {
         if (order.extent() instanceof TrainRequest.ToVersion) {
             throw ModelException.invalid(
-                    "A schedule trains FOR n ITERATIONS or FOR INTERVAL; a version is reached only once");
+                    "A schedule trains FOR n ITERATIONS, FOR n EPOCHS or FOR INTERVAL; a version is reached only once");
         }
         var schedule = new TrainingSchedule(
                 model.name(), timetable, order, timetable.after(order.receivedAt()), Optional.empty());

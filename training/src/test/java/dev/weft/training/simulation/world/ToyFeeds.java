@@ -57,6 +57,11 @@ public final class ToyFeeds implements Feeds {
     }
 
     @Override
+    public long countRows(FeedSpec spec) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public Encoding fit(FrozenQuery source, EncodingOptions options) {
         throw new UnsupportedOperationException();
     }

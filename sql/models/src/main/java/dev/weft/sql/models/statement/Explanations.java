@@ -84,6 +84,7 @@ final class Explanations {
         long iterations = switch (trainRequest.extent()) {
             case TrainRequest.Iterations(long count) -> count;
             case TrainRequest.ToVersion(long version) -> Math.max(0, version - latest);
+            case TrainRequest.Epochs epochs -> trainingService.expectedIterations(model, epochs);
             case TrainRequest.For _ -> ITERATIONS_OF_A_TIMED_RUN;
         };
         ClusterPlanner clusterPlanner = trainingService.layouts();

@@ -73,6 +73,7 @@ record ScheduleStatements(Catalog catalog, Access access) {
     private static String describe(TrainRequest.Extent extent) {
         return switch (extent) {
             case TrainRequest.Iterations(long count) -> "FOR " + count + " ITERATIONS";
+            case TrainRequest.Epochs(var count) -> "FOR " + count.toPlainString() + " EPOCHS";
             case TrainRequest.ToVersion(long version) -> "TO VERSION " + version;
             case TrainRequest.For(var time)
             when time.equals(Duration.ofHours(time.toHours())) -> "FOR INTERVAL '" + time.toHours() + "' HOUR";

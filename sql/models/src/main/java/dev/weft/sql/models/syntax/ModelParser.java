@@ -1,5 +1,6 @@
 package dev.weft.sql.models.syntax;
 
+import java.math.BigDecimal;
 import dev.weft.sql.models.syntax.ModelStatement.IfExists;
 import dev.weft.sql.spi.syntax.Excerpt;
 import dev.weft.sql.spi.syntax.Tokens;
@@ -19,6 +20,7 @@ import java.util.Optional;
 public final class ModelParser {
     /** The largest number of iterations. It is far beyond any run, and far from overflowing. */
     private static final long COUNT_MAX = 1L << 48;
+    private static final int EPOCHS_MAX = 1_000_000;
 
     private static final int NESTING_MAX = 4;
 
@@ -146,16 +148,29 @@ public final class ModelParser {
         } else if (tokens.accept("FOR", "INTERVAL")) {
             extent = new TrainRequest.For(interval());
         } else if (tokens.accept("FOR")) {
-            extent = new TrainRequest.Iterations(count("a number of iterations, or INTERVAL"));
-            if (!tokens.accept("ITERATION")) {
-                tokens.expect("ITERATIONS");
-            }
+            extent = iterationsOrEpochs();
         } else if (needsExtent) {
-            throw tokens.expected("FOR n ITERATIONS, FOR INTERVAL or TO VERSION n");
+            throw tokens.expected("FOR n ITERATIONS, FOR n EPOCHS, FOR INTERVAL or TO VERSION n");
         } else {
             extent = new TrainRequest.Iterations(1);
         }
         return new ModelStatement.Train(model, extent, tokens.accept("WITH") ? options() : Map.of());
+    }
+
+    private TrainRequest.Extent iterationsOrEpochs() {
+        Token amount = tokens.expect(Kind.NUMBER, "a number of iterations or epochs, or INTERVAL");
+        if (tokens.accept("EPOCHS") || tokens.accept("EPOCH")) {
+            double epochs = ((Number) number(amount, "")).doubleValue();
+            if (epochs > EPOCHS_MAX) {
+                throw tokens.error(amount, "A job can make at most %d passes".formatted(EPOCHS_MAX));
+            }
+            return new TrainRequest.Epochs(BigDecimal.valueOf(epochs).stripTrailingZeros());
+        }
+        long count = count(amount);
+        if (!tokens.accept("ITERATIONS") && !tokens.accept("ITERATION")) {
+            throw tokens.expected("ITERATIONS or EPOCHS");
+        }
+        return new TrainRequest.Iterations(count);
     }
 
     private Duration interval() {
@@ -174,7 +189,10 @@ public final class ModelParser {
     }
 
     private long count(String what) {
-        Token token = tokens.expect(Kind.NUMBER, what);
+        return count(tokens.expect(Kind.NUMBER, what));
+    }
+
+    private long count(Token token) {
         if (number(token, "") instanceof Long count && count <= COUNT_MAX) {
             return count;
         }
