@@ -1,7 +1,5 @@
 package dev.weft.training.job;
 
-import dev.weft.training.version.TrainingRecipe;
-import dev.weft.training.input.FeedSpec;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Registration;
@@ -24,8 +22,10 @@ import dev.weft.training.job.records.TrainRequest;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.ModelRef;
 import dev.weft.training.scoring.Validator;
+import dev.weft.training.source.FeedSpec;
 import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.version.DamageProbe;
+import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.Version;
 import dev.weft.training.version.Versions;
 import java.nio.file.Path;
@@ -142,7 +142,8 @@ public final class TrainingService implements AutoCloseable {
 
     /** Without a scan, from the size that the source had when the model was created. */
     public long expectedIterations(Model model, TrainRequest.Epochs epochs) {
-        return epochs.over(model.encoding(store).trainingRows(), model.options().batchSize()).count();
+        return epochs.over(model.encoding(store).trainingRows(), model.options().batchSize())
+                .count();
     }
 
     private static Optional<Receipt> alreadyOrdered(Snapshot snapshot, Model model, TrainRequest trainRequest) {

@@ -30,7 +30,8 @@ final class PyTorchTest {
     private static final double TOLERANCE = 1e-5;
 
     static Stream<Named<List<String>>> recordings() throws IOException {
-        return Stream.of(Files.readString(Path.of("src/test/golden/pytorch-steps.txt")).split("\n\n"))
+        return Stream.of(Files.readString(Path.of("src/test/golden/pytorch-steps.txt"))
+                        .split("\n\n"))
                 .skip(1)
                 .map(paragraph -> paragraph.lines().toList())
                 .map(lines -> Named.of(lines.getFirst(), lines));
@@ -44,13 +45,16 @@ final class PyTorchTest {
         Map<String, double[]> expected = new HashMap<>();
         for (String line : recording.subList(1, recording.size())) {
             String[] words = line.split(" ");
-            expected.put(words[0], Stream.of(words).skip(1).mapToDouble(Double::parseDouble).toArray());
+            expected.put(
+                    words[0],
+                    Stream.of(words).skip(1).mapToDouble(Double::parseDouble).toArray());
         }
         StandardNetwork.Options options = options(given);
         boolean classes = options.task() == StandardNetwork.Task.CLASSIFICATION;
         Signature signature = new Signature(
                 ROWS, FEATURES, classes ? CLASSES : 1, 7, Map.of("learning_rate", number(given, "learning_rate")));
-        Run run = new Run(ProgramCompiler.bind(StandardNetwork.forwardPass(options), signature, options.optimization()));
+        Run run =
+                new Run(ProgramCompiler.bind(StandardNetwork.forwardPass(options), signature, options.optimization()));
         run.state().forEach((slot, values) -> {
             if (List.of("weights", "biases").contains(slot.family())) {
                 double salt = slot.indices().getFirst() + (slot.family().equals("biases") ? 0.5 : 0);
@@ -65,7 +69,8 @@ final class PyTorchTest {
         Map<Slot, double[][]> parameters = run.state();
         parameters.keySet().removeIf(slot -> slot.family().contains("_moment"));
         assertThat(parameters.keySet()).map(Slot::toString).hasSameElementsAs(expected.keySet());
-        parameters.forEach((slot, values) -> assertThat(Stream.of(values).flatMapToDouble(Arrays::stream).toArray())
+        parameters.forEach((slot, values) -> assertThat(
+                        Stream.of(values).flatMapToDouble(Arrays::stream).toArray())
                 .as("%s", slot)
                 .containsExactly(expected.get(slot.toString()), within(TOLERANCE)));
     }
@@ -95,8 +100,10 @@ final class PyTorchTest {
 
     private static Run.Batch batch(int step, boolean classes) {
         double[][] features = Run.table(ROWS, FEATURES, (row, col) -> sine(row, col, 10 * step));
-        Run.Cell isLargest = (row, col) ->
-                features[row][col] == Arrays.stream(features[row], 0, CLASSES).max().orElseThrow() ? 1 : 0;
+        Run.Cell isLargest = (row, col) -> features[row][col]
+                        == Arrays.stream(features[row], 0, CLASSES).max().orElseThrow()
+                ? 1
+                : 0;
         return new Run.Batch(
                 features,
                 classes ? Run.table(ROWS, CLASSES, isLargest) : Run.table(ROWS, 1, (row, _) -> features[row][0]),

@@ -1,6 +1,5 @@
 package dev.weft.training.input.spool;
 
-import java.util.concurrent.atomic.LongAdder;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.catalog.Snapshot;
@@ -38,6 +37,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 
 /** The feed on one node of a cluster. */

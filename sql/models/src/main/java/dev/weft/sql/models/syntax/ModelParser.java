@@ -1,6 +1,5 @@
 package dev.weft.sql.models.syntax;
 
-import java.math.BigDecimal;
 import dev.weft.sql.models.syntax.ModelStatement.IfExists;
 import dev.weft.sql.spi.syntax.Excerpt;
 import dev.weft.sql.spi.syntax.Tokens;
@@ -8,6 +7,7 @@ import dev.weft.sql.spi.syntax.Tokens.Kind;
 import dev.weft.sql.spi.syntax.Tokens.Token;
 import dev.weft.training.job.records.CronTimetable;
 import dev.weft.training.job.records.TrainRequest;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -20,6 +20,7 @@ import java.util.Optional;
 public final class ModelParser {
     /** The largest number of iterations. It is far beyond any run, and far from overflowing. */
     private static final long COUNT_MAX = 1L << 48;
+
     private static final int EPOCHS_MAX = 1_000_000;
 
     private static final int NESTING_MAX = 4;
