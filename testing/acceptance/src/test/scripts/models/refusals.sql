@@ -12,9 +12,9 @@ CREATE MODEL refused WITH (label = 'above');
 CREATE MODEL main.refused WITH (label = 'above') AS SELECT * FROM points;
 > ERROR: line 1:14: A model is a schema of its own, so its name has no schema in front
 TRAIN MODEL refused;
-> ERROR: line 1:20: Expected FOR n ITERATIONS, FOR INTERVAL or TO VERSION n, but found the end of the statement
+> ERROR: line 1:20: Expected FOR n ITERATIONS, FOR n EPOCHS, FOR INTERVAL or TO VERSION n, but found the end of the statement
 TRAIN MODEL refused FOR -1 ITERATIONS;
-> ERROR: line 1:25: Expected a number of iterations, or INTERVAL, but found '-'
+> ERROR: line 1:25: Expected a number of iterations or epochs, or INTERVAL, but found '-'
 TRAIN MODEL refused FOR 1.5 ITERATIONS;
 > ERROR: line 1:25: '1.5' is not a whole number from 0 to 281474976710656
 TRAIN MODEL refused FOR INTERVAL '1' MONTH;

@@ -38,10 +38,10 @@ ALTER MODEL nightly SET SCHEDULE '0 22 * * *' AT TIME ZONE 'Mars/Olympus' FOR 10
 > ERROR: 'Mars/Olympus' is not a time zone, such as 'UTC' or 'Europe/Berlin'
 
 ALTER MODEL nightly SET SCHEDULE '0 22 * * *' TO VERSION 10;
-> ERROR: A schedule trains FOR n ITERATIONS or FOR INTERVAL; a version is reached only once
+> ERROR: A schedule trains FOR n ITERATIONS, FOR n EPOCHS or FOR INTERVAL; a version is reached only once
 
 ALTER MODEL nightly SET SCHEDULE '0 22 * * *';
-> ERROR: line 1:46: Expected FOR n ITERATIONS, FOR INTERVAL or TO VERSION n, but found the end of the statement
+> ERROR: line 1:46: Expected FOR n ITERATIONS, FOR n EPOCHS, FOR INTERVAL or TO VERSION n, but found the end of the statement
 
 ALTER MODEL nightly SET (holdout = 0.5);
 > ERROR: Option 'holdout' cannot be altered; these can: learning_rate, weight_decay, clip_norm, warmup_iterations, decay_iterations, decay_shape, decay_to, dropout, validate_every, patience, min_delta, keep_versions, geometry

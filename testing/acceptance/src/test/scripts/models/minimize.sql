@@ -1,0 +1,165 @@
+-- Programs without a backward pass, the options of the standard network, and epochs.
+CREATE TABLE points AS
+SELECT id, sin(id) AS x, cos(id * 3) AS y, if(id % 10 > 0, 2 * sin(id) - cos(id * 3)) AS height
+FROM UNNEST(sequence(1, 1000)) t(id);
+> changed: 1000
+
+CREATE MODEL plane WITH (label = 'height', task = 'regression', standardize = false, optimizer = 'momentum', learning_rate = 0.05, batch_size = 64)
+AS SELECT x, y, height FROM points
+USING RECURSIVE
+    w[0]         AS (SELECT r, c, m FROM TABLE(zero_blocks(feature_width, 1))),
+    z[i:1...]    AS (SELECT x.r, w.c, sum(matmul(x.m, w.m)) AS m FROM features[i] x JOIN w[i-1] w ON x.c = w.r GROUP BY x.r, w.c),
+    cost[i:1...] AS (SELECT sum(total(pow(z.m - y.m, 2))) / batch_size FROM z[i] z JOIN labels[i] y USING (r, c))
+MINIMIZE cost[i] OVER w PREDICT z[i];
+
+-- The derived steps are joins and aggregations.
+EXPLAIN (TYPE LOGICAL) TRAIN MODEL plane;
+> query plan
+> CREATE MODEL plane WITH (
+>     label = 'height',
+>     task = 'regression',
+>     learning_rate = 0.05,
+>     batch_size = 64,
+>     seed = 0,
+>     standardize = false,
+>     keep_versions = 3,
+>     geometry = 'block = 128')
+> AS SELECT x, y, height FROM points
+> USING RECURSIVE
+>     w[0]         AS (SELECT r, c, m FROM TABLE(zero_blocks(feature_width, 1))),
+>     z[i:1...]    AS (SELECT x.r, w.c, sum(matmul(x.m, w.m)) AS m FROM features[i] x JOIN w[i-1] w ON x.c = w.r GROUP BY x.r, w.c),
+>     cost[i:1...] AS (SELECT sum(total(pow(z.m - y.m, 2))) / batch_size FROM z[i] z JOIN labels[i] y USING (r, c)),
+>
+>     -- Minimizing cost[i] by MOMENTUM
+>     t1[i:1...] AS (SELECT x1.r, 0 AS c, x1.m - x2.m AS m
+>         FROM z[i] x1 JOIN labels[i] x2 ON x2.r = x1.r),
+>     d_z[i:1...] AS (SELECT x1.r, 0 AS c, (2 * pow(x1.m, 1)) / 64 AS m FROM t1[i] x1),
+>     w_gradient[i:1...] AS (
+>         SELECT a.c AS r, b.c AS c, sum(matmul(transpose(a.m), b.m)) AS m
+>         FROM features[i] a JOIN d_z[i] b ON a.r = b.r GROUP BY a.c, b.c),
+>     w_moment1[i:0...0] AS (SELECT r, c, m FROM TABLE(constant_blocks(2, 1, 0))),
+>     w_moment1[i:1...] AS (
+>         SELECT r, c, 0.9 * p.m + g.m AS m
+>         FROM w_moment1[i-1] p JOIN w_gradient[i] g USING (r, c)),
+>     w[i:1...] AS (
+>         SELECT r, c, p.m - learning_rate * g.m AS m
+>         FROM w[i-1] p JOIN w_moment1[i] g USING (r, c))
+> LOSS cost[i] PREDICT z[i]
+
+-- An epoch is the 900 rows that have a label, and every batch is full: 10 epochs are 140.6 batches.
+-- quiet
+TRAIN MODEL plane FOR 10 EPOCHS;
+SELECT version, transform(flatten(to_array(block)), w -> round(w, 2)) AS weights FROM plane.w;
+> version | weights
+> 141 | [2.0, -1.0]
+SELECT DISTINCT parameter, moment FROM plane.optimizer_state;
+> parameter | moment
+> w | 1
+
+-- Epochs count the rows that the source has now.
+INSERT INTO points SELECT id + 1000, x, y, height FROM points;
+> changed: 1000
+-- quiet
+TRAIN MODEL plane FOR 0.5 EPOCHS;
+SELECT max(version) FROM plane.versions;
+> _col0
+> 156
+
+-- A schedule goes by the version, so it carries on across runs: after its decay to 0, a later run changes nothing.
+ALTER MODEL plane SET (warmup_iterations = 10, decay_iterations = 150, decay_to = 0, weight_decay = 1);
+-- quiet
+TRAIN MODEL plane TO VERSION 160;
+-- quiet
+TRAIN MODEL plane TO VERSION 165;
+SELECT norm(new.block - before.block) > 0 AS moved_at_first, norm(new.block - old.block) AS moved_later
+FROM plane.w new, plane.w FOR VERSION AS OF 160 old, plane.w FOR VERSION AS OF 156 before;
+> moved_at_first | moved_later
+> true | 0.0
+ALTER MODEL plane SET (optimizer = 'adam');
+> ERROR: Option 'optimizer' cannot be altered; these can: learning_rate, weight_decay, clip_norm, warmup_iterations, decay_iterations, decay_shape, decay_to, dropout, validate_every, patience, min_delta, keep_versions, geometry
+DROP MODEL plane;
+
+-- The standard network is a forward pass and MINIMIZE.
+CREATE MODEL ninetieth WITH (
+    label = 'noisy', task = 'regression', quantile = 0.9, hidden = ARRAY[16, 32, 16], residual = true,
+    optimizer = 'adamw', learning_rate = 0.01, warmup_iterations = 20, decay_iterations = 380, clip_norm = 1)
+AS SELECT x, x + id % 100 / 100e0 AS noisy FROM points;
+EXPLAIN (TYPE LOGICAL) TRAIN MODEL ninetieth WITH (derived = false);
+> query plan
+> CREATE MODEL ninetieth WITH (
+>     label = 'noisy',
+>     task = 'regression',
+>     optimizer = 'adamw',
+>     weight_decay = 0.01,
+>     clip_norm = 1,
+>     warmup_iterations = 20,
+>     decay_iterations = 380,
+>     decay_shape = 'cosine',
+>     decay_to = 0.1,
+>     learning_rate = 0.01,
+>     batch_size = 256,
+>     seed = 0,
+>     standardize = true,
+>     keep_versions = 3,
+>     geometry = 'block = 128')
+> AS SELECT x, x + id % 100 / 100e0 AS noisy FROM points
+> USING RECURSIVE
+>     -- Version 0
+>     weights[0][l:1...4] AS (
+>         SELECT r, c, m FROM TABLE(random_blocks(
+>             ARRAY[feature_width, 16, 32, 16][l], ARRAY[16, 32, 16, label_width][l],
+>             stream => l, scale => sqrt(if(l < 4, 2e0, 1e0) / ARRAY[feature_width, 16, 32, 16][l] / if(l = 3, 1, 1))))),
+>     biases[0][l:1...4] AS (
+>         SELECT r, c, m FROM TABLE(zero_blocks(1, ARRAY[16, 32, 16, label_width][l]))),
+>     norm_gains[0][l:1...1] AS (constant_blocks(1, 16, 1)),
+>     norm_gains[0][l:3...3] AS (constant_blocks(1, 16, 1)),
+>     norm_biases[0][l:1...1] AS (constant_blocks(1, 16, 0)),
+>     norm_biases[0][l:3...3] AS (constant_blocks(1, 16, 0)),
+>
+>     -- Forward
+>     a[i:1...][0] AS (SELECT r, c, m FROM features[i]),
+>     weighted[i:1...][l:1...4] AS (
+>         SELECT a.r, w.c, sum(matmul(a.m, w.m)) AS m
+>         FROM a[i][l-1] a JOIN weights[i-1][l] w ON a.c = w.r GROUP BY a.r, w.c),
+>     z[i:1...][l:1...2] AS (
+>         SELECT s.r, s.c, s.m + b.m AS m FROM weighted[i][l] s JOIN biases[i-1][l] b ON s.c = b.c),
+>     z[i:1...][l:3...3] AS (z[i][l-2] + (weighted[i][l] + biases[i-1][l])),
+>     z[i:1...][l:4...4] AS (
+>         SELECT s.r, s.c, s.m + b.m AS m FROM weighted[i][l] s JOIN biases[i-1][l] b ON s.c = b.c),
+>     a[i:1...][l:1...1] AS (relu(layer_norm(z[i][l]) * norm_gains[i-1][l] + norm_biases[i-1][l])),
+>     a[i:1...][l:2...2] AS (SELECT r, c, relu(m) AS m FROM z[i][l]),
+>     a[i:1...][l:3...3] AS (relu(layer_norm(z[i][l]) * norm_gains[i-1][l] + norm_biases[i-1][l])),
+>
+>     -- The quantile loss
+>     miss[i:1...] AS (SELECT r, c, z.m - y.m AS m FROM z[i][4] z JOIN labels[i] y USING (r, c)),
+>     cost[i:1...] AS (mean(maximum(-0.9 * miss[i], (1 - 0.9) * miss[i])))
+> MINIMIZE cost[i] OVER weights, biases, norm_gains, norm_biases PREDICT z[i][4]
+-- quiet
+TRAIN MODEL ninetieth FOR 400 ITERATIONS WITH (nodes = 3);
+SELECT DISTINCT parameter FROM ninetieth.optimizer_state ORDER BY 1;
+> parameter
+> biases
+> norm_biases
+> norm_gains
+> weights
+SELECT avg(if(noisy <= prediction, 1e0, 0)) BETWEEN 0.85 AND 0.95 AS nine_in_ten_are_below
+FROM TABLE(predict('ninetieth', TABLE(SELECT x, x + id % 100 / 100e0 AS noisy FROM points)));
+> nine_in_ten_are_below
+> true
+DROP MODEL ninetieth;
+
+-- Options that make no sense are refused.
+CREATE MODEL refused WITH (label = 'height', quantile = 0.5) AS SELECT x, height FROM points;
+> ERROR: Option 'quantile' needs task = 'regression'
+CREATE MODEL refused WITH (label = 'height', task = 'regression', hidden = ARRAY[64, 32], residual = true) AS SELECT x, height FROM points;
+> ERROR: Option 'residual' needs a block that ends as wide as it starts, as in hidden = ARRAY[256, 512, 256]
+CREATE MODEL refused WITH (label = 'height', task = 'regression', decay_to = 0.5) AS SELECT x, height FROM points;
+> ERROR: Options 'decay_shape' and 'decay_to' need 'decay_iterations'
+CREATE MODEL refused WITH (clip_norm = 1) AS SELECT x FROM points USING RECURSIVE w[0] AS (zero_blocks(1, 1));
+> ERROR: Option 'clip_norm' is applied by MINIMIZE, and this program has no such clause
+CREATE MODEL refused AS SELECT x FROM points
+USING RECURSIVE
+    w[0] AS (zero_blocks(1, 1)),
+    cost[i:1...] AS (mean(step(matmul(features[i], w[i-1]))))
+MINIMIZE cost[i] OVER w;
+> ERROR: line 5:23: in w_gradient[1], no gradient reaches w[0]: the loss does not read it in this iteration, or only through step, sign or stop_gradient
