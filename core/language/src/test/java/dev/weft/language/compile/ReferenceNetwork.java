@@ -1,6 +1,7 @@
 package dev.weft.language.compile;
 
 import dev.weft.language.Slot;
+import dev.weft.language.network.Optimization;
 import dev.weft.language.network.StandardNetwork.Optimizer;
 import dev.weft.language.network.StandardNetwork.Options;
 import dev.weft.language.network.StandardNetwork.Task;
@@ -74,27 +75,38 @@ final class ReferenceNetwork {
     }
 
     private void update(Slot slot, double[][] gradient, int iteration) {
+        for (int row = 0; row < gradient.length; row++) {
+            updateRow(state, slot, row, gradient[row], options.optimization(), learningRate, iteration);
+        }
+    }
+
+    static void updateRow(
+            Map<Slot, double[][]> state,
+            Slot slot,
+            int row,
+            double[] gradient,
+            Optimization optimization,
+            double learningRate,
+            int iteration) {
         double[][] values = state.get(slot);
         double[][] first = state.get(new Slot(slot.family() + "_moment1", slot.indices()));
         double[][] second = state.get(new Slot(slot.family() + "_moment2", slot.indices()));
-        for (int row = 0; row < values.length; row++) {
-            for (int col = 0; col < values[row].length; col++) {
-                double decay = options.optimization().weightDecay() * values[row][col];
-                boolean decoupled = options.optimization().optimizer() == Optimizer.ADAMW;
-                double slope = gradient[row][col] + (decoupled ? 0 : decay);
-                double direction = switch (options.optimization().optimizer()) {
-                    case SGD -> slope;
-                    case MOMENTUM -> first[row][col] = iteration == 1 ? slope : 0.9 * first[row][col] + slope;
-                    case ADAM, ADAMW -> {
-                        first[row][col] = 0.9 * first[row][col] + (1 - 0.9) * slope;
-                        second[row][col] = 0.999 * second[row][col] + (1 - 0.999) * slope * slope;
-                        double mean = first[row][col] / (1 - Math.pow(0.9, iteration));
-                        double square = second[row][col] / (1 - Math.pow(0.999, iteration));
-                        yield mean / (Math.sqrt(square) + 1e-8) + (decoupled ? decay : 0);
-                    }
-                };
-                values[row][col] -= learningRate * direction;
-            }
+        for (int col = 0; col < values[row].length; col++) {
+            double decay = optimization.weightDecay() * values[row][col];
+            boolean decoupled = optimization.optimizer() == Optimizer.ADAMW;
+            double slope = gradient[col] + (decoupled ? 0 : decay);
+            double direction = switch (optimization.optimizer()) {
+                case SGD -> slope;
+                case MOMENTUM -> first[row][col] = iteration == 1 ? slope : 0.9 * first[row][col] + slope;
+                case ADAM, ADAMW -> {
+                    first[row][col] = 0.9 * first[row][col] + (1 - 0.9) * slope;
+                    second[row][col] = 0.999 * second[row][col] + (1 - 0.999) * slope * slope;
+                    double mean = first[row][col] / (1 - Math.pow(0.9, iteration));
+                    double square = second[row][col] / (1 - Math.pow(0.999, iteration));
+                    yield mean / (Math.sqrt(square) + 1e-8) + (decoupled ? decay : 0);
+                }
+            };
+            values[row][col] -= learningRate * direction;
         }
     }
 

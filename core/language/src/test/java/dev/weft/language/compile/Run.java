@@ -128,7 +128,7 @@ final class Run {
         return table(matrix.rows(), matrix.cols(), matrix::get);
     }
 
-    private static Matrix matrix(double[][] array) {
+    static Matrix matrix(double[][] array) {
         Matrix matrix = Matrix.zeros(array.length, array[0].length);
         for (int row = 0; row < matrix.rows(); row++) {
             for (int col = 0; col < matrix.cols(); col++) {

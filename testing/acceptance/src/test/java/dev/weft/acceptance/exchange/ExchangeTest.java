@@ -87,6 +87,39 @@ final class ExchangeTest {
         }
     }
 
+    /** After id 900 there are keys that training has not met. */
+    @Test
+    void vectorsGoToOnnxAndComeBackFromSafetensors() throws OrtException {
+        String create = """
+            CREATE OR REPLACE MODEL %s WITH (
+                label = 'kind', embed = ARRAY['id', 'colour', 'prices'], embedding_size = 5, hidden = ARRAY[9], learning_rate = 0.05)
+            AS SELECT weight, id, colour, prices, kind FROM things WHERE id <= 900""";
+        sql.execute(create.formatted("embedding"));
+        sql.execute("TRAIN MODEL embedding FOR 6 ITERATIONS WITH (nodes = 3, commit_every = 1)");
+
+        String textId = "from_big_endian_64(xxhash64(to_utf8(%s)))";
+        Map<String, Object> inputs = rawColumns();
+        inputs.put("id", longs(column("id")));
+        inputs.put("colour", longs(column("coalesce(%s, -9223372036854775808)".formatted(textId.formatted("colour")))));
+        inputs.put(
+                "prices",
+                lists("transform(map_keys(prices), term -> %s)".formatted(textId.formatted("term")))
+                        .map(ExchangeTest::longs)
+                        .toArray(long[][]::new));
+        assertSameClasses(OnnxFile.run(export("embedding", "embedding.onnx"), inputs), predict("embedding", ""));
+
+        sql.execute(create.formatted("imported"));
+        cluster.weft(
+                        "import",
+                        "imported",
+                        export("embedding", "embedding.safetensors").toString())
+                .orThrow();
+        assertThat(predict("imported", "")).isEqualTo(predict("embedding", ""));
+        sql.execute("TRAIN MODEL imported FOR 1 ITERATION WITH (nodes = 2)");
+        assertThat(sql.doubleValue("SELECT loss FROM imported.history WHERE iteration = 1"))
+                .isLessThan(sql.doubleValue("SELECT loss FROM embedding.history WHERE iteration = 1") / 2);
+    }
+
     @Test
     void aColumnCannotShareItsNameWithAnOutput() {
         sql.execute("CREATE MODEL stacked WITH (label = 'kind') AS SELECT weight AS prediction, kind FROM things");
@@ -263,6 +296,10 @@ final class ExchangeTest {
         return lists(expression)
                 .map(row -> Floats.toArray(row.stream().map(Number.class::cast).toList()))
                 .toArray(float[][]::new);
+    }
+
+    private static long[] longs(List<?> values) {
+        return values.stream().mapToLong(value -> ((Number) value).longValue()).toArray();
     }
 
     private static double[] doubles(List<?> values) {

@@ -144,6 +144,51 @@ final class TrainingPromisesTest {
         awaitJob(client, "battered", "committing", job -> number(job, "committed_version") > seen);
     }
 
+    /** Each attempt divides the keys among other nodes, and takes over runs that the nodes of earlier attempts wrote. */
+    @Test
+    void vectorsOutliveKillsAPauseAndTheLossOfTwoCopies() throws IOException {
+        String create = """
+            CREATE OR REPLACE MODEL %s WITH (
+                label = 'kind', embed = ARRAY['customer', 'goods'], embedding_size = 5, hidden = ARRAY[37], batch_size = 200, seed = 5)
+            AS SELECT CAST(pow(1e6, i * 7919 %% 10007 / 10007e0) AS BIGINT) AS customer, ARRAY[i %% 3, i %% 4001] AS goods, i %% 3 AS kind
+               FROM TABLE(sequence(1, 200000)) t(i)""";
+        String vectors = "SELECT checksum((layer, key_id, to_array(block))) FROM %s.embeddings";
+        try {
+            sql.execute(create.formatted("battered"));
+            sql.run("TRAIN MODEL battered FOR 1000000000 ITERATIONS WITH (nodes = 8, commit_every = 5, wait = false)");
+            awaitCommitBy(sql, NODES);
+            cluster.node(7).kill();
+            awaitCommitBy(sql, NODES - 1);
+            cluster.node(4).pause();
+            awaitCommitBy(sql, NODES - 2);
+            cluster.node(5).kill();
+            heal();
+            awaitCommitBy(sql, NODES);
+            long version = number(row(sql, "STOP TRAINING battered"), "version");
+
+            String oldest = (String) sql.value("""
+                SELECT max_by(file, bytes) FROM system.placement
+                WHERE model = 'battered' AND family = 'embeddings' AND version = %d AND cardinality(nodes) = 3""".formatted(version));
+            for (Path copy : Copies.of(cluster, oldest).stream().skip(1).toList()) {
+                Files.delete(copy);
+            }
+            sql.run("TRAIN MODEL battered FOR 1 ITERATION WITH (nodes = 3)");
+            assertThat(sql.longValue(
+                            "SELECT min(cardinality(machines)) FROM system.placement WHERE model = 'battered' AND version > "
+                                    + version))
+                    .isEqualTo(2);
+
+            sql.execute(create.formatted("unharmed"));
+            sql.run("TRAIN MODEL unharmed TO VERSION %d WITH (nodes = 1)".formatted(version + 1));
+            assertThat(Bits.of(sql, "battered")).isEqualTo(Bits.of(sql, "unharmed"));
+            assertThat(sql.value(vectors.formatted("battered")))
+                    .isNotNull()
+                    .isEqualTo(sql.value(vectors.formatted("unharmed")));
+        } finally {
+            heal();
+        }
+    }
+
     @Test
     void aMinorityCommitsNothingAndSaysWhy() {
         create(sql, "outvoted", "geometry = 'nodes = 2'");
