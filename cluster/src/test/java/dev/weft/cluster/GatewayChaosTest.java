@@ -101,7 +101,7 @@ final class GatewayChaosTest {
             try {
                 running.ifPresent(gateway -> raise(gateway.catalog()));
             } catch (CatalogUnavailable _) {
-                // Faults may cost time.
+                // Faults may cost time, so the client just tries again.
             }
             LockSupport.parkNanos(1_000_000);
         }

@@ -78,7 +78,7 @@ final class GatewayFailureTest {
                         catalog.snapshot().get("once").orElseThrow().revision()));
     }
 
-    /** The second helps to commit, forgets, and could then elect the third, which never heard of the commit. */
+    /** The second gateway helps to commit, forgets, and could then elect the third, which never heard of the commit. */
     @ParameterizedTest
     @ValueSource(strings = {"old disk", "empty disk"})
     void aGatewayThatForgetsACommitCannotUndoIt(String disk) throws IOException {
@@ -121,7 +121,7 @@ final class GatewayFailureTest {
         cluster.heal();
     }
 
-    /** The second helps to replace the leader, forgets, and could then help the old leader to commit. */
+    /** The second gateway helps to replace the leader, forgets, and could then help the old leader to commit. */
     @Test
     void aGatewayThatForgetsAnElectionCannotServeTheOldLeader() throws IOException {
         cluster.stop(second);

@@ -99,7 +99,9 @@ final class ArchitectureTest {
                 .doesNotHaveDuplicates();
     }
 
-    /** They change with every release of Trino. Its SPI, parser, Parquet library and driver are for others to use. */
+    /**
+     * Trino's internals change with every release. Its SPI, parser, Parquet library and driver are for others to use.
+     */
     @Test
     void onlyOneModuleTouchesTrinosInternals() {
         var published = resideInAnyPackage(

@@ -97,7 +97,7 @@ final class LocalCopiesTest {
         assertThat(disk.names()).isEmpty();
     }
 
-    /** It may have been pieced together from the old one, which it has replaced. */
+    /** The mended copy may have been pieced together from the old one, which it has replaced. */
     @Test
     void aMendedCopyWhoseNameCannotBeSyncedCanStillBeRead() {
         byte[] bytes = randomBytes(100);

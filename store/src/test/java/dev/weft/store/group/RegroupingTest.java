@@ -55,7 +55,7 @@ final class RegroupingTest {
         assertThat(regrouping.plan(planned)).isEqualTo(planned);
     }
 
-    /** Such as the disk of a dead machine, put into a spare slot of another. */
+    /** This happens when the disk of a dead machine is put into a spare slot of another. */
     @Test
     void aNodeThatHasMovedToItsPartnersMachineIsReplaced() {
         var group = new CopyGroup(

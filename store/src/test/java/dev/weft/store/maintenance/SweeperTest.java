@@ -48,7 +48,10 @@ final class SweeperTest {
         assertThat(disk.names()).isEmpty();
     }
 
-    /** Such as for want of memory. The order may be a delayed one, or come from a leader that has been replaced. */
+    /**
+     * An edit can fail for want of memory. The order may be a delayed one, or come from a leader that has been
+     * replaced.
+     */
     @Test
     void obeysNoOrderForAListThatAFailedEditHasChanged() {
         StoreNode store = start();

@@ -35,7 +35,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Stores on real directories in one process. Rounds of upkeep happen only when a test asks for them. */
+/** Stores on real directories in one process. Rounds of maintenance happen only when a test asks for them. */
 final class StoreNodeTest {
     private record Node(ClusterNode cluster, StoreNode store, Path directory) {}
 

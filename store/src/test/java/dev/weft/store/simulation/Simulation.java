@@ -16,7 +16,7 @@ import java.util.Set;
 final class Simulation {
     private static final Duration STORM = Duration.ofMinutes(4);
 
-    /** Longer than any fault or client that the storm leaves behind. */
+    /** How long the calm lasts, which is longer than any fault or client that the storm leaves behind. */
     private static final Duration AFTERMATH = Duration.ofSeconds(200);
 
     private static final Duration HEALING = Duration.ofSeconds(100);

@@ -42,7 +42,7 @@ final class World {
 
     Node leader;
 
-    /** Has not noticed yet that it no longer leads. */
+    /** A former leader that has not noticed yet that it no longer leads. */
     Node deposed;
 
     private final CatalogState catalog = new CatalogState();

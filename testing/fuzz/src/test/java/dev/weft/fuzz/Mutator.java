@@ -77,7 +77,7 @@ record Mutator(List<byte[]> seeds, Random random) {
         };
     }
 
-    /** Now and then very often, which is what overflows a stack. */
+    /** Repeats a stretch of the input, now and then very often, which is what overflows a stack. */
     private byte[] repeated(byte[] input, int at, int length) {
         int times = random.nextInt(20) == 0 ? REPEATED_BYTES_MAX / length : 1 + random.nextInt(4);
         return new String(input, at, Math.min(length, input.length - at), ISO_8859_1)
@@ -101,7 +101,7 @@ record Mutator(List<byte[]> seeds, Random random) {
         return Optional.of(matcher.find() ? matcher.toMatchResult() : first);
     }
 
-    /** As Thrift and Parquet write numbers, signed or not. */
+    /** Encodes a number as Thrift and Parquet do, signed or not. */
     private byte[] varint(long value) {
         var bytes = new ByteArrayOutputStream();
         long left = random.nextBoolean() ? value : value << 1 ^ value >> 63;

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.InvocationInterceptor;
 import org.junit.jupiter.api.extension.ReflectiveInvocationContext;
 
-/** Runs a test's methods in a class loader that gives them the rewritten cluster, store and trainer. */
+/** Runs a test's methods in a class loader that gives them the rewritten cluster, store and training. */
 final class InSimulatedTime implements InvocationInterceptor {
     private static final ClassLoader LOADER = new RewritingLoader();
 

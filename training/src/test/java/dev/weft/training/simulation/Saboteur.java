@@ -130,7 +130,7 @@ final class Saboteur {
         }
     }
 
-    /** Of one of its parts. */
+    /** The holders of one of the latest version's parts. */
     private List<Server> holdersOfTheLatestVersion() {
         return world.consensus.truth().last("version/").stream()
                 .map(entry ->
@@ -177,7 +177,10 @@ final class Saboteur {
         return new LinkedHashSet<>(shuffled.subList(0, count));
     }
 
-    /** Mostly around the timeouts of seconds, and sometimes beyond the store's minute of grace. */
+    /**
+     * The length of a fault. It is mostly around the timeouts of seconds, and sometimes beyond the store's minute of
+     * grace.
+     */
     private long length() {
         return world.upTo(Duration.ofSeconds(world.any(List.of(1, 3, 6, 6, 12, 12, 12, 25, 25, 100))));
     }

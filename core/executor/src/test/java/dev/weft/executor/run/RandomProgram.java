@@ -155,7 +155,7 @@ final class RandomProgram {
         return tables.getLast();
     }
 
-    /** Often the latest, so that chains grow long. */
+    /** Picks a table that fits. It is often the latest, so that chains grow long. */
     private Optional<Table> any(Predicate<Table> fits) {
         List<Table> fitting = tables.stream().filter(fits).toList();
         return fitting.isEmpty()

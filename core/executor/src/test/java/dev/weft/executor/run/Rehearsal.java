@@ -98,7 +98,7 @@ final class Rehearsal {
         return profiles.stream().mapToLong(RunProfile::bytesReceived).sum();
     }
 
-    /** Of the latest run. */
+    /** The nodes' profiles of the latest run. */
     List<RunProfile> profiles() {
         return profiles;
     }

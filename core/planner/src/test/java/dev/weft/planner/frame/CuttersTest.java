@@ -72,7 +72,7 @@ final class CuttersTest {
         FrameCheck.assertSameBits(program, ByteCutter.DEFAULT, 0, 1);
     }
 
-    /** Counted from the frames themselves, not by the cutter's own prices. */
+    /** The bytes that cross cuts, counted from the frames themselves and not by the cutter's own prices. */
     private static long cutBytes(Program program, Cutter cutter, int limit) {
         long bytes = 0;
         for (Frame frame : oneIteration(program, cutter)) {

@@ -27,7 +27,7 @@ import org.junit.jupiter.api.Test;
 
 /** Greedy users, on two small workers behind a dedicated gateway. */
 final class SharingTest {
-    /** It stands still once the client's buffers are full, so it holds its slot at no cost. */
+    /** A query that stands still once the client's buffers are full, so that it holds its slot at no cost. */
     private static final String ENDLESS = "SELECT * FROM TABLE(sequence(start => 1, stop => 10000000000))";
 
     private static LocalCluster cluster;
@@ -145,7 +145,7 @@ final class SharingTest {
             ask(
                     "hog",
                     "SELECT max(sha256(to_big_endian_64(n))) FROM TABLE(sequence(start => 1, stop => 10000000000)) t(n)");
-            // Asked of the gateway alone, since a query on the workers would spend their ration.
+            // Ask the gateway alone, since a query on the workers would spend their quota.
             Object id =
                     Await.value("it has arrived", () -> queries("user = 'hog'").getFirst());
             double cpuSeconds = Await.value("it has run a while", Await.PATIENCE, () -> cpuSeconds(id), cpu -> cpu > 4);

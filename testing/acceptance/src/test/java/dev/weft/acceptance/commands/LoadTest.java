@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 final class LoadTest {
-    /** Enough for several pieces. Each record takes two lines. */
+    /** Enough rows for several pieces. Each record takes two lines. */
     private static final long MANY = 300_000;
 
     private static final Path PYARROW_SAMPLE =
@@ -96,7 +96,7 @@ final class LoadTest {
                 .containsExactly(List.of("ab", "7"));
     }
 
-    /** As {@code bgzip} and {@code cat} make them. */
+    /** Such files are what {@code bgzip} and {@code cat} make. */
     @Test
     void aGzipFileOfSeveralPartsIsLoadedWholeOrNotAtAll() throws IOException {
         byte[] first = gzip("n\n1\n");

@@ -72,7 +72,7 @@ final class SqlCommandTest {
         assertThat(head.orThrow().out()).isEqualTo("orderkey\n");
     }
 
-    /** As under cron, which sets no locale. */
+    /** That is how a command runs under cron, which sets no locale. */
     @Test
     void textIsUtf8WithoutALocaleAndIsNeverGuessedAt() throws IOException {
         assertThat(inBash("--format=csv -e $'SELECT \\'\\xc3\\xa9\\' AS a'").out())

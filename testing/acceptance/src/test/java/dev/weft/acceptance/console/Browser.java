@@ -82,7 +82,7 @@ public final class Browser implements AutoCloseable {
                 .toList();
     }
 
-    /** For people to look at, in {@code target/screenshots}. */
+    /** Saves a picture for people to look at, in {@code target/screenshots}. */
     void screenshot(String name) throws IOException {
         Path folder = Files.createDirectories(Path.of("target/screenshots"));
         Files.write(folder.resolve(name + ".png"), driver.getScreenshotAs(OutputType.BYTES));

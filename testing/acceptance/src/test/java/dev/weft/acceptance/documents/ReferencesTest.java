@@ -67,7 +67,7 @@ final class ReferencesTest {
                                 .anyMatch(parts[1]::equals));
     }
 
-    /** As GitHub makes them. */
+    /** The anchor of a heading, as GitHub makes it. */
     private static String anchor(String heading) {
         return heading.toLowerCase().replaceAll("[^\\w -]", "").replace(' ', '-');
     }

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 final class SamplingTest {
-    /** Enough that a run spools only part of the table. */
+    /** Enough rows that a run spools only part of the table. */
     private static final int ROWS = 2_400_000;
 
     private static Sql sql;

@@ -31,7 +31,7 @@ final class Models {
         return Await.value(model + " to be " + what, Await.PATIENCE, () -> latestJob(sql, model), wanted);
     }
 
-    /** -1 for NULL. */
+    /** A column's value as a number, or -1 for NULL. */
     static long number(Map<String, Object> row, String column) {
         return row.get(column) instanceof Number number ? number.longValue() : -1;
     }

@@ -155,7 +155,7 @@ final class SmallNodesTest {
                         .orElseThrow());
     }
 
-    /** It has no name, so it can be found only among the process's open files. */
+    /** Finds a node's spill file. It has no name, so it can be found only among the process's open files. */
     private static Optional<Path> scratchFile(LocalNode node) {
         try (Stream<Path> open = Files.list(Path.of("/proc/" + node.pid() + "/fd"))) {
             return open.filter(SmallNodesTest::isScratch).findFirst();

@@ -25,7 +25,7 @@ final class UnattendedTest {
     private static LocalCluster cluster;
 
     private LocalNode leader;
-    /** With a gateway that does not lead. */
+    /** A session with a gateway that does not lead. */
     private Sql sql;
 
     @BeforeAll

@@ -156,7 +156,7 @@ final class RecoveryTest {
                 .ref();
     }
 
-    /** As a statement does it: on a gateway. */
+    /** Commits a file as a statement does, on a gateway. */
     private void commit(Lease lease, String key, FileRef file) {
         node(0).cluster
                 .catalog()

@@ -124,7 +124,7 @@ final class StoreMaintenanceTest {
         return disks.holders(file).stream().map(node -> Disks.copy(node, file)).toList();
     }
 
-    /** In place, since a copy that was briefly short would be caught by its length instead. */
+    /** Flips a bit in place, since a copy that was briefly short would be caught by its length instead. */
     private static void flipBit(Path copy) throws IOException {
         byte[] bytes = Files.readAllBytes(copy);
         bytes[100] ^= 1;

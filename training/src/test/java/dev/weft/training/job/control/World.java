@@ -33,7 +33,7 @@ final class World {
     final Set<NodeProcessId> frozen = new HashSet<>();
     final Set<NodeProcessId> cold = new HashSet<>();
     final Set<NodeProcessId> troubled = new HashSet<>();
-    /** Those that the planner has no use for. */
+    /** The nodes that the planner has no use for. */
     final Set<NodeProcessId> spares = new HashSet<>();
 
     final List<Long> looks = new ArrayList<>();
@@ -184,7 +184,7 @@ final class World {
             for (NodeProcessId node : crew.stream().filter(this::isWell).toList()) {
                 DriverEvent report =
                         report(node, node.equals(crew.getFirst()) ? losses : List.of(), saved, Optional.empty());
-                // Twice, as after a lost acknowledgement.
+                // The report comes twice, as after a lost acknowledgement.
                 after(1, () -> tell(report));
                 after(2, () -> tell(report));
             }

@@ -115,7 +115,7 @@ public final class Rewriter {
         }
     }
 
-    /** Covers method references. */
+    /** Redirects a method reference too. */
     private ConstantDesc redirect(ConstantDesc constant) {
         if (constant instanceof DirectMethodHandleDesc method && INVOCATIONS.contains(method.kind())) {
             ClassDesc standIn =

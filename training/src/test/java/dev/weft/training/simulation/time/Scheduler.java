@@ -100,7 +100,7 @@ public final class Scheduler {
         return now;
     }
 
-    /** Any difference between two runs soon shows here. */
+    /** How many timers have been set. Any difference between two runs soon shows here. */
     public long steps() {
         return alarmsSet;
     }
@@ -128,7 +128,7 @@ public final class Scheduler {
         waiting.values().removeIf(strands -> strands.removeIf(strand -> strand.life == life) && strands.isEmpty());
     }
 
-    /** Cannot be interrupted. */
+    /** Lets time pass. This cannot be interrupted. */
     public void pass(long nanos) {
         for (long end = now + nanos; now < end; ) {
             block(end);
@@ -158,7 +158,7 @@ public final class Scheduler {
         return running.interrupted;
     }
 
-    /** May return early. */
+    /** Waits for a signal under the key, and may return early. */
     void awaitSignal(Object key, long end) {
         Strand self = running;
         Set<Strand> strands = waiting.computeIfAbsent(key, _ -> new LinkedHashSet<>());

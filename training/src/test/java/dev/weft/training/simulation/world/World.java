@@ -40,7 +40,7 @@ public final class World {
     public final Consensus consensus = new Consensus(this);
     public final List<Server> servers = new ArrayList<>();
 
-    /** For what goes on whichever node dies. */
+    /** The process of whatever goes on no matter which node dies. */
     public final Life ether = new Life("ether");
 
     public Witness witness = new Witness() {};
@@ -113,7 +113,7 @@ public final class World {
         return things.get(random.nextInt(things.size()));
     }
 
-    /** Looks a few times a second. */
+    /** Waits for a condition, and looks a few times a second. */
     public boolean within(Duration limit, BooleanSupplier condition) {
         for (long end = now() + limit.toNanos(); !condition.getAsBoolean(); scheduler.pass(Duration.ofMillis(200))) {
             if (now() > end) {

@@ -80,7 +80,7 @@ public record GreedyCutter(int operatorsMin, int operatorsMax, int iterationsMax
         return neighbours;
     }
 
-    /** Stops as soon as it is too large. */
+    /** All that a node needs before it can run. The search stops as soon as that is too large. */
     private SortedSet<Integer> closure(DependencyGraph graph, int[] frames, SortedSet<Integer> frame, int neighbour) {
         SortedSet<Integer> grown = new TreeSet<>(frame);
         Deque<Integer> wanted = new ArrayDeque<>(List.of(neighbour));

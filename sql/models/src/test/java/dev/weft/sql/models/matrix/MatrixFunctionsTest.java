@@ -106,7 +106,7 @@ final class MatrixFunctionsTest {
         return expressions;
     }
 
-    /** Null if the expression is refused. */
+    /** The type of an expression, or null if it is refused. */
     private static String typeOf(StandaloneQueryRunner runner, String expression) {
         try {
             var result = runner.execute("SELECT " + expression);

@@ -60,7 +60,7 @@ final class UploadsFuzzTest {
                         reader(cut.get(), cutter).guessTypes();
                         CsvReader reader = reader(cut.get(), cutter);
                         while (reader.nextPage(types) != null) {
-                            // Only that it ends.
+                            // All that is checked is that the reading ends.
                         }
                     }
                 });

@@ -42,7 +42,7 @@ import org.joda.time.DateTimeZone;
 import org.junit.jupiter.api.Test;
 
 final class VectorFilesTest {
-    /** Two row groups. */
+    /** Enough rows for two row groups. */
     private static final int ROWS = 140_000;
 
     private static final FileColumn ID = new FileColumn("id", BIGINT);
@@ -157,13 +157,13 @@ final class VectorFilesTest {
         assertThat(id).isEqualTo(ROWS);
     }
 
-    /** These do not shrink. */
+    /** Vectors that do not shrink when they are compressed. */
     private static List<Float> dense(int id) {
         var random = new SplittableRandom(id);
         return IntStream.range(0, 32).mapToObj(_ -> random.nextFloat(-1, 1)).toList();
     }
 
-    /** These do, and some are longer than a page. */
+    /** Vectors that do shrink, of which some are longer than a page. */
     private static List<Float> ragged(int id) {
         return switch (id % 97) {
             case 0 -> null;
