@@ -56,12 +56,12 @@ test_files() {
     done
 }
 
-# A part with a cluster keeps about three cores and 8 GB busy.
+# How many parts fit on this machine, if each keeps so many cores and gigabytes busy.
 parts_at_once() {
-    local cores gigabytes parts
-    cores=$(nproc 2>/dev/null || echo 4)
-    gigabytes=$(awk '/^MemAvailable/ { print int($2 / 1048576) }' /proc/meminfo 2>/dev/null || echo 8)
-    parts=$((cores / 3 < gigabytes / 8 ? cores / 3 : gigabytes / 8))
+    local by_cores by_memory parts
+    by_cores=$(($(nproc 2>/dev/null || echo 4) / $1))
+    by_memory=$(($(awk '/^MemAvailable/ { print int($2 / 1048576) }' /proc/meminfo 2>/dev/null || echo 8) / $2))
+    parts=$((by_cores < by_memory ? by_cores : by_memory))
     echo $((parts < 1 ? 1 : parts > 10 ? 10 : parts))
 }
 
@@ -151,35 +151,52 @@ prepare_for() {
     fi
 }
 
-run_everything() {
+# The modules of some test files, which are given one to a line.
+modules_of() {
+    sed 's|/src/test/.*||' <<<"$1" | sort -u
+}
+
+# Running one quick test makes Maven fetch what it needs for testing now, and not in several parts at once.
+compile_tests() {
     echo "weft: testing, with up to $width parts at once (the logs are in ${logs#"$root"/})"
-    # One quick test makes Maven fetch what it needs for testing now, and not in several parts at once.
-    maven --no-transfer-progress -T1C test -Dtest=MatrixTest >"$logs/compile.txt" 2>&1 || {
+    maven --no-transfer-progress -T1C test -Dtest=MatrixTest "$@" >"$logs/compile.txt" 2>&1 || {
         grep -m 40 '^\[ERROR\]\|^\[WARNING\].*\.java' "$logs/compile.txt" || true
         echo "0 passed, 1 failed"
         exit 1
     }
+}
+
+start_everything() {
+    # A part with a cluster keeps about three cores and 8 GB busy.
+    width=${WEFT_TEST_PARTS:-$(parts_at_once 3 8)}
+    compile_tests
     start_all_parts
 }
 
-# Compiles the modules that have the given files, and those that they depend on, and runs the classes in one Maven run.
-run_classes() {
+start_quick_tests() {
+    local files=$1 module
+    width=${WEFT_TEST_PARTS:-$(parts_at_once 1 2)}
+    compile_tests -pl "$(modules_of "$files" | paste -sd,)" -am
+    for module in $(modules_of "$files"); do
+        start_tests "${module/\//-}" 1 "$(classes_in "$root/$module/src/test/java")$(printf ',!%s' "${slow_unit_tests[@]}")" -pl "$module" -am
+    done
+}
+
+# One Maven run compiles the modules of the chosen classes and those that they depend on, and then runs the classes.
+start_chosen_tests() {
     local files=$1 classes=$2
     shift 2
+    width=1
     echo "weft: testing (the log is in ${logs#"$root"/})"
-    start_part chosen 1 test -pl "$(sed 's|/src/test/.*||' <<<"$files" | sort -u | paste -sd,)" -am \
-        "-Dtest=$classes" "-Dtest.tmp=$WEFT_TEST_DIR" "$@"
+    start_part chosen 1 test -pl "$(modules_of "$files" | paste -sd,)" -am "-Dtest=$classes" "-Dtest.tmp=$WEFT_TEST_DIR" "$@"
 }
 
 run_suite() {
-    local files
+    local files start
     case ${1:-} in
-        '') files=$(test_files '*Test') ;;
-        quick)
-            files=$(test_files '*Test' | grep -v '^testing/\(acceptance\|fuzz\)/')
-            set -- "*Test$(printf ',!%s' "${slow_unit_tests[@]}")" -T1C --fail-at-end "${@:2}"
-            ;;
-        *) files=$(test_files "$1") ;;
+        '') start=start_everything files=$(test_files '*Test') ;;
+        quick) start=start_quick_tests files=$(test_files '*Test' | grep -v '^testing/\(acceptance\|fuzz\)/') ;;
+        *) start=start_chosen_tests files=$(test_files "$1") ;;
     esac
     prepare_for $files
     rm -rf "$logs"
@@ -187,8 +204,7 @@ run_suite() {
     WEFT_TEST_DIR=$(mktemp -d "$WEFT_TEST_DIR/weft-test-XXXXXX")
     export WEFT_TEST_DIR WEFT_TEST_KEEP=1
     trap clean_up EXIT
-    width=${WEFT_TEST_PARTS:-$(parts_at_once)}
-    if (($#)); then run_classes "$files" "$@"; else run_everything; fi
+    $start "$files" "$@"
     wait
     report
 }
