@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** Applies an encoding's features to rows, whose columns it finds by name. For one thread. */
+/** Applies an encoding's features to rows, whose columns it finds by name. It is not thread-safe. */
 public final class FeatureEncoder {
     /** Writes one feature into its place in a row of zeros. */
     public interface Writer {
@@ -49,7 +49,7 @@ public final class FeatureEncoder {
         }
     }
 
-    /** The array is overwritten by the next call. */
+    /** Encodes one row. The returned array is overwritten by the next call. */
     public float[] encode(RowPage rowPage, int row) {
         Arrays.fill(encoded, 0);
         for (Binding binding : bindings) {

@@ -36,7 +36,10 @@ public final class Binder {
         batchTables = Set.copyOf(arities.keySet());
     }
 
-    /** A template for each definition, in order, then those for LOSS and PREDICT and for the tables of the batch. */
+    /**
+     * Returns a template for each definition, in order, then those for LOSS and PREDICT and for the tables of the
+     * batch.
+     */
     public static List<Template> bind(ProgramText text, Signature signature) {
         Binder binder = new Binder(signature);
 
@@ -164,7 +167,7 @@ public final class Binder {
         return axisKey == OutputColumn.NONE || Integer.valueOf(axisKey).equals(column);
     }
 
-    /** The clause may call the iteration whatever the definitions call it. */
+    /** Binds the LOSS or the PREDICT clause, which may call the iteration by any name that a definition uses for it. */
     private Template clause(String family, IndexedName reference, ProgramText text) {
         Set<String> iterationNames = new HashSet<>();
         for (RecursiveDefinition definition : text.definitions()) {

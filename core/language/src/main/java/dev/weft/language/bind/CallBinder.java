@@ -34,7 +34,9 @@ final class CallBinder {
     private final Function<Node, TextPosition> positions;
     private final JoinKeys keys;
     private final BlockFunctions blockFunctions;
-    /** Present while an aggregate may appear: in a select list, outside other aggregates. */
+    /**
+     * The query's grouping, which is present while an aggregate may appear: in a select list, outside other aggregates.
+     */
     private Optional<Grouping> grouping;
 
     CallBinder(
@@ -53,7 +55,7 @@ final class CallBinder {
         return call(call, nameOf(call), call.argumentValues());
     }
 
-    /** Outside an aggregate, that is a mistake if the query has one. */
+    /** Notes the use of a column. Outside an aggregate, that is a mistake if the query has one. */
     void noteColumnAt(Node node) {
         grouping.ifPresent(open -> open.usedOutside(positions.apply(node)));
     }
@@ -140,7 +142,7 @@ final class CallBinder {
         };
     }
 
-    /** A contraction that no aggregate carries on across blocks. */
+    /** Binds a contraction that no aggregate carries on across blocks, so that it must run along a single block. */
     private Block alone(TextPosition position, Contraction contraction, String otherwise) {
         keys.requireSingle(position, contraction.along(), otherwise);
         return contraction.result();

@@ -65,7 +65,7 @@ final class DefinitionContext {
         return reference == null ? new IndexedName(position, family, List.of()) : reference;
     }
 
-    /** Brackets after anything but a table's name would otherwise vanish without a word. */
+    /** Refuses brackets that follow anything but a table's name, which would otherwise vanish without a word. */
     void requireAllReferencesRead() {
         unread.keySet().stream()
                 .min(Comparator.comparingInt(TextPosition::line).thenComparingInt(TextPosition::column))

@@ -39,7 +39,10 @@ import java.util.function.Function;
 
 /** Finds what expressions mean, in one scope. */
 final class ExpressionBinder {
-    /** Terms, numbers and formulas are all walked by recursion, so their depth is bounded here. */
+    /**
+     * The deepest nesting of an expression. Terms, numbers and formulas are all walked by recursion, so it must be
+     * bounded here.
+     */
     private static final int DEPTH_MAX = 128;
 
     private final Function<Node, TextPosition> positions;
@@ -65,7 +68,7 @@ final class ExpressionBinder {
         this.calls = new CallBinder(this, positions, keys, grouping);
     }
 
-    /** For expressions that see no table. */
+    /** Makes a binder for expressions that see no table. */
     static ExpressionBinder ofNumbers(Function<Node, TextPosition> positions, VisibleNames names) {
         return new ExpressionBinder(positions, names, ColumnScope.EMPTY, new JoinKeys(), Optional.empty());
     }
@@ -140,7 +143,11 @@ final class ExpressionBinder {
         return number.value();
     }
 
-    /** @param what it is for, as the subject of a sentence */
+    /**
+     * Binds an integer that must not depend on the iteration.
+     *
+     * @param what names its purpose, as the subject of a sentence
+     */
     IndexExpression steadyInteger(Expression expression, String what) {
         IndexExpression value = integer(expression);
         if (value.varies()) {
@@ -156,7 +163,7 @@ final class ExpressionBinder {
         throw error(expression, "expected a condition on indices");
     }
 
-    /** The meaning of a column, as its use here. */
+    /** Binds a use of a column. */
     BoundExpression use(Node node, ColumnScope.Column column) {
         if (!(column.meaning() instanceof Key)) {
             calls.noteColumnAt(node);
@@ -166,7 +173,10 @@ final class ExpressionBinder {
                 : column.meaning();
     }
 
-    /** Names the construct by its class: an {@code InPredicate} is an "in predicate". */
+    /**
+     * The error for a construct that the language lacks. It names the construct by its class: an {@code InPredicate} is
+     * an "in predicate".
+     */
     static ProgramException unsupported(TextPosition position, Node node) {
         Node culprit = node instanceof Predicated predicated ? predicated.getPredicate() : node;
         String words = culprit.getClass().getSimpleName().replaceAll("(?<=.)(?=[A-Z])", " ");

@@ -221,7 +221,7 @@ final class FromBinder {
         return add(new FromItem.Branches(variable, queries), alias, outputs);
     }
 
-    /** {@code a UNION ALL b UNION ALL c} nests to the left. */
+    /** Lists the branches of a union. {@code a UNION ALL b UNION ALL c} nests to the left. */
     private List<Relation> branches(Relation body) {
         List<Relation> branches = new ArrayList<>(List.of(body));
         while (branches.getFirst() instanceof Union union) {

@@ -7,7 +7,7 @@ import java.util.Optional;
 public sealed interface IndexBracket {
     TextPosition position();
 
-    /** {@code [l-1]} */
+    /** One value, as in {@code [l-1]}. */
     record Single(TextPosition position, Expression value) implements IndexBracket {
         @Override
         public String toString() {
@@ -15,7 +15,7 @@ public sealed interface IndexBracket {
         }
     }
 
-    /** {@code [l:1...3]}, {@code [i:1...]} or {@code [1...l]}; both ends are included. */
+    /** A range, as in {@code [l:1...3]}, {@code [i:1...]} or {@code [1...l]}. Both ends are included. */
     record Range(TextPosition position, Optional<String> variable, Expression from, Optional<Expression> to)
             implements IndexBracket {
         @Override

@@ -25,12 +25,12 @@ public record BlockQuery(
         List<Term> values) {
     public static final int ZERO = -1;
 
-    /** Both ends are included. */
+    /** The range of one union's variable. Both ends are included. */
     public record Loop(int variable, IndexExpression from, IndexExpression to) {}
 
     public record Aggregate(Fold fold, Term term) {}
 
-    /** {@code SELECT r, c, m FROM source} */
+    /** The query {@code SELECT r, c, m FROM source}. */
     public static BlockQuery of(TextPosition position, FromItem source) {
         return new BlockQuery(
                 position,

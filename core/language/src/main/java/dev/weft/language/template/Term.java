@@ -10,7 +10,7 @@ import java.util.List;
 
 /** An expression over whole matrices. */
 public sealed interface Term {
-    /** Counts through the value columns of all of a block query's sources. */
+    /** A value column of the block query's sources, which are numbered through all of them. */
     record Column(int index) implements Term {}
 
     /** The result of one of the block query's aggregates. */
@@ -22,7 +22,7 @@ public sealed interface Term {
 
     record Binary(BinaryFunction function, Term left, Term right) implements Term {}
 
-    /** The exponent does not depend on the iteration. */
+    /** A power whose exponent does not depend on the iteration. */
     record Power(Term base, IndexExpression exponent) implements Term {}
 
     record Dropout(Term operand, IndexExpression rate, IndexExpression stream) implements Term {}

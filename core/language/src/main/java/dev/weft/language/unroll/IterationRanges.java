@@ -17,7 +17,10 @@ import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
-/** All iterations from 0 on, as a few eras, and what must be carried from each iteration to the next. */
+/**
+ * Divides all iterations from 0 on into a few ranges, and works out what must be carried from each iteration to the
+ * next.
+ */
 final class IterationRanges {
     private static final int ERAS_MAX = 256;
 
@@ -81,7 +84,9 @@ final class IterationRanges {
         }
     }
 
-    /** A read from the past asks earlier eras for a member, which may read from the past in turn. */
+    /**
+     * Unrolls every range. A read from the past asks earlier ranges for a member, which may read from the past in turn.
+     */
     private void unroll(UnrollBudget budget) {
         Deque<Demand> demands = new ArrayDeque<>();
         for (IterationRange era : eras.values()) {
@@ -124,13 +129,13 @@ final class IterationRanges {
         return eras.lastKey();
     }
 
-    /** The earliest iteration that is sure to have the same step: only near its era's end does the future differ. */
+    /** The earliest iteration that is sure to have the same step: only near its range's end does the future differ. */
     long representative(long iteration) {
         IterationRange era = eraOf(iteration);
         return era.last() == Template.ENDLESS || iteration <= era.last() - lagMax ? era.first() : iteration;
     }
 
-    /** The first iteration whose member an era reads. */
+    /** The first iteration from which a range reads the target. */
     static long earliest(IterationRange reader, ReferenceTarget target) {
         return switch (target) {
             case ReferenceTarget.Current _ -> reader.first();
@@ -139,7 +144,7 @@ final class IterationRanges {
         };
     }
 
-    /** The eras that make what another reads. */
+    /** The ranges that make what another one reads. */
     Collection<IterationRange> writers(IterationRange reader, ReferenceTarget target) {
         long earliest = earliest(reader, target);
         long latest = target instanceof ReferenceTarget.Lagged(var _, int lag) ? reader.last() - lag : earliest;

@@ -83,7 +83,7 @@ final class MatrixGraphBuilder {
         return flip ? result.flipped() : result;
     }
 
-    /** The same matrix as an operator's own result. */
+    /** Makes a value an operator's own result, by computing its transpose if that was put off. */
     MatrixValue stored(MatrixValue value) {
         if (!value.transposed()) {
             return value;

@@ -33,7 +33,9 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 
-/** A program whose every era is unrolled and checked when it is made, so that no step can fail later. */
+/**
+ * A program in which every range of iterations is unrolled and checked when it is made, so that no step can fail later.
+ */
 public final class UnrolledProgram implements Program {
     private static final Slot LOSS = new Slot(Template.LOSS, List.of());
     private static final Slot PREDICT = new Slot(Template.PREDICT, List.of());
@@ -212,7 +214,7 @@ public final class UnrolledProgram implements Program {
 
     private Step scoring(IterationRange iterationRange, int rows) {
         UnrollBudget budget = new UnrollBudget();
-        // Lowering all of the era could fail on shapes that only a full batch gives.
+        // Lowering the whole range could fail on shapes that only a full batch gives.
         Set<Slot> needed = new HashSet<>(Set.of(PREDICT));
         List<TemplateInstance> instances = new ArrayList<>();
         iterationRange.instances().forEach(instances::add);
@@ -268,7 +270,10 @@ public final class UnrolledProgram implements Program {
         return templateIndex.find(clause, 1).map(instance -> instance.template().position());
     }
 
-    /** An era was lowered for the shapes that its first iteration reads. By induction they hold for all of it. */
+    /**
+     * Checks that a table from the past keeps its shape. A range was lowered for the shapes that its first iteration
+     * reads, and by induction they then hold for all of it.
+     */
     private void requireSteadyShape(IterationRange reader, ReferenceTarget target, TextPosition position) {
         Slot member = target.member();
         long earliest = IterationRanges.earliest(reader, target);
@@ -289,7 +294,7 @@ public final class UnrolledProgram implements Program {
         }
     }
 
-    /** A prediction must not depend on which other rows happen to be scored with it. */
+    /** Refuses a PREDICT in which a row's prediction depends on which other rows happen to be scored with it. */
     private void requireScorable(IterationRange iterationRange, TextPosition position) {
         Step step;
         try {

@@ -8,7 +8,7 @@ enum Harm {
     POWER_LOSS(Effect.DOWN, true),
     /** A gateway loses power while an export and a backup through it are part-way. */
     POWER_LOSS_IN_TRANSFER(Effect.DOWN, true),
-    /** The same, but it stays silent until they have given up. */
+    /** The gateway loses power in the same way, but stays silent until the transfers have given up. */
     OUTAGE_IN_TRANSFER(Effect.DOWN, true),
     PAUSE(Effect.PAUSED, false),
     SLOW(Effect.DEGRADED, false),

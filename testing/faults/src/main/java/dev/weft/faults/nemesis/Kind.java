@@ -57,7 +57,10 @@ public enum Kind {
         this.weight = weight;
     }
 
-    /** Clock jumps are left out, because they put a library into every node that slows it. */
+    /**
+     * The faults that are drawn by default. Clock jumps are left out, because they put a library into every node that
+     * slows it.
+     */
     public static List<Kind> usual() {
         return Stream.of(values()).filter(kind -> kind != CLOCK_JUMP).toList();
     }

@@ -24,7 +24,7 @@ final class Strike {
     private static final long SETTLING_MILLIS = 2_000;
     private static final long SQUEEZE_MILLIS_MAX = 25_000;
 
-    /** Less than an export of the usual model. */
+    /** How far a transfer gets before it is cut. This is less than an export of the usual model. */
     private static final int TRANSFERRED_BYTES = 150_000;
 
     private final Kind kind;

@@ -22,7 +22,7 @@ import java.util.TreeMap;
 
 /** One attempt at a job, by one set of nodes. It goes on until it is over or broken, and is never repaired. */
 final class Attempt {
-    /** Agents report at least every two seconds. */
+    /** A node that is silent for this long has failed, since agents report at least every two seconds. */
     private static final long SILENCE_MILLIS = 10_000;
 
     /** How long to gather reports after a failure, before deciding who caused it. */
@@ -31,13 +31,20 @@ final class Attempt {
     private static final long GRACE_MILLIS = 4_000;
     private static final long NOTICEABLE_MILLIS = 5_000;
 
-    /** A job that crawls must not come to take that for normal. */
+    /**
+     * The most by which slow iterations can stretch the wait for progress. A job that crawls must not come to take that
+     * for normal.
+     */
     private static final int SLOWDOWN_MAX = 4;
 
     private static final long PATIENCE_MILLIS = 60_000;
     private static final int PATIENCE_DOUBLINGS_MAX = 4;
 
-    /** @param culprits the nodes to do without next time */
+    /**
+     * Why an attempt broke down.
+     *
+     * @param culprits the nodes to do without next time
+     */
     record Breakdown(Kind kind, String reason, List<NodeProcessId> culprits) {}
 
     private static final class Node {
@@ -183,14 +190,15 @@ final class Attempt {
     }
 
     /**
-     * Among hundreds of machines one now and then stands still for a few seconds. Where iterations are long, waiting
-     * for it is cheaper than computing up to a minute again. A node that has died breaks its links, and gets no grace.
+     * How long to wait for a node that seems to be down. Among hundreds of machines one now and then stands still for a
+     * few seconds. Where iterations are long, waiting for it is cheaper than computing up to a minute again. A node
+     * that has died breaks its links, and gets no grace.
      */
     private long graceMillis() {
         return openedAttempt.iterationMillis() >= GRACE_MILLIS ? GRACE_MILLIS : 0;
     }
 
-    /** The driver itself was held up, so the nodes' silence means nothing. */
+    /** Restarts the timers after the driver itself was held up, when the nodes' silence means nothing. */
     void forgiveSilence(long now) {
         nodes.values().forEach(node -> node.heardAt = now);
         forgivenAt = now;
@@ -238,7 +246,10 @@ final class Attempt {
                 number(), new Grant(grantPolicy.granted(), grantPolicy.uncommitted(), spoolPrefetch.spools()));
     }
 
-    /** Versions are committed in order, one at a time, once every node has saved its share and told its losses. */
+    /**
+     * Returns the next commit, if one is ready. Versions are committed in order, one at a time, once every node has
+     * saved its share and reported its losses.
+     */
     private Optional<DriverCommand> commit(long now) {
         OptionalLong next = nextToCommit();
         if (committingSince.isPresent() || next.isEmpty()) {
@@ -286,7 +297,10 @@ final class Attempt {
                 .map(cause -> new Breakdown(cause.kind(), cause.message(), culprits()));
     }
 
-    /** When most nodes seem to fail at once, it is the driver's own gateway that was out of touch. */
+    /**
+     * The nodes that caused the breakdown. When most nodes seem to fail at once, none is blamed, since it is the
+     * driver's own gateway that was out of touch.
+     */
     private List<NodeProcessId> culprits() {
         Set<String> culprits = BannedNodes.culprits(blames);
         return culprits.size() > Math.max(1, nodes.size() / 2)
@@ -310,7 +324,10 @@ final class Attempt {
         return grantPolicy.finished() >= spoolPrefetch.fed() && grantPolicy.finished() < grantPolicy.end();
     }
 
-    /** It takes a scan of the source, which may be long, and fails by itself if a node does. */
+    /**
+     * Whether the held-out rows are being scored. That takes a scan of the source, which may be long, and which fails
+     * by itself if a node does.
+     */
     private boolean isValidating() {
         return committingSince.isPresent() && goal.validates(nextToCommit().orElse(0));
     }

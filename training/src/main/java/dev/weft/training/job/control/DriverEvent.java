@@ -5,7 +5,7 @@ import dev.weft.training.job.protocol.ProgressReport;
 import java.util.List;
 import java.util.Set;
 
-/** What a driver learns. */
+/** What a driver tells the state machine. */
 public sealed interface DriverEvent {
     /**
      * Comes several times a second.
@@ -23,7 +23,7 @@ public sealed interface DriverEvent {
 
     record Opened(OpenedAttempt opening) implements DriverEvent {}
 
-    /** Opening an attempt may work later. */
+    /** No attempt could be opened, but trying again later may work. */
     record NotOpened(String reason) implements DriverEvent {}
 
     /** The latest committed version is where early stopping ends the job. */

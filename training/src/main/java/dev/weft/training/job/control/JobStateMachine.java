@@ -22,7 +22,10 @@ public final class JobStateMachine {
     private static final int UNEXPECTED_FAILURES_MAX = 3;
     private static final int FAILURES_THAT_ARE_A_STALL = 3;
 
-    /** A new layout costs a commit and a reload, which a job that is about to end would not win back. */
+    /**
+     * A job with less time left than this keeps its layout. A new one costs a commit and a reload, which it would not
+     * win back.
+     */
     private static final long WORTH_A_LAYOUT_MILLIS = 10_000;
 
     private static final long FIRST_LOOK_MILLIS = 30_000;
