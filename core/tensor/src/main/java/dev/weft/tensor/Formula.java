@@ -64,7 +64,9 @@ public sealed interface Formula {
         TANH,
         GELU,
         /** The derivative of GELU. */
-        GELU_SLOPE
+        GELU_SLOPE,
+        /** The nearest bfloat16, with ties to even. A value too small for one stays as it is, so that none becomes zero. */
+        BFLOAT16
     }
 
     enum BinaryFunction {

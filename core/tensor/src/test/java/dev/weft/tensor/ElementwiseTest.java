@@ -63,6 +63,7 @@ final class ElementwiseTest {
         "EXP,1",
         "LN,1",
         "SIGMOID,2",
+        "BFLOAT16,0",
         "TANH,2",
         "GELU,8",
         "GELU_SLOPE,8"
@@ -221,6 +222,11 @@ final class ElementwiseTest {
             case STEP -> x > 0 ? 1 : 0;
             case SIGMOID -> 1 / (1 + StrictMath.exp(-x));
             case TANH -> StrictMath.tanh(x);
+            case BFLOAT16 ->
+                Math.abs(x) < Float.MIN_NORMAL
+                        ? x
+                        : Math.scalb(
+                                Math.rint(Math.scalb((double) x, 7 - Math.getExponent(x))), Math.getExponent(x) - 7);
             case GELU -> finite * cumulative(finite);
             case GELU_SLOPE -> cumulative(finite) + Math.min(40, finite) * density(finite);
         };

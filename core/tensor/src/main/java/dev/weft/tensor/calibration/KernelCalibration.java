@@ -7,6 +7,7 @@ import dev.weft.tensor.Formula.BinaryFunction;
 import dev.weft.tensor.Formula.UnaryFunction;
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Span;
+import dev.weft.tensor.Summation;
 import dev.weft.tensor.elementwise.Elementwise;
 import dev.weft.tensor.fold.Fingerprint;
 import dev.weft.tensor.fold.Folds;
@@ -123,8 +124,9 @@ public final class KernelCalibration {
                 BinaryFunction.GATE)) {
             formula = new Formula.Binary(function, formula, new Formula.Input(0));
         }
-        Elementwise layer = Elementwise.compile(
-                new Formula.Unary(UnaryFunction.EXP, new Formula.Unary(UnaryFunction.RELU, formula)));
+        Elementwise layer = Elementwise.compile(new Formula.Unary(
+                UnaryFunction.EXP,
+                new Formula.Unary(UnaryFunction.BFLOAT16, new Formula.Unary(UnaryFunction.RELU, formula))));
         exercises.add(() -> layer.apply(new Matrix[] {x}, KEY, out, 0, 0));
         exercises.add(() -> Folds.allFinite(x));
         return exercises;
@@ -133,13 +135,24 @@ public final class KernelCalibration {
     private static Runnable messages(int cols) {
         Matrix dense = apply(NORMAL, 5, cols);
         Matrix sparse = apply(new Formula.Unary(UnaryFunction.RELU, NORMAL), 5, cols);
+        Matrix rounded = apply(new Formula.Unary(UnaryFunction.BFLOAT16, NORMAL), 5, cols);
+        Matrix sums = Matrix.zeros(5, cols);
+        Products.multiply(
+                apply(NORMAL, 5, Summation.SEGMENT),
+                false,
+                apply(NORMAL, Summation.SEGMENT, cols),
+                false,
+                sums,
+                false,
+                new Summation(10),
+                0);
         Matrix out = Matrix.zeros(5, cols);
         MemorySegment buffer = bytes(MatrixCodec.maxBytes(5, cols));
         return () -> {
             for (MatrixCodec.Effort effort : List.of(MatrixCodec.Effort.SPARSE, MatrixCodec.Effort.TIGHT)) {
                 MatrixCodec.encode(dense, sparse, effort, buffer);
                 MatrixCodec.decode(buffer, out);
-                for (Matrix values : List.of(dense, sparse)) {
+                for (Matrix values : List.of(dense, sparse, rounded, sums)) {
                     MatrixCodec.encode(values, null, effort, buffer);
                     MatrixCodec.decode(buffer, out);
                 }

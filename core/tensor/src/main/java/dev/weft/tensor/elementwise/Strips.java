@@ -4,13 +4,16 @@ import static dev.weft.tensor.raw.Raw.ALL;
 import static dev.weft.tensor.raw.Raw.FLOATS;
 import static dev.weft.tensor.raw.Raw.ORDER;
 import static dev.weft.tensor.raw.Raw.VECTOR_BYTES;
+import static jdk.incubator.vector.VectorOperators.GE;
 import static jdk.incubator.vector.VectorOperators.GT;
 import static jdk.incubator.vector.VectorOperators.LE;
+import static jdk.incubator.vector.VectorOperators.LSHR;
 
 import dev.weft.tensor.Formula.BinaryFunction;
 import dev.weft.tensor.Formula.UnaryFunction;
 import dev.weft.tensor.raw.Raw;
 import jdk.incubator.vector.FloatVector;
+import jdk.incubator.vector.IntVector;
 
 /**
  * One loop for each function of a formula, so that each is compiled once and small. They read and write whole vectors,
@@ -27,6 +30,7 @@ final class Strips {
             case SQRT -> sqrt(from, to, bytes);
             case RELU -> relu(from, to, bytes);
             case STEP -> step(from, to, bytes);
+            case BFLOAT16 -> bfloat16(from, to, bytes);
             case EXP -> Transcendentals.exp(from, to, bytes);
             case LN -> Transcendentals.ln(from, to, bytes);
             case SIGMOID -> Transcendentals.sigmoid(from, to, bytes);
@@ -100,6 +104,19 @@ final class Strips {
         for (long at = 0; at < bytes; at += VECTOR_BYTES) {
             FloatVector x = FloatVector.fromMemorySegment(FLOATS, ALL, from + at, ORDER);
             FloatVector.zero(FLOATS).blend(1f, x.compare(GT, 0f)).intoMemorySegment(ALL, to + at, ORDER);
+        }
+    }
+
+    private static void bfloat16(long from, long to, int bytes) {
+        for (long at = 0; at < bytes; at += VECTOR_BYTES) {
+            FloatVector x = FloatVector.fromMemorySegment(FLOATS, ALL, from + at, ORDER);
+            IntVector bits = x.reinterpretAsInts();
+            FloatVector rounded = bits.add(0x7fff)
+                    .add(bits.lanewise(LSHR, 16).and(1))
+                    .and(0xffff0000)
+                    .reinterpretAsFloats();
+            // The comparison is false for NaN too.
+            x.blend(rounded, x.abs().compare(GE, Float.MIN_NORMAL)).intoMemorySegment(ALL, to + at, ORDER);
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.weft.tensor.product;
 
+import static dev.weft.tensor.Summation.SEGMENT;
 import static dev.weft.tensor.product.Packing.DEPTH;
 import static dev.weft.tensor.product.Packing.LEFT_ROW_BYTES;
 import static dev.weft.tensor.product.Packing.PANEL;
@@ -9,6 +10,7 @@ import static dev.weft.tensor.raw.Raw.VECTOR_BYTES;
 
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Span;
+import dev.weft.tensor.Summation;
 import dev.weft.tensor.raw.Raw;
 import dev.weft.tensor.raw.Scratch;
 import java.io.IOException;
@@ -60,8 +62,13 @@ final class CacheBlocking {
     private final Packed left;
     private final Packed right;
     private final boolean accumulate;
+    private final Summation summation;
+    private final int firstTerm;
 
-    CacheBlocking(Packed left, Packed right, boolean accumulate) {
+    /** @param firstTerm where the operands' inner index begins in the whole sum */
+    CacheBlocking(Packed left, Packed right, boolean accumulate, Summation summation, int firstTerm) {
+        this.summation = summation;
+        this.firstTerm = firstTerm;
         this.left = left;
         this.right = right;
         this.accumulate = accumulate;
@@ -87,7 +94,7 @@ final class CacheBlocking {
     private void block(int top, int height, int first, int last, long out, long stride) {
         for (int k = 0; k < left.inner(); k += DEPTH) {
             long a = left.data().address() + Packing.leftOffset(left.outer(), k, top);
-            int depth = Math.min(DEPTH, left.inner() - k);
+            Span terms = new Span(firstTerm + k, firstTerm + Math.min(k + DEPTH, left.inner()));
             boolean resume = accumulate || k > 0;
             for (int col = first; col < last; col += PANEL) {
                 long b = panelAt(k, col);
@@ -96,9 +103,9 @@ final class CacheBlocking {
                         : k + DEPTH < left.inner() ? panelAt(k + DEPTH, first) : panelAt(0, col + PANEL);
                 long c = out + (long) (col - first) * Float.BYTES;
                 if (last - col >= PANEL) {
-                    panel(a, height, b, depth, next, c, stride, resume);
+                    panel(a, height, b, terms, next, c, stride, resume);
                 } else {
-                    edge(a, height, b, depth, next, c, stride, resume, (last - col) * Float.BYTES);
+                    edge(a, height, b, terms, next, c, stride, resume, (last - col) * Float.BYTES);
                 }
             }
         }
@@ -108,19 +115,51 @@ final class CacheBlocking {
         return right.data().address() + Packing.rightOffset(right.inner(), right.outer(), k, col);
     }
 
-    private void panel(long a, int height, long b, int depth, long next, long c, long stride, boolean resume) {
-        int whole = depth / TALL_STEPS * TALL_STEPS;
-        if (whole > 0) {
-            tiles(a, height, b, whole, next, c, stride, resume);
-        }
-        if (whole < depth) {
-            long rest = b + (long) whole * PANEL_ROW_BYTES;
-            lowTiles(a + (long) whole * Float.BYTES, height, rest, depth - whole, c, stride, resume || whole > 0);
-        }
+    /** Where the sums are next rounded, or the end of the terms if that comes first. */
+    private int nextStop(int from, Span terms) {
+        return summation.rounds() ? Math.min(terms.to(), (from / SEGMENT + 1) * SEGMENT) : terms.to();
     }
 
-    private void tiles(long a, int height, long b, int depth, long next, long c, long stride, boolean resume) {
-        long bytes = (long) depth * PANEL_ROW_BYTES;
+    private int halfUnitAfter(int terms) {
+        return terms % SEGMENT == 0 ? summation.halfUnit() : 0;
+    }
+
+    private void panel(long a, int height, long b, Span terms, long next, long c, long stride, boolean resume) {
+        // The tall kernel takes several terms at a time, so the odd ones at either end are left to the others.
+        int from = summation.rounds()
+                ? Math.min(terms.to(), Math.ceilDiv(terms.from(), TALL_STEPS) * TALL_STEPS)
+                : terms.from();
+        int to = from + (terms.to() - from) / TALL_STEPS * TALL_STEPS;
+        if (from == terms.from() && to == terms.to()) {
+            tiles(a, height, b, terms, next, c, stride, resume);
+            return;
+        }
+        lowTiles(a, height, b, new Span(terms.from(), from), c, stride, resume);
+        long head = from - terms.from();
+        long body = to - terms.from();
+        if (to > from) {
+            tiles(
+                    a + head * Float.BYTES,
+                    height,
+                    b + head * PANEL_ROW_BYTES,
+                    new Span(from, to),
+                    next,
+                    c,
+                    stride,
+                    resume || head > 0);
+        }
+        lowTiles(
+                a + body * Float.BYTES,
+                height,
+                b + body * PANEL_ROW_BYTES,
+                new Span(to, terms.to()),
+                c,
+                stride,
+                resume || body > 0);
+    }
+
+    private void tiles(long a, int height, long b, Span terms, long next, long c, long stride, boolean resume) {
+        long bytes = (long) terms.length() * PANEL_ROW_BYTES;
         // Two middle tiles are faster than a tall and a short one.
         int tall = Math.max(0, height / TALL_ROWS - (height % TALL_ROWS == SHORT_ROWS ? 1 : 0));
         // The tall tiles share the reading of the next panel. If they must not, they read zeros instead.
@@ -129,42 +168,67 @@ final class CacheBlocking {
         long ahead = readsAhead ? next : ZEROS;
         long step = readsAhead ? TALL_STEPS * PANEL_ROW_BYTES / Math.max(1, tall) : 0;
         int rubbish = 0;
-        for (int row = 0; row < tall * TALL_ROWS; row += TALL_ROWS) {
-            long to = c + row * stride;
-            if (resume && row % FETCH_ROWS == 0) {
-                rubbish ^= fetch(to, stride, Math.min(FETCH_ROWS, height - row));
+        for (int term = terms.from(), stop; term < terms.to(); term = stop) {
+            stop = nextStop(term, terms);
+            long done = term - terms.from();
+            long start = b + done * PANEL_ROW_BYTES;
+            long finish = start + (long) (stop - term) * PANEL_ROW_BYTES;
+            int halfUnit = halfUnitAfter(stop);
+            boolean resumes = resume || done > 0;
+            for (int row = 0; row < tall * TALL_ROWS; row += TALL_ROWS) {
+                long to = c + row * stride;
+                if (resume && done == 0 && row % FETCH_ROWS == 0) {
+                    rubbish ^= fetch(to, stride, Math.min(FETCH_ROWS, height - row));
+                }
+                long rows = a + (long) row * LEFT_ROW_BYTES + done * Float.BYTES;
+                rubbish ^= TALL.run(
+                        rows,
+                        start,
+                        finish,
+                        resumes ? to : ZEROS,
+                        resumes ? stride : 0,
+                        to,
+                        stride,
+                        ahead,
+                        step,
+                        halfUnit);
+                ahead += step * ((stop - term) / TALL_STEPS);
             }
-            long rows = a + (long) row * LEFT_ROW_BYTES;
-            rubbish ^= TALL.run(rows, b, b + bytes, resume ? to : ZEROS, resume ? stride : 0, to, stride, ahead, step);
-            ahead += step * (depth / TALL_STEPS);
         }
         // The JIT would drop reads that seem to be of no use.
         Raw.ALL.set(Raw.INT, SINK, rubbish);
         long done = (long) tall * TALL_ROWS;
-        lowTiles(a + done * LEFT_ROW_BYTES, (int) (height - done), b, depth, c + done * stride, stride, resume);
+        lowTiles(a + done * LEFT_ROW_BYTES, (int) (height - done), b, terms, c + done * stride, stride, resume);
     }
 
-    /** For the rows and steps that the tall tiles leave over. */
-    private static void lowTiles(long a, int height, long b, int depth, long c, long stride, boolean resume) {
-        long end = b + (long) depth * PANEL_ROW_BYTES;
-        for (int row = 0; row < height; ) {
-            long rows = a + (long) row * LEFT_ROW_BYTES;
-            long to = c + row * stride;
-            long from = resume ? to : ZEROS;
-            if (height - row >= MIDDLE_ROWS) {
-                MIDDLE.run(rows, b, end, from, resume ? stride : 0, to, stride, 0, 0);
-                row += MIDDLE_ROWS;
-            } else {
-                long toStride = height - row >= SHORT_ROWS ? stride : 0;
-                SHORT.run(rows, b, end, from, resume ? toStride : 0, to, toStride, 0, 0);
-                row += SHORT_ROWS;
+    /** For the rows and terms that the tall tiles leave over. */
+    private void lowTiles(long a, int height, long b, Span terms, long c, long stride, boolean resume) {
+        for (int term = terms.from(), stop; term < terms.to(); term = stop) {
+            stop = nextStop(term, terms);
+            long done = term - terms.from();
+            long start = b + done * PANEL_ROW_BYTES;
+            long end = start + (long) (stop - term) * PANEL_ROW_BYTES;
+            int halfUnit = halfUnitAfter(stop);
+            boolean resumes = resume || done > 0;
+            for (int row = 0; row < height; ) {
+                long rows = a + (long) row * LEFT_ROW_BYTES + done * Float.BYTES;
+                long to = c + row * stride;
+                long from = resumes ? to : ZEROS;
+                if (height - row >= MIDDLE_ROWS) {
+                    MIDDLE.run(rows, start, end, from, resumes ? stride : 0, to, stride, 0, 0, halfUnit);
+                    row += MIDDLE_ROWS;
+                } else {
+                    long toStride = height - row >= SHORT_ROWS ? stride : 0;
+                    SHORT.run(rows, start, end, from, resumes ? toStride : 0, to, toStride, 0, 0, halfUnit);
+                    row += SHORT_ROWS;
+                }
             }
         }
     }
 
     /** Computes the last columns, which do not fill a panel, in a copy that does. */
     private void edge(
-            long a, int height, long b, int depth, long next, long c, long stride, boolean resume, int rowBytes) {
+            long a, int height, long b, Span terms, long next, long c, long stride, boolean resume, int rowBytes) {
         long copy =
                 EDGE.take((long) (BLOCK_ROWS + NARROW_ROWS) * PANEL_ROW_BYTES).address();
         Raw.fillVectors(copy, (long) (height + NARROW_ROWS) * PANEL_ROW_BYTES, 0);
@@ -172,10 +236,10 @@ final class CacheBlocking {
             Raw.copy(c + row * stride, copy + (long) row * PANEL_ROW_BYTES, rowBytes);
         }
         if (rowBytes > PANEL_ROW_BYTES / 2) {
-            panel(a, height, b, depth, next, copy, PANEL_ROW_BYTES, true);
+            panel(a, height, b, terms, next, copy, PANEL_ROW_BYTES, true);
         } else {
             for (int at = 0; at < rowBytes; at += VECTOR_BYTES) {
-                narrow(a, height, b + at, depth, copy + at);
+                narrow(a, height, b + at, terms, copy + at);
             }
         }
         for (int row = 0; row < height; row++) {
@@ -183,11 +247,17 @@ final class CacheBlocking {
         }
     }
 
-    private static void narrow(long a, int height, long b, int depth, long copy) {
-        long end = b + (long) depth * PANEL_ROW_BYTES;
-        for (long row = 0; row < height; row += NARROW_ROWS) {
-            long tile = copy + row * PANEL_ROW_BYTES;
-            NARROW.run(a + row * LEFT_ROW_BYTES, b, end, tile, PANEL_ROW_BYTES, tile, PANEL_ROW_BYTES, 0, 0);
+    private void narrow(long a, int height, long b, Span terms, long copy) {
+        for (int term = terms.from(), stop; term < terms.to(); term = stop) {
+            stop = nextStop(term, terms);
+            long done = term - terms.from();
+            long start = b + done * PANEL_ROW_BYTES;
+            long end = start + (long) (stop - term) * PANEL_ROW_BYTES;
+            for (long row = 0; row < height; row += NARROW_ROWS) {
+                long tile = copy + row * PANEL_ROW_BYTES;
+                long rows = a + row * LEFT_ROW_BYTES + done * Float.BYTES;
+                NARROW.run(rows, start, end, tile, PANEL_ROW_BYTES, tile, PANEL_ROW_BYTES, 0, 0, halfUnitAfter(stop));
+            }
         }
     }
 

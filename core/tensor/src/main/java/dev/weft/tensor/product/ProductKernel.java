@@ -14,6 +14,7 @@ interface ProductKernel {
      * @param from the tile's values so far
      * @param to where they go, last row first, so that a stride of 0 keeps only the first row
      * @param ahead memory that a kernel which reads ahead touches, two cache lines at a time and {@code aheadStep} further in each round
+     * @param halfUnit how to round the values that are stored, as {@link Summation#halfUnit} gives it
      * @return rubbish, which keeps the JIT from dropping those reads
      */
     int run(
@@ -25,7 +26,8 @@ interface ProductKernel {
             long to,
             long toStride,
             long ahead,
-            long aheadStep);
+            long aheadStep,
+            int halfUnit);
 
     /** @param steps of the inner index in each round of the loop; the slab's depth must be a multiple of it */
     static ProductKernel of(int rows, int vectors, int steps, boolean readsAhead) {
@@ -63,10 +65,11 @@ interface ProductKernel {
             writer.advance(left, (long) steps * Float.BYTES);
             writer.advance(right, (long) steps * Packing.PANEL_ROW_BYTES);
         });
+        KernelWriter.Rounding rounding = writer.rounding(code.parameterSlot(9));
         for (int row = sums.length - 1; row >= 0; row--) {
             int to = writer.rowAddress(code.parameterSlot(5), row, code.parameterSlot(6));
             for (int vector = 0; vector < sums[row].length; vector++) {
-                code.aload(sums[row][vector]);
+                writer.pushRounded(sums[row][vector], rounding);
                 writer.store(to, vector * VECTOR_BYTES);
             }
         }

@@ -4,6 +4,7 @@ import com.sun.management.HotSpotDiagnosticMXBean;
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Rect;
 import dev.weft.tensor.Span;
+import dev.weft.tensor.Summation;
 import dev.weft.tensor.raw.Raw;
 import dev.weft.tensor.raw.Scratch;
 import java.lang.foreign.MemorySegment;
@@ -65,6 +66,19 @@ public final class Products {
      * start at multiples of {@link #ROW_ALIGN} and {@link #COL_ALIGN}.
      */
     public static void multiply(Packed left, Span rows, Packed right, Span cols, Matrix c, boolean accumulate) {
+        multiply(left, rows, right, cols, c, accumulate, Summation.FLOAT32, 0);
+    }
+
+    /** The same for sums that may be rounded on the way, of which {@code firstTerm} terms come before these operands. */
+    public static void multiply(
+            Packed left,
+            Span rows,
+            Packed right,
+            Span cols,
+            Matrix c,
+            boolean accumulate,
+            Summation summation,
+            int firstTerm) {
         requireFma();
         if (left.side() != Packed.Side.LEFT || right.side() != Packed.Side.RIGHT || left.inner() != right.inner()) {
             throw new IllegalArgumentException("these operands were not packed for each other");
@@ -77,7 +91,8 @@ public final class Products {
         }
         Raw.address(right.data(), rightBytes(right.inner(), right.outer()));
         if (left.inner() > 0) {
-            new CacheBlocking(left, right, accumulate).multiply(rows, cols, Raw.address(c), Raw.strideBytes(c));
+            new CacheBlocking(left, right, accumulate, summation, firstTerm)
+                    .multiply(rows, cols, Raw.address(c), Raw.strideBytes(c));
         } else if (!accumulate) {
             c.clear();
         }
@@ -88,6 +103,19 @@ public final class Products {
 
     /** Multiplies operands of any size, each transposed or not, packing them piece by piece. */
     public static void multiply(Matrix a, boolean ta, Matrix b, boolean tb, Matrix c, boolean accumulate) {
+        multiply(a, ta, b, tb, c, accumulate, Summation.FLOAT32, 0);
+    }
+
+    /** The same for sums that may be rounded on the way, of which {@code firstTerm} terms come before these operands. */
+    public static void multiply(
+            Matrix a,
+            boolean ta,
+            Matrix b,
+            boolean tb,
+            Matrix c,
+            boolean accumulate,
+            Summation summation,
+            int firstTerm) {
         int inner = ta ? a.rows() : a.cols();
         Raw.requireShape(a, ta ? inner : c.rows(), ta ? c.rows() : inner);
         Raw.requireShape(b, tb ? c.cols() : inner, tb ? inner : c.cols());
@@ -105,7 +133,15 @@ public final class Products {
                     Packed left = packLeft(
                             window(a, ta, rows, depth), ta, LEFT.take(leftBytes(rows.length(), depth.length())));
                     Matrix part = c.window(new Rect(rows, cols));
-                    multiply(left, Span.of(part.rows()), right, Span.of(part.cols()), part, accumulate || k > 0);
+                    multiply(
+                            left,
+                            Span.of(part.rows()),
+                            right,
+                            Span.of(part.cols()),
+                            part,
+                            accumulate || k > 0,
+                            summation,
+                            firstTerm + k);
                 }
             }
         }

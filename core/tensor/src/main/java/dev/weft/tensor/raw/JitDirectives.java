@@ -29,6 +29,7 @@ final class JitDirectives {
              "-dev/weft/tensor/wire/Bitmaps.*Row",
              "-dev/weft/tensor/wire/Exponents.*",
              "-dev/weft/tensor/wire/TightRows.*",
+             "-dev/weft/tensor/wire/ShortValues.*",
              "-dev/weft/tensor/product/Packing.copy*",
              "-dev/weft/tensor/fold/Folds.*Row",
              "-dev/weft/tensor/raw/Raw.fillVectors"]""";
@@ -37,6 +38,8 @@ final class JitDirectives {
                       "dev/weft/tensor/elementwise/Transcendentals.*",
                       "dev/weft/tensor/elementwise/RandomStrips.*",
                       "dev/weft/tensor/fold/Fingerprint.ofRow",
+                      "dev/weft/tensor/wire/ShortValues.gather",
+                      "dev/weft/tensor/wire/ShortValues.scatter",
                       "dev/weft/tensor/wire/TightRows.gatherTopBytes"],
               c1: {Exclude: true}, c2: {inline: %1$s}},
              {match: ["dev/weft/*.*"], c2: {inline: %1$s}},

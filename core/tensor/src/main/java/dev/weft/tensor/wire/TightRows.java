@@ -21,7 +21,8 @@ import jdk.incubator.vector.IntVector;
  * <p>A row is a byte that says whether none, some or all of its elements are sent; a bitmap if some; the three low bytes
  * of those values as they are; and their top bytes as {@link Exponents}. To part low from top bytes without moving
  * anything between lanes, the values are cut into four quarters, and the last quarter's low bytes trade places with the
- * top bytes of the other three.
+ * top bytes of the other three. A row of {@link ShortValues} has their shorter code in place of the three low bytes, and says so
+ * in the upper bits of its first byte.
  */
 final class TightRows {
     /** Ends a message, so that the decoder can read whole vectors of any width. */
@@ -30,6 +31,10 @@ final class TightRows {
     private static final byte NONE = 0;
     private static final byte SOME = 1;
     private static final byte EVERY = 2;
+    /** Above this shift, a row's first byte holds 0 for full values, and otherwise one more than their planes. */
+    private static final int FORM_SHIFT = 2;
+
+    private static final int KIND_BITS = (1 << FORM_SHIFT) - 1;
     private static final int LOW_BYTES = 0xffffff;
     private static final int TOP_SHIFT = 24;
     private static final Scratch ROW = new Scratch();
@@ -70,7 +75,8 @@ final class TightRows {
         long end = Bitmaps.compressRow(from, gates, cols, to + 1, buffers.values);
         int count = (int) ((end - buffers.values) / Float.BYTES);
         byte kind = count == 0 ? NONE : count == cols ? EVERY : SOME;
-        ALL.set(BYTE, to++, kind);
+        long head = to++;
+        ALL.set(BYTE, head, kind);
         if (kind == NONE) {
             return to;
         }
@@ -78,6 +84,12 @@ final class TightRows {
         // Repeating a value is the cheapest way to fill the last quarter.
         IntVector.broadcast(INTS, ALL.get(INT, buffers.values)).intoMemorySegment(ALL, end, ORDER);
         int quarter = Math.ceilDiv(count, 4) * Float.BYTES;
+        int planes = ShortValues.planes(buffers.values, end - buffers.values);
+        if (planes <= ShortValues.PLANES_MAX) {
+            ALL.set(BYTE, head, (byte) (kind | (planes + 1) << FORM_SHIFT));
+            ShortValues.split(buffers.values, quarter, planes, to, buffers.tops);
+            return Exponents.encode(buffers.tops, quarter, buffers.pending, to + ShortValues.bytes(quarter, planes));
+        }
         for (int part = 0; part < 3; part++) {
             swapTopByte(
                     buffers.values + (long) part * quarter,
@@ -92,7 +104,10 @@ final class TightRows {
 
     private static long decodeRow(long from, long end, Buffers buffers, long to, int cols) {
         MatrixCodec.requireRoom(from + 1, end);
-        byte kind = ALL.get(BYTE, from++);
+        int head = Byte.toUnsignedInt(ALL.get(BYTE, from++));
+        int kind = head & KIND_BITS;
+        int planes = (head >> FORM_SHIFT) - 1;
+        MatrixCodec.require(planes <= ShortValues.PLANES_MAX, "a row is of an unknown form");
         if (kind == NONE) {
             ALL.asSlice(to, (long) cols * Float.BYTES).fill((byte) 0);
             return from;
@@ -104,12 +119,21 @@ final class TightRows {
         long count = kind == SOME ? Bitmaps.count(bitmap, from - bitmap) : cols;
         MatrixCodec.require(count <= cols, "a row is too long");
         int quarter = Math.ceilDiv((int) count, 4) * Float.BYTES;
-        long next = Exponents.decode(from + 3L * quarter, end, buffers.tops, quarter, buffers.pending);
-        for (int part = 0; part < 3; part++) {
-            swapTopByte(
-                    from + (long) part * quarter, buffers.tops, part, buffers.values + (long) part * quarter, quarter);
+        long lowBytes = planes < 0 ? 3L * quarter : ShortValues.bytes(quarter, planes);
+        long next = Exponents.decode(from + lowBytes, end, buffers.tops, quarter, buffers.pending);
+        if (planes < 0) {
+            for (int part = 0; part < 3; part++) {
+                swapTopByte(
+                        from + (long) part * quarter,
+                        buffers.tops,
+                        part,
+                        buffers.values + (long) part * quarter,
+                        quarter);
+            }
+            gatherTopBytes(from, buffers.tops, buffers.values + 3L * quarter, quarter);
+        } else {
+            ShortValues.join(from, buffers.tops, quarter, planes, buffers.spare, buffers.values);
         }
-        gatherTopBytes(from, buffers.tops, buffers.values + 3L * quarter, quarter);
         if (kind == SOME) {
             Bitmaps.expandRow(bitmap, buffers.values, buffers.tops, to, cols);
         } else {
@@ -148,13 +172,14 @@ final class TightRows {
     }
 
     /** Addresses in the thread's scratch memory, each with room to overshoot. */
-    private record Buffers(long values, long tops, long pending) {
+    private record Buffers(long values, long tops, long spare, long pending) {
         static Buffers forRowsOf(int cols) {
             int padded = Math.multiplyExact(Math.ceilDiv(cols, Matrix.ALIGNMENT) + 2, Matrix.ALIGNMENT);
             int valueBytes = Math.multiplyExact(padded, Float.BYTES);
-            long values = ROW.take((long) valueBytes + padded + Exponents.pendingBytes(padded))
+            long values = ROW.take((long) valueBytes + 2L * padded + Exponents.pendingBytes(padded))
                     .address();
-            return new Buffers(values, values + valueBytes, values + valueBytes + padded);
+            return new Buffers(
+                    values, values + valueBytes, values + valueBytes + padded, values + valueBytes + 2L * padded);
         }
     }
 }

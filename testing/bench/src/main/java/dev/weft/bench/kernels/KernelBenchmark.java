@@ -10,6 +10,7 @@ import dev.weft.tensor.Formula.UnaryFunction;
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Rect;
 import dev.weft.tensor.Span;
+import dev.weft.tensor.Summation;
 import dev.weft.tensor.calibration.KernelCalibration;
 import dev.weft.tensor.elementwise.Elementwise;
 import dev.weft.tensor.fold.Fingerprint;
@@ -31,6 +32,8 @@ public final class KernelBenchmark implements Runnable {
     private static final long RUN_NANOS = 400_000_000;
     private static final Formula NORMAL = new Formula.Random(Formula.Distribution.NORMAL, 0);
     private static final Formula RELU = new Unary(UnaryFunction.RELU, NORMAL);
+
+    private static final Summation ROUNDED = new Summation(9);
 
     private enum Group {
         PRODUCTS,
@@ -64,6 +67,7 @@ public final class KernelBenchmark implements Runnable {
     private static void products() {
         for (int rows : new int[] {64, 128, 256, 512}) {
             product("forward", rows, SIDE, SIDE, rows, 1024, false);
+            product("rounded sums", rows, SIDE, SIDE, rows, 1024, false, ROUNDED);
         }
         product("forward", 128, 2048, 2560, 128, 1024, false);
         product("gradient", SIDE, 256, SIDE, 256, SIDE, true);
@@ -81,6 +85,11 @@ public final class KernelBenchmark implements Runnable {
 
     /** One product, computed in calls of at most {@code height} rows by {@code width} columns. */
     private static void product(String name, int m, int k, int n, int height, int width, boolean accumulate) {
+        product(name, m, k, n, height, width, accumulate, Summation.FLOAT32);
+    }
+
+    private static void product(
+            String name, int m, int k, int n, int height, int width, boolean accumulate, Summation summation) {
         try (Arena arena = Arena.ofConfined()) {
             Packed left = Products.packLeft(fill(arena, m, k, RELU), false, bytes(arena, Products.leftBytes(m, k)));
             Packed right =
@@ -91,7 +100,8 @@ public final class KernelBenchmark implements Runnable {
                     for (int col = 0; col < n; col += width) {
                         Rect part = new Rect(
                                 new Span(row, Math.min(m, row + height)), new Span(col, Math.min(n, col + width)));
-                        Products.multiply(left, part.rows(), right, part.cols(), c.window(part), accumulate);
+                        Products.multiply(
+                                left, part.rows(), right, part.cols(), c.window(part), accumulate, summation, 0);
                     }
                 }
             });
@@ -154,6 +164,15 @@ public final class KernelBenchmark implements Runnable {
             message("gated errors", errors, activations, effort);
             message("partial sums", sums, null, effort);
         }
+        message(
+                "bfloat16",
+                fill(arena, 128, 1000, new Unary(UnaryFunction.BFLOAT16, RELU)),
+                null,
+                MatrixCodec.Effort.TIGHT);
+        Products.multiply(
+                fill(arena, 128, 512, RELU), false, fill(arena, 512, 1000, NORMAL), false, sums, false, ROUNDED, 0);
+        message("rounded sums", sums, null, MatrixCodec.Effort.TIGHT);
+        message("and gated", sums, activations, MatrixCodec.Effort.TIGHT);
     }
 
     private static void message(String name, Matrix in, Matrix gate, MatrixCodec.Effort effort) {
