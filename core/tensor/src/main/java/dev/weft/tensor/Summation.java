@@ -29,9 +29,4 @@ public record Summation(int bits) {
     public int bitsAfter(int terms) {
         return terms % SEGMENT == 0 ? bits : FLOAT32_BITS;
     }
-
-    /** Rounding adds this to a float's bits, and then clears all bits up to and including this one. It is 0 for float32. */
-    public int halfUnit() {
-        return (1 << (FLOAT32_BITS - bits)) >> 1;
-    }
 }

@@ -225,8 +225,7 @@ final class ElementwiseTest {
             case BFLOAT16 ->
                 Math.abs(x) < Float.MIN_NORMAL
                         ? x
-                        : Math.scalb(
-                                Math.rint(Math.scalb((double) x, 7 - Math.getExponent(x))), Math.getExponent(x) - 7);
+                        : Math.scalb(Math.rint(Math.scalb(x, 7 - Math.getExponent(x))), Math.getExponent(x) - 7);
             case GELU -> finite * cumulative(finite);
             case GELU_SLOPE -> cumulative(finite) + Math.min(40, finite) * density(finite);
         };

@@ -30,7 +30,7 @@ public final class KernelCalibration {
     private static final long MEASURE_NANOS = Duration.ofMillis(50).toNanos();
 
     /** Until C2 has compiled a loop, each vector in it is an object. So no garbage means compiled, on any machine. */
-    private static final int GARBAGE_BYTES_MAX = 1024;
+    private static final int GARBAGE_BYTES_MAX = 4096;
 
     private static final Formula NORMAL = new Formula.Random(Formula.Distribution.NORMAL, 0);
     private static final double[] KEY = {1};
@@ -62,7 +62,7 @@ public final class KernelCalibration {
         int m = 96;
         int k = 512;
         int n = 192;
-        Runnable product = product(m, k, n, false);
+        Runnable product = product(m, k, n, false, Summation.FLOAT32);
         long[] nanos = new long[1000];
         int runs = 0;
         for (long end = System.nanoTime() + MEASURE_NANOS;
@@ -99,12 +99,14 @@ public final class KernelCalibration {
         Matrix out = Matrix.zeros(17, 150);
         MemorySegment buffer = bytes(Products.leftBytes(150, 150));
         // 23 rows take tiles of every height, and each must go round its loop.
-        Runnable deep = product(23, 25, 80, false);
-        Runnable shallow = product(15, 1, 120, true);
+        Runnable deep = product(23, 25, 80, false, Summation.FLOAT32);
+        Runnable rounding = product(23, 2 * Summation.SEGMENT + 1, 64, true, new Summation(9));
+        Runnable shallow = product(15, 1, 120, true, Summation.FLOAT32);
         List<Runnable> exercises = new ArrayList<>();
         exercises.add(() -> {
             deep.run();
             shallow.run();
+            rounding.run();
         });
         exercises.add(() -> Products.packLeft(x, false, buffer));
         exercises.add(() -> Products.packRight(x, false, buffer));
@@ -160,11 +162,11 @@ public final class KernelCalibration {
         };
     }
 
-    private static Runnable product(int m, int k, int n, boolean accumulate) {
+    private static Runnable product(int m, int k, int n, boolean accumulate, Summation summation) {
         Packed left = Products.packLeft(filled(m, k), false, bytes(Products.leftBytes(m, k)));
         Packed right = Products.packRight(filled(k, n), false, bytes(Products.rightBytes(k, n)));
         Matrix c = Matrix.zeros(m, n);
-        return () -> Products.multiply(left, Span.of(m), right, Span.of(n), c, accumulate);
+        return () -> Products.multiply(left, Span.of(m), right, Span.of(n), c, accumulate, summation, 0);
     }
 
     private static Matrix apply(Formula formula, int rows, int cols) {

@@ -11,10 +11,12 @@ import static dev.weft.tensor.raw.Raw.VECTOR_BYTES;
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Span;
 import dev.weft.tensor.Summation;
+import dev.weft.tensor.product.ProductKernel.Rounds;
 import dev.weft.tensor.raw.Raw;
 import dev.weft.tensor.raw.Scratch;
 import java.io.IOException;
 import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
@@ -47,16 +49,23 @@ final class CacheBlocking {
     /** The sums of this many rows are fetched at once, so that their cache misses overlap. */
     private static final int FETCH_ROWS = 8 * TALL_ROWS;
 
-    private static final ProductKernel TALL = ProductKernel.of(TALL_ROWS, PANEL / LANES, TALL_STEPS, true);
-    private static final ProductKernel MIDDLE = ProductKernel.of(MIDDLE_ROWS, PANEL / LANES, 1, false);
-    private static final ProductKernel SHORT = ProductKernel.of(SHORT_ROWS, PANEL / LANES, 1, false);
-    private static final ProductKernel NARROW = ProductKernel.of(NARROW_ROWS, 1, 1, false);
+    private static final ProductKernel TALL =
+            ProductKernel.of(TALL_ROWS, PANEL / LANES, TALL_STEPS, true, Rounds.NEVER);
+    private static final ProductKernel TALL_ROUNDING =
+            ProductKernel.of(TALL_ROWS, PANEL / LANES, TALL_STEPS, true, Rounds.EACH_SEGMENT);
+    private static final ProductKernel MIDDLE =
+            ProductKernel.of(MIDDLE_ROWS, PANEL / LANES, 1, false, Rounds.AT_THE_END);
+    private static final ProductKernel SHORT = ProductKernel.of(SHORT_ROWS, PANEL / LANES, 1, false, Rounds.AT_THE_END);
+    private static final ProductKernel NARROW = ProductKernel.of(NARROW_ROWS, 1, 1, false, Rounds.AT_THE_END);
 
     private static final long ZEROS = Arena.global()
             .allocate(Math.max(PANEL_ROW_BYTES, 2 * LINE_BYTES), Matrix.ALIGNMENT)
             .address();
     private static final long SINK =
             Arena.global().allocate(LINE_BYTES, LINE_BYTES).address();
+    /** For each length of significand, the two vectors with which a {@link ProductKernel} rounds to it. */
+    private static final long ROUNDINGS = roundings();
+
     private static final Scratch EDGE = new Scratch();
 
     private final Packed left;
@@ -120,16 +129,29 @@ final class CacheBlocking {
         return summation.rounds() ? Math.min(terms.to(), (from / SEGMENT + 1) * SEGMENT) : terms.to();
     }
 
-    private int halfUnitAfter(int terms) {
-        return terms % SEGMENT == 0 ? summation.halfUnit() : 0;
+    private long roundingAfter(int terms) {
+        return ROUNDINGS + 2L * VECTOR_BYTES * summation.bitsAfter(terms);
+    }
+
+    private static long roundings() {
+        MemorySegment table =
+                Arena.global().allocate(2L * VECTOR_BYTES * (Summation.FLOAT32_BITS + 1), Matrix.ALIGNMENT);
+        for (int bits = Summation.BFLOAT16_BITS; bits <= Summation.FLOAT32_BITS; bits++) {
+            int unit = 1 << (Summation.FLOAT32_BITS - bits);
+            for (int lane = 0; lane < LANES; lane++) {
+                table.setAtIndex(Raw.INT, 2L * LANES * bits + lane, unit / 2);
+                table.setAtIndex(Raw.INT, 2L * LANES * bits + LANES + lane, -unit);
+            }
+        }
+        return table.address();
     }
 
     private void panel(long a, int height, long b, Span terms, long next, long c, long stride, boolean resume) {
-        // The tall kernel takes several terms at a time, so the odd ones at either end are left to the others.
-        int from = summation.rounds()
-                ? Math.min(terms.to(), Math.ceilDiv(terms.from(), TALL_STEPS) * TALL_STEPS)
-                : terms.from();
-        int to = from + (terms.to() - from) / TALL_STEPS * TALL_STEPS;
+        // The tall kernels take several terms or whole segments at a time, and leave the odd terms at either end to the
+        // others.
+        int unit = summation.rounds() ? SEGMENT : TALL_STEPS;
+        int from = summation.rounds() ? Math.min(terms.to(), Math.ceilDiv(terms.from(), unit) * unit) : terms.from();
+        int to = from + (terms.to() - from) / unit * unit;
         if (from == terms.from() && to == terms.to()) {
             tiles(a, height, b, terms, next, c, stride, resume);
             return;
@@ -168,32 +190,19 @@ final class CacheBlocking {
         long ahead = readsAhead ? next : ZEROS;
         long step = readsAhead ? TALL_STEPS * PANEL_ROW_BYTES / Math.max(1, tall) : 0;
         int rubbish = 0;
-        for (int term = terms.from(), stop; term < terms.to(); term = stop) {
-            stop = nextStop(term, terms);
-            long done = term - terms.from();
-            long start = b + done * PANEL_ROW_BYTES;
-            long finish = start + (long) (stop - term) * PANEL_ROW_BYTES;
-            int halfUnit = halfUnitAfter(stop);
-            boolean resumes = resume || done > 0;
-            for (int row = 0; row < tall * TALL_ROWS; row += TALL_ROWS) {
-                long to = c + row * stride;
-                if (resume && done == 0 && row % FETCH_ROWS == 0) {
-                    rubbish ^= fetch(to, stride, Math.min(FETCH_ROWS, height - row));
-                }
-                long rows = a + (long) row * LEFT_ROW_BYTES + done * Float.BYTES;
-                rubbish ^= TALL.run(
-                        rows,
-                        start,
-                        finish,
-                        resumes ? to : ZEROS,
-                        resumes ? stride : 0,
-                        to,
-                        stride,
-                        ahead,
-                        step,
-                        halfUnit);
-                ahead += step * ((stop - term) / TALL_STEPS);
+        long rounding = roundingAfter(terms.to());
+        for (int row = 0; row < tall * TALL_ROWS; row += TALL_ROWS) {
+            long to = c + row * stride;
+            if (resume && row % FETCH_ROWS == 0) {
+                rubbish ^= fetch(to, stride, Math.min(FETCH_ROWS, height - row));
             }
+            long rows = a + (long) row * LEFT_ROW_BYTES;
+            long from = resume ? to : ZEROS;
+            long fromStride = resume ? stride : 0;
+            rubbish ^= summation.rounds()
+                    ? TALL_ROUNDING.run(rows, b, b + bytes, from, fromStride, to, stride, ahead, step, rounding)
+                    : TALL.run(rows, b, b + bytes, from, fromStride, to, stride, ahead, step, rounding);
+            ahead += step * (terms.length() / TALL_STEPS);
         }
         // The JIT would drop reads that seem to be of no use.
         Raw.ALL.set(Raw.INT, SINK, rubbish);
@@ -208,18 +217,18 @@ final class CacheBlocking {
             long done = term - terms.from();
             long start = b + done * PANEL_ROW_BYTES;
             long end = start + (long) (stop - term) * PANEL_ROW_BYTES;
-            int halfUnit = halfUnitAfter(stop);
+            long rounding = roundingAfter(stop);
             boolean resumes = resume || done > 0;
             for (int row = 0; row < height; ) {
                 long rows = a + (long) row * LEFT_ROW_BYTES + done * Float.BYTES;
                 long to = c + row * stride;
                 long from = resumes ? to : ZEROS;
                 if (height - row >= MIDDLE_ROWS) {
-                    MIDDLE.run(rows, start, end, from, resumes ? stride : 0, to, stride, 0, 0, halfUnit);
+                    MIDDLE.run(rows, start, end, from, resumes ? stride : 0, to, stride, 0, 0, rounding);
                     row += MIDDLE_ROWS;
                 } else {
                     long toStride = height - row >= SHORT_ROWS ? stride : 0;
-                    SHORT.run(rows, start, end, from, resumes ? toStride : 0, to, toStride, 0, 0, halfUnit);
+                    SHORT.run(rows, start, end, from, resumes ? toStride : 0, to, toStride, 0, 0, rounding);
                     row += SHORT_ROWS;
                 }
             }
@@ -256,7 +265,7 @@ final class CacheBlocking {
             for (long row = 0; row < height; row += NARROW_ROWS) {
                 long tile = copy + row * PANEL_ROW_BYTES;
                 long rows = a + row * LEFT_ROW_BYTES + done * Float.BYTES;
-                NARROW.run(rows, start, end, tile, PANEL_ROW_BYTES, tile, PANEL_ROW_BYTES, 0, 0, halfUnitAfter(stop));
+                NARROW.run(rows, start, end, tile, PANEL_ROW_BYTES, tile, PANEL_ROW_BYTES, 0, 0, roundingAfter(stop));
             }
         }
     }

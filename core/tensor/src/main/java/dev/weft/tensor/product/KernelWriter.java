@@ -211,28 +211,24 @@ final class KernelWriter {
         code.invokevirtual(FLOAT_VECTOR, "blend", MethodTypeDesc.of(FLOAT_VECTOR, CD_float, MASK));
     }
 
-    /** The variables that hold the two vectors with which {@link #pushRounded} rounds. */
-    record Rounding(int halfUnit, int keptBits) {}
-
-    /** @param halfUnit an int variable that holds a power of two, or 0 to round nothing */
-    Rounding rounding(int halfUnit) {
-        MethodTypeDesc broadcast = MethodTypeDesc.of(INT_VECTOR, SPECIES, CD_int);
-        code.getstatic(RAW, "INTS", SPECIES).iload(halfUnit).invokestatic(INT_VECTOR, "broadcast", broadcast);
-        int half = keep();
-        // The kept bits are -2 * halfUnit, or all bits if that is 0. A branch would split the kernel's profile.
-        code.getstatic(RAW, "INTS", SPECIES).iload(halfUnit).loadConstant(-2).imul();
-        code.iload(halfUnit).iconst_1().isub().loadConstant(31).ishr().ior();
-        code.invokestatic(INT_VECTOR, "broadcast", broadcast);
-        return new Rounding(half, keep());
+    /** Loads consecutive vectors of ints, from an {@link #address}, into new variables. */
+    int[] loadIntVectors(int address, int count) {
+        int[] slots = loadVectors(address, 0, count);
+        for (int i = 0; i < count; i++) {
+            code.aload(slots[i]).invokevirtual(FLOAT_VECTOR, "reinterpretAsInts", MethodTypeDesc.of(INT_VECTOR));
+            slots[i] = keep();
+        }
+        return slots;
     }
 
-    /** Pushes a vector of floats with their low bits rounded away. */
-    void pushRounded(int vector, Rounding rounding) {
+    /** Adds to the bits of a variable's floats, and then keeps only some of those bits. */
+    void round(int vector, int added, int kept) {
         MethodTypeDesc binary = MethodTypeDesc.of(INT_VECTOR, VECTOR);
         code.aload(vector).invokevirtual(FLOAT_VECTOR, "reinterpretAsInts", MethodTypeDesc.of(INT_VECTOR));
-        code.aload(rounding.halfUnit()).invokevirtual(INT_VECTOR, "add", binary);
-        code.aload(rounding.keptBits()).invokevirtual(INT_VECTOR, "and", binary);
+        code.aload(added).invokevirtual(INT_VECTOR, "add", binary);
+        code.aload(kept).invokevirtual(INT_VECTOR, "and", binary);
         code.invokevirtual(INT_VECTOR, "reinterpretAsFloats", MethodTypeDesc.of(FLOAT_VECTOR));
+        code.astore(vector);
     }
 
     /** Stops the JIT from moving later loads ahead of earlier ones. On x86 this takes no instruction. */

@@ -3,6 +3,7 @@ package dev.weft.tensor.product;
 import static dev.weft.tensor.raw.Raw.VECTOR_BYTES;
 
 import dev.weft.tensor.Matrix;
+import dev.weft.tensor.Summation;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.TypeKind;
 
@@ -14,7 +15,7 @@ interface ProductKernel {
      * @param from the tile's values so far
      * @param to where they go, last row first, so that a stride of 0 keeps only the first row
      * @param ahead memory that a kernel which reads ahead touches, two cache lines at a time and {@code aheadStep} further in each round
-     * @param halfUnit how to round the values that are stored, as {@link Summation#halfUnit} gives it
+     * @param rounding two vectors of ints, for a kernel that rounds: what it adds to the bits of a sum, and the bits that it keeps
      * @return rubbish, which keeps the JIT from dropping those reads
      */
     int run(
@@ -27,18 +28,27 @@ interface ProductKernel {
             long toStride,
             long ahead,
             long aheadStep,
-            int halfUnit);
+            long rounding);
+
+    /** When a kernel rounds its sums. */
+    enum Rounds {
+        NEVER,
+        /** Once, before it stores them. */
+        AT_THE_END,
+        /** After each {@link Summation#SEGMENT}, of which the slab must hold a whole number. */
+        EACH_SEGMENT
+    }
 
     /** @param steps of the inner index in each round of the loop; the slab's depth must be a multiple of it */
-    static ProductKernel of(int rows, int vectors, int steps, boolean readsAhead) {
+    static ProductKernel of(int rows, int vectors, int steps, boolean readsAhead, Rounds rounds) {
         return KernelWriter.implement(
                 ProductKernel.class,
-                "ProductKernel" + rows + "x" + vectors,
-                writer -> write(writer, new int[rows][vectors], steps, readsAhead));
+                "ProductKernel" + rows + "x" + vectors + rounds,
+                writer -> write(writer, new int[rows][vectors], steps, readsAhead, rounds));
     }
 
     /** Fills {@code sums} with the variables that hold the tile. */
-    private static void write(KernelWriter writer, int[][] sums, int steps, boolean readsAhead) {
+    private static void write(KernelWriter writer, int[][] sums, int steps, boolean readsAhead, Rounds rounds) {
         CodeBuilder code = writer.code;
         int left = writer.address(code.parameterSlot(0));
         int right = writer.address(code.parameterSlot(1));
@@ -49,7 +59,7 @@ interface ProductKernel {
             int from = writer.rowAddress(code.parameterSlot(3), row, code.parameterSlot(4));
             sums[row] = writer.loadVectors(from, 0, sums[row].length);
         }
-        writer.repeatUntil(right, code.parameterSlot(2), () -> {
+        Runnable someSteps = () -> {
             if (readsAhead) {
                 int touched = writer.alignedAddress(ahead);
                 writer.pushInt(touched, 0);
@@ -64,16 +74,40 @@ interface ProductKernel {
             }
             writer.advance(left, (long) steps * Float.BYTES);
             writer.advance(right, (long) steps * Packing.PANEL_ROW_BYTES);
-        });
-        KernelWriter.Rounding rounding = writer.rounding(code.parameterSlot(9));
+        };
+        int end = code.parameterSlot(2);
+        if (rounds == Rounds.EACH_SEGMENT) {
+            writer.repeatUntil(right, end, () -> {
+                int segmentEnd = writer.address(right);
+                writer.advance(segmentEnd, (long) Summation.SEGMENT * Packing.PANEL_ROW_BYTES);
+                writer.repeatUntil(right, segmentEnd, someSteps);
+                writeRounding(writer, sums);
+            });
+        } else {
+            writer.repeatUntil(right, end, someSteps);
+        }
+        if (rounds == Rounds.AT_THE_END) {
+            writeRounding(writer, sums);
+        }
         for (int row = sums.length - 1; row >= 0; row--) {
             int to = writer.rowAddress(code.parameterSlot(5), row, code.parameterSlot(6));
             for (int vector = 0; vector < sums[row].length; vector++) {
-                writer.pushRounded(sums[row][vector], rounding);
+                code.aload(sums[row][vector]);
                 writer.store(to, vector * VECTOR_BYTES);
             }
         }
         code.iload(rubbish).ireturn();
+    }
+
+    private static void writeRounding(KernelWriter writer, int[][] sums) {
+        // Constants that were loaded before the loop would take two of its registers.
+        writer.keepLoadsInOrder();
+        int[] constants = writer.loadIntVectors(writer.address(writer.code.parameterSlot(9)), 2);
+        for (int[] row : sums) {
+            for (int sum : row) {
+                writer.round(sum, constants[0], constants[1]);
+            }
+        }
     }
 
     /** sums[row][vector] += left[row] * right[vector] */
