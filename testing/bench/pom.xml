@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.weft</groupId>
-      <artifactId>weft-planner</artifactId>
+      <artifactId>weft-training</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.weft</groupId>

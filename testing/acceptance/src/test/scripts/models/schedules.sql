@@ -44,7 +44,7 @@ ALTER MODEL nightly SET SCHEDULE '0 22 * * *';
 > ERROR: line 1:46: Expected FOR n ITERATIONS, FOR n EPOCHS, FOR INTERVAL or TO VERSION n, but found the end of the statement
 
 ALTER MODEL nightly SET (holdout = 0.5);
-> ERROR: Option 'holdout' cannot be altered; these can: learning_rate, weight_decay, clip_norm, warmup_iterations, decay_iterations, decay_shape, decay_to, dropout, validate_every, patience, min_delta, keep_versions, geometry
+> ERROR: Option 'holdout' cannot be altered; these can: learning_rate, weight_decay, clip_norm, warmup_iterations, decay_iterations, decay_shape, decay_to, dropout, validate_every, patience, min_delta, keep_versions, geometry, precision
 
 ALTER MODEL nightly DROP SCHEDULE;
 

@@ -74,9 +74,23 @@ public record Interpreter(
                                         Span.of(shape.cols()).shift(first))));
             }
             case Operator.Lookup lookup -> keyed.lookUp(lookup, keys.apply(lookup.input()));
-            case Operator.Product(var shape, int left, boolean transposeLeft, int right, boolean transposeRight) -> {
+            case Operator.Product(
+                    var shape,
+                    int left,
+                    boolean transposeLeft,
+                    int right,
+                    boolean transposeRight,
+                    var summation) -> {
                 Matrix out = allocate(shape);
-                Products.multiply(values.apply(left), transposeLeft, values.apply(right), transposeRight, out, false);
+                Products.multiply(
+                        values.apply(left),
+                        transposeLeft,
+                        values.apply(right),
+                        transposeRight,
+                        out,
+                        false,
+                        summation,
+                        0);
                 yield out;
             }
             case Operator.Apply(var shape, var formula, var inputs, var parameters) -> {

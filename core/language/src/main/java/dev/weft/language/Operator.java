@@ -2,6 +2,7 @@ package dev.weft.language;
 
 import dev.weft.tensor.Fold;
 import dev.weft.tensor.Formula;
+import dev.weft.tensor.Summation;
 import java.util.List;
 
 /**
@@ -33,10 +34,14 @@ public sealed interface Operator {
 
     /**
      * A join on the inner block index and the sum of the blocks' products. Each element is one chain of fused
-     * multiply-adds over the whole inner index, ascending, from +0.
+     * multiply-adds over the whole inner index, ascending, from +0, and rounded on the way as its summation says.
      */
-    record Product(Shape shape, int left, boolean transposeLeft, int right, boolean transposeRight)
-            implements Operator {}
+    record Product(Shape shape, int left, boolean transposeLeft, int right, boolean transposeRight, Summation summation)
+            implements Operator {
+        public Product(Shape shape, int left, boolean transposeLeft, int right, boolean transposeRight) {
+            this(shape, left, transposeLeft, right, transposeRight, Summation.FLOAT32);
+        }
+    }
 
     /** A join on block position. An input with one row or one column is repeated along that axis. */
     record Apply(Shape shape, Formula formula, List<Integer> inputs, List<Scalar> parameters) implements Operator {}

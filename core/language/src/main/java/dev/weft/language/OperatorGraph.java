@@ -57,8 +57,15 @@ public final class OperatorGraph {
     public static Operator rewired(Operator operator, IntUnaryOperator ids) {
         return switch (operator) {
             case Operator.Read _, Operator.Batch _, Operator.Lookup _ -> operator;
-            case Operator.Product(var shape, int left, boolean transposeLeft, int right, boolean transposeRight) ->
-                new Operator.Product(shape, ids.applyAsInt(left), transposeLeft, ids.applyAsInt(right), transposeRight);
+            case Operator.Product(
+                    var shape,
+                    int left,
+                    boolean transposeLeft,
+                    int right,
+                    boolean transposeRight,
+                    var summation) ->
+                new Operator.Product(
+                        shape, ids.applyAsInt(left), transposeLeft, ids.applyAsInt(right), transposeRight, summation);
             case Operator.Apply(var shape, var formula, var inputs, var parameters) ->
                 new Operator.Apply(
                         shape, formula, inputs.stream().map(ids::applyAsInt).toList(), parameters);

@@ -48,6 +48,41 @@ final class ProductsTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"1,127,1,8", "7,128,3,8", "23,129,80,9", "45,700,150,10", "13,1300,200,8", "533,260,70,12"})
+    void roundsAfterEachSegmentWhereverTheSumIsCut(int m, int k, int n, int bits) {
+        Matrix a = Samples.normal(m, k, 1);
+        Matrix b = Samples.normal(k, n, 2);
+        Matrix expected = Samples.of(m, n, (row, col) -> {
+            float sum = 0;
+            for (int term = 0; term < k; term++) {
+                sum = Math.fma(a.get(row, term), b.get(term, col), sum);
+                if ((term + 1) % 128 == 0) {
+                    double unit = Math.scalb(1.0, Math.getExponent(sum) + 1 - bits);
+                    sum = (float) Math.copySign(Math.floor(Math.abs(sum) / unit + 0.5) * unit, sum);
+                }
+            }
+            return sum;
+        });
+
+        for (int step : new int[] {k, 1, 3, 100, 128, 383, 640}) {
+            Matrix c = Samples.rubbish(m, n);
+            for (int from = 0; from < k; from += step) {
+                Span terms = new Span(from, Math.min(k, from + step));
+                Products.multiply(
+                        a.window(new Rect(Span.of(m), terms)),
+                        false,
+                        b.window(new Rect(terms, Span.of(n))),
+                        false,
+                        c,
+                        from > 0,
+                        new Summation(bits),
+                        from);
+            }
+            assertBits(c, expected::get);
+        }
+    }
+
     @Test
     void partsOfPackedOperandsGiveTheSameBits() {
         Matrix a = Samples.normal(45, 1300, 1);

@@ -15,6 +15,7 @@ import java.lang.foreign.ValueLayout;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,7 +23,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Pins the bits of every kernel, and of the wire formats. If this number changes, so do everyone's models. */
 final class SameBitsTest {
-    private static final String DIGEST = "ddf39b28f46f888d";
+    /** Of float32, and of what mixed precision adds. */
+    private static final String DIGEST = "ddf39b28f46f888d e3cf23f8e398d93c";
 
     /** The flags are ignored where they do not apply. Warm, because the JIT has miscompiled a kernel before. */
     @ParameterizedTest
@@ -68,19 +70,27 @@ final class SameBitsTest {
             Matrix z = Matrix.zeros(ROWS, COLS);
             Products.multiply(x, false, square, true, z, false);
             long digest = Fingerprint.of(z, 0, 0, 0);
-            for (UnaryFunction function : UnaryFunction.values()) {
+            for (UnaryFunction function : EnumSet.complementOf(EnumSet.of(UnaryFunction.BFLOAT16))) {
                 digest = Fingerprint.of(apply(new Formula.Unary(function, new Formula.Input(0)), x), digest, 0, 0);
             }
+            Matrix sums = Matrix.zeros(ROWS, COLS);
+            Products.multiply(x, false, square, true, sums, false, new Summation(10), 2 * Summation.SEGMENT - COLS);
+            Matrix rounded = apply(new Formula.Unary(UnaryFunction.BFLOAT16, new Formula.Input(0)), x);
+            return Long.toHexString(sent(z, x, digest)) + " " + Long.toHexString(sent(sums, x, sent(rounded, x, 0)));
+        }
+
+        private static long sent(Matrix values, Matrix someGate, long digest) {
+            Matrix received = Matrix.zeros(ROWS, COLS);
             MemorySegment buffer = Samples.dirty(MatrixCodec.maxBytes(ROWS, COLS));
             for (MatrixCodec.Effort effort : MatrixCodec.Effort.values()) {
-                for (Matrix gate : Arrays.asList(null, x)) {
-                    long length = MatrixCodec.encode(z, gate, effort, buffer);
-                    MatrixCodec.decode(buffer, y);
+                for (Matrix gate : Arrays.asList(null, someGate)) {
+                    long length = MatrixCodec.encode(values, gate, effort, buffer);
+                    MatrixCodec.decode(buffer, received);
                     int message = Arrays.hashCode(buffer.asSlice(0, length).toArray(ValueLayout.JAVA_BYTE));
-                    digest = Fingerprint.of(y, digest + message, 0, 0);
+                    digest = Fingerprint.of(received, digest + message, 0, 0);
                 }
             }
-            return Long.toHexString(digest);
+            return digest;
         }
 
         private static Matrix apply(Formula formula, Matrix... inputs) {

@@ -12,6 +12,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class WireTest {
     private final Random random = new Random(1);
@@ -22,7 +23,14 @@ final class WireTest {
             (_, _) -> Float.intBitsToFloat(random.nextInt()),
             (_, _) -> random.nextInt(50) == 0 ? -0f : 0,
             (_, _) -> 0,
-            (_, _) -> 1);
+            (_, _) -> 1,
+            (_, _) -> shortened(Math.max(0, random.nextGaussian()), 8),
+            (row, _) -> shortened(random.nextGaussian(), 8 + row % 7),
+            (_, _) -> shortened(random.nextGaussian(), random.nextInt(200) == 0 ? 11 : 8));
+
+    private static float shortened(double value, int bits) {
+        return Float.intBitsToFloat(Float.floatToIntBits((float) value) & -1 << (24 - bits));
+    }
 
     @ParameterizedTest
     @EnumSource
@@ -43,7 +51,15 @@ final class WireTest {
     @ParameterizedTest
     @EnumSource
     void refusesShortMessagesAndSurvivesDamagedOnes(MatrixCodec.Effort effort) {
-        MemorySegment message = encode(Samples.of(5, 70, kinds.get(1)), null, effort);
+        MemorySegment message = encode(
+                Samples.of(
+                        5,
+                        70,
+                        (row, col) -> row < 2
+                                ? (float) Math.max(0, random.nextGaussian())
+                                : shortened(random.nextGaussian(), 7 + row)),
+                null,
+                effort);
         Matrix out = Samples.rubbish(5, 70);
         assertThatThrownBy(() -> MatrixCodec.decode(message, Samples.rubbish(70, 5)))
                 .hasMessageContaining("another shape");
@@ -69,6 +85,15 @@ final class WireTest {
         message.set(JAVA_BYTE, 0, (byte) 9);
         assertThatThrownBy(() -> MatrixCodec.decode(message, Samples.rubbish(5, 70)))
                 .hasMessageContaining("its version is unknown");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {8, 9, 10, 12})
+    void shortValuesTakeOnlyTheBitsThatTheyUse(int bits) {
+        // The sign takes the place of the significand's leading one, and an exponent takes less than 3 bits.
+        MemorySegment message = encode(
+                Samples.of(16, 1000, (_, _) -> shortened(random.nextGaussian(), bits)), null, MatrixCodec.Effort.TIGHT);
+        assertThat(message.byteSize() * 8 / 16_000.0).isBetween(bits + 2.5, bits + 3.0);
     }
 
     @Test

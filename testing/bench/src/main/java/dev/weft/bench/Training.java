@@ -6,8 +6,11 @@ import dev.weft.harness.Sql;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.StringJoiner;
 import java.util.concurrent.Callable;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -17,7 +20,7 @@ import picocli.CommandLine.Option;
 /** Times the nightly job from the TRAIN statement to its last commit, as a client sees it. */
 @CommandLine.Command(
         name = "desk",
-        aliases = {"rack", "quarter", "full"},
+        aliases = {"rack", "quarter", "full", "target", "thousand"},
         description = "Trains the main job at one of its sizes, and reports goodput as a share of native BLAS.")
 final class Training implements Callable<Integer> {
     private static final int ROW_BYTES = 4 * Workload.INPUTS;
@@ -94,6 +97,18 @@ final class Training implements Callable<Integer> {
     @Option(names = "--trace", description = "Write the last iterations to this file, for ui.perfetto.dev.")
     Path trace;
 
+    @Option(names = "--precision", description = "float32 or mixed (default: ${DEFAULT-VALUE}).")
+    String precision = "float32";
+
+    @Option(
+            names = "--explain",
+            description = "Send EXPLAIN ANALYZE TRAIN, and print it. Its own planning is then on the clock too.")
+    boolean explain;
+
+    @CommandLine.Mixin
+    ResultFile resultFile;
+
+    private final Map<String, Object> figures = new LinkedHashMap<>();
     private Workload workload;
     private double samplesPerSecond;
 
@@ -101,7 +116,15 @@ final class Training implements Callable<Integer> {
     public Integer call() {
         String name =
                 command.parent().commandLine().getParseResult().originalArgs().getFirst();
-        workload = Workload.valueOf(name.toUpperCase(Locale.ROOT));
+        int exitCode = measure(Workload.valueOf(name.toUpperCase(Locale.ROOT)));
+        if (!prepareOnly) {
+            resultFile.write(name, command.commandLine(), figures);
+        }
+        return exitCode;
+    }
+
+    private int measure(Workload chosen) {
+        workload = chosen;
         workers = workers > 0 ? workers : workload.workers;
         batch = batch > 0 ? batch : workload.batch;
         hidden = hidden != null ? hidden : Workload.hidden(width > 0 ? width : workload.width);
@@ -114,7 +137,7 @@ final class Training implements Callable<Integer> {
         List<Integer> cores = Peak.allowedCores();
         if (cores.size() < workers * coresPerNode) {
             throw new CommandLine.ParameterException(
-                    command.commandLine(), name + " needs " + workers * coresPerNode + " cores, or --server");
+                    command.commandLine(), "The workload needs " + workers * coresPerNode + " cores, or --server");
         }
         cores = cores.subList(0, workers * coresPerNode);
         peakGigaflops = Peak.gigaflops(cores);
@@ -129,6 +152,7 @@ final class Training implements Callable<Integer> {
         try {
             String report = peer.run(cores, hidden, batch);
             double rate = Double.parseDouble(report.split(" ")[0]);
+            figures.put("samples_per_second_" + peer.name().toLowerCase(Locale.ROOT), rate);
             System.out.printf(
                     Locale.ROOT,
                     "%s, steady: %s; %.1f%% of peak; our whole statement is %.2f times that%n",
@@ -151,6 +175,7 @@ final class Training implements Callable<Integer> {
                     .mapToLong(LocalNode::peakResidentBytes)
                     .max()
                     .orElseThrow();
+            figures.put("peak_resident_bytes", peak);
             System.out.println("largest node: " + peak / 1_000_000 + " MB resident at most");
             return exitCode;
         }
@@ -175,7 +200,11 @@ final class Training implements Callable<Integer> {
             String options = commitEvery > 0 ? " WITH (commit_every = " + commitEvery + ")" : "";
             double elapsed = timed(
                     "TRAIN",
-                    () -> sql.column("EXPLAIN ANALYZE TRAIN MODEL " + model + " FOR " + goal + options)
+                    () -> sql
+                            .column((explain ? "EXPLAIN ANALYZE " : "") + "TRAIN MODEL " + model + " FOR " + goal
+                                    + options)
+                            .stream()
+                            .filter(_ -> explain)
                             .forEach(System.out::println));
             if (trace != null) {
                 Trace.write(sql, model, trace);
@@ -200,7 +229,8 @@ final class Training implements Callable<Integer> {
                 rate,
                 batch,
                 seed,
-                geometry.isEmpty() ? "" : ", geometry = '" + geometry + "'",
+                (geometry.isEmpty() ? "" : ", geometry = '" + geometry + "'")
+                        + (precision.equals("float32") ? "" : ", precision = '" + precision + "'"),
                 modelOptions.stream().map(option -> ", " + option).collect(Collectors.joining()),
                 table);
     }
@@ -229,15 +259,56 @@ final class Training implements Callable<Integer> {
                 last.get(1),
                 firstLoss,
                 lastLoss);
+        figures.put("precision", precision);
+        figures.put("seed", seed);
+        figures.put("workers", workers);
+        figures.put("parameters", parameters);
+        figures.put("batch", batch);
+        figures.put("optimizer", optimizer);
+        figures.put("peak_gigaflops", peakGigaflops);
+        figures.put("seconds", elapsed);
+        figures.put("version", done);
+        figures.put("fingerprint", last.get(1));
+        figures.put("first_loss", firstLoss);
+        figures.put("last_loss", lastLoss);
+        figures.put("steady_iteration_seconds", steadySeconds);
         reportCommits(sql);
-        rate("steady", batch / steadySeconds, parameters);
+        reportTime(sql, done);
+        rate("steady", "steady", batch / steadySeconds, parameters);
         samplesPerSecond = done * batch / elapsed;
-        rate("whole statement", samplesPerSecond, parameters);
+        rate("whole", "whole statement", samplesPerSecond, parameters);
         if (!(lastLoss < firstLoss)) {
             System.out.println("The loss did not fall, so this run does not count.");
             return 1;
         }
         return 0;
+    }
+
+    /** An older cluster, which a comparison may run against, has no table of iterations. */
+    private void reportTime(Sql sql, long done) {
+        figures.put(
+                "bytes_per_iteration",
+                sql.doubleValue("SELECT coalesce(sum(bytes_per_iteration), 0) FROM system.traffic WHERE model = '"
+                        + model + "'"));
+        if (!sql.column("SHOW TABLES FROM system").contains("iterations")) {
+            return;
+        }
+        List<String> parts = List.of("arithmetic", "links", "slowest_node", "round_trip");
+        List<Object> means = sql.rows(
+                        "SELECT %s FROM system.iterations WHERE model = '%s' AND iteration > %d AND round_trip IS NOT NULL"
+                                .formatted(
+                                        parts.stream()
+                                                .map("round(avg(%s), 3)"::formatted)
+                                                .collect(Collectors.joining(", ")),
+                                        model,
+                                        done / 4))
+                .getFirst();
+        StringJoiner text = new StringJoiner(", ", "an iteration's seconds: ", "");
+        for (int part = 0; part < parts.size(); part++) {
+            figures.put(parts.get(part) + "_seconds", means.get(part));
+            text.add(parts.get(part).replace('_', ' ') + " " + means.get(part));
+        }
+        System.out.println(text);
     }
 
     private void reportCommits(Sql sql) {
@@ -264,8 +335,10 @@ final class Training implements Callable<Integer> {
                 .toArray();
     }
 
-    private void rate(String label, double rate, long parameters) {
+    private void rate(String key, String label, double rate, long parameters) {
         double gigaflops = 6e-9 * parameters * rate;
+        figures.put("samples_per_second_" + key, rate);
+        figures.put("share_" + key, peakGigaflops > 0 ? gigaflops / peakGigaflops : null);
         String share = peakGigaflops > 0
                 ? String.format(Locale.ROOT, ", %.1f%% of peak", 100 * gigaflops / peakGigaflops)
                 : "";

@@ -8,7 +8,9 @@ enum Workload {
     DESK(8, 2048, 4096, 125),
     RACK(25, 6110, 8192, 1000),
     QUARTER(100, 12_234, 8192, 250),
-    FULL(400, 24_482, 8192, 250);
+    FULL(400, 24_482, 8192, 250),
+    TARGET(400, 24_482, 8192, 250),
+    THOUSAND(997, 24_482, 8192, 250);
 
     static final int INPUTS = 256;
     static final int CLASSES = 16;

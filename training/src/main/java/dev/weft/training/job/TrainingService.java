@@ -6,6 +6,8 @@ import dev.weft.cluster.base.Registration;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.rpc.Peer;
+import dev.weft.cluster.rpc.RpcException;
 import dev.weft.executor.BlockExecutor;
 import dev.weft.store.PinnedSnapshot;
 import dev.weft.store.Store;
@@ -14,7 +16,9 @@ import dev.weft.training.job.agent.Agents;
 import dev.weft.training.job.control.JobStatus;
 import dev.weft.training.job.driver.Drivers;
 import dev.weft.training.job.layout.ClusterPlanner;
+import dev.weft.training.job.layout.IterationTime;
 import dev.weft.training.job.layout.NodeProfile;
+import dev.weft.training.job.protocol.JobCalls;
 import dev.weft.training.job.protocol.NodeTrace;
 import dev.weft.training.job.records.Job;
 import dev.weft.training.job.records.Jobs;
@@ -29,8 +33,8 @@ import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.Version;
 import dev.weft.training.version.Versions;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Semaphore;
@@ -40,6 +44,8 @@ import java.util.function.UnaryOperator;
 
 /** Training on one node: agents if it computes, and drivers if it is a gateway. The methods are for gateways. */
 public final class TrainingService implements AutoCloseable {
+    private static final Duration TRACE_TIMEOUT = Duration.ofSeconds(20);
+
     /** What became of an order. */
     public sealed interface Receipt {}
 
@@ -192,9 +198,26 @@ public final class TrainingService implements AutoCloseable {
         return drivers.orElseThrow().profiles(job);
     }
 
-    /** What each node that answers did last. */
-    public Map<Member, NodeTrace> timelines() {
-        return TraceCollector.gather(cluster);
+    /** Each node's time in the latest iterations of such a job. */
+    public List<IterationTime> iterationTimes(long job) {
+        return drivers.orElseThrow().iterationTimes(job);
+    }
+
+    /** The nodes that may have a trace to show. */
+    public List<Member> tracedNodes() {
+        return cluster.membership().members().stream()
+                .filter(member -> member.computes() && cluster.membership().isAlive(member.id()))
+                .toList();
+    }
+
+    /** What a node did last. It may be asked on any node. */
+    public NodeTrace trace(Peer node) {
+        try {
+            return cluster.rpc().call(node, JobCalls.TRACE, null, TRACE_TIMEOUT);
+        } catch (RpcException _) {
+            // A trace is most wanted when some node is in trouble, so the others' must still be shown.
+            return NodeTrace.NONE;
+        }
     }
 
     /** Whether this node has a part in a running job. */

@@ -4,6 +4,7 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.Striped;
 import dev.weft.cluster.base.Heap;
+import dev.weft.language.Precision;
 import dev.weft.language.Program;
 import dev.weft.language.Signature;
 import dev.weft.language.compile.ProgramCompiler;
@@ -13,7 +14,7 @@ import java.util.concurrent.locks.Lock;
 
 /** The programs that were bound last, in a bounded part of the heap. */
 final class BoundPrograms {
-    record Text(String program, Signature signature, Optimization optimization) {}
+    record Text(String program, Signature signature, Optimization optimization, Precision precision) {}
 
     private static final long BYTES_MAX = Heap.BYTES / 4;
     private static final int PROGRAMS_MAX = 64;
@@ -59,7 +60,8 @@ final class BoundPrograms {
             if (program == null) {
                 program = PlanningWatchdog.patiently(
                         PlanningWatchdog.JOB_TIME_MAX,
-                        () -> ProgramCompiler.bind(text.program(), text.signature(), text.optimization()));
+                        () -> text.precision()
+                                .applyTo(ProgramCompiler.bind(text.program(), text.signature(), text.optimization())));
                 RECENT.put(text, program);
             }
             return program;

@@ -84,7 +84,10 @@ public record Model(String name, String id, Instant createdAt, ModelDefinition d
                 Map.of(StandardNetwork.LEARNING_RATE, options().learningRate()),
                 inputs.extra());
         return new BoundPrograms.Text(
-                definition.program(), signature, options().optimization().orElse(ProgramCompiler.PLAIN_DESCENT));
+                definition.program(),
+                signature,
+                options().optimization().orElse(ProgramCompiler.PLAIN_DESCENT),
+                options().precision());
     }
 
     public Encoding encoding(Store store) {

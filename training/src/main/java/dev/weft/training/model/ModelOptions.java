@@ -4,6 +4,7 @@ import static dev.weft.training.model.ModelException.invalid;
 import static dev.weft.training.model.OptionValues.concat;
 import static dev.weft.training.model.OptionValues.nameOf;
 
+import dev.weft.language.Precision;
 import dev.weft.language.network.NetworkDesign;
 import dev.weft.language.network.Optimization;
 import dev.weft.language.network.StandardNetwork;
@@ -44,7 +45,8 @@ public record ModelOptions(
         InputOptions inputs,
         Optional<ValidationOptions> validation,
         int keepVersions,
-        String geometry) {
+        String geometry,
+        Precision precision) {
     private static final List<String> NAMES = concat(
             OptimizerOptions.NAMES,
             DesignOptions.NAMES,
@@ -66,7 +68,8 @@ public record ModelOptions(
                     "patience",
                     "min_delta",
                     "keep_versions",
-                    "geometry"));
+                    "geometry",
+                    "precision"));
 
     private static final List<String> OF_THE_NETWORK =
             concat(List.of("hidden", "activation", "dropout"), DesignOptions.NAMES);
@@ -75,7 +78,7 @@ public record ModelOptions(
     private static final List<String> ALTERABLE = concat(
             List.of("learning_rate"),
             OptimizerOptions.ALTERABLE,
-            List.of("dropout", "validate_every", "patience", "min_delta", "keep_versions", "geometry"));
+            List.of("dropout", "validate_every", "patience", "min_delta", "keep_versions", "geometry", "precision"));
 
     private static final int BATCH_SIZE_MAX = 1 << 20;
     private static final int KEEP_VERSIONS_MAX = 10_000;
@@ -95,6 +98,7 @@ public record ModelOptions(
 
     public ModelOptions {
         inputs = Objects.requireNonNullElse(inputs, InputOptions.NONE);
+        precision = Objects.requireNonNullElse(precision, Precision.FLOAT32);
         if (optimization.isEmpty()) {
             optimization = network.map(shape -> Optimization.of(shape.optimizer, shape.weightDecay));
         }
@@ -120,7 +124,8 @@ public record ModelOptions(
                 InputOptionValues.from(values, ownProgram),
                 ValidationOptions.from(values),
                 values.count("keep_versions", KEEP_VERSIONS_MAX).orElse(3),
-                geometry(values.text("geometry").orElse("")));
+                geometry(values.text("geometry").orElse("")),
+                values.choice("precision", Precision.class).orElse(Precision.FLOAT32));
         for (String name : OF_THE_NETWORK) {
             if (ownProgram && values.has(name)) {
                 throw invalid("Option '%s' describes the standard network, which USING RECURSIVE replaces", name);
@@ -180,6 +185,9 @@ public record ModelOptions(
         validation.ifPresent(checks -> checks.addTo(values));
         values.put("keep_versions", (long) keepVersions);
         values.put("geometry", geometry);
+        if (precision != Precision.FLOAT32) {
+            values.put("precision", nameOf(precision));
+        }
         return values;
     }
 
@@ -211,7 +219,8 @@ public record ModelOptions(
                 inputs,
                 validation,
                 keepVersions,
-                geometry);
+                geometry,
+                precision);
     }
 
     public Optional<Holdout> holdout() {

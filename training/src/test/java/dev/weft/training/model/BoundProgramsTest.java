@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.language.Cancellation;
+import dev.weft.language.Precision;
 import dev.weft.language.Signature;
 import dev.weft.language.compile.ProgramCompiler;
 import java.util.Map;
@@ -15,10 +16,10 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 final class BoundProgramsTest {
-    private static final BoundPrograms.Text TEXT =
-            new BoundPrograms.Text("""
+    private static final BoundPrograms.Text TEXT = new BoundPrograms.Text(
+            """
             w[0] AS (SELECT r, c, m FROM TABLE(random_blocks(4, 4))),
-            w[i:1...] AS (SELECT r, c, tanh(m) AS m FROM w[i-1])""", new Signature(4, 1, 0, 7, Map.of()), ProgramCompiler.PLAIN_DESCENT);
+            w[i:1...] AS (SELECT r, c, tanh(m) AS m FROM w[i-1])""", new Signature(4, 1, 0, 7, Map.of()), ProgramCompiler.PLAIN_DESCENT, Precision.FLOAT32);
 
     @Test
     void aBindingThatIsCancelledFailsNobodyElse() throws Exception {

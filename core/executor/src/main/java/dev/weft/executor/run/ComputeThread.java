@@ -111,16 +111,20 @@ final class ComputeThread {
                         frameExecution.packed(accesses.get(1), pinnedBlocks),
                         Span.of(sums.cols()),
                         sums,
-                        multiply.continues() || continuesOwnSums(readyOperation));
+                        multiply.continues() || continuesOwnSums(readyOperation),
+                        multiply.summation(),
+                        multiply.terms().from());
             }
-            case Work.MultiplyUnpacked(var product, var _, boolean continues) ->
+            case Work.MultiplyUnpacked(var product, var terms, boolean continues) ->
                 Products.multiply(
                         read(frameExecution, first),
                         product.transposeLeft(),
                         read(frameExecution, accesses.get(1)),
                         product.transposeRight(),
                         write(frameExecution, last),
-                        continues || continuesOwnSums(readyOperation));
+                        continues || continuesOwnSums(readyOperation),
+                        product.summation(),
+                        terms.from());
             case Work.Compute(var apply) -> compute(readyOperation, apply);
             case Work.Aggregate(var reduce, boolean continues) -> {
                 if (reduce.over() == Operator.Axis.ROWS) {

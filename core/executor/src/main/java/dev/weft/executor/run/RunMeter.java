@@ -22,7 +22,8 @@ import java.util.function.LongConsumer;
 /** Accounts for a run's time and bytes, and keeps a trace of its latest operations. */
 final class RunMeter {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
-    private static final int TRACE_EVENTS_MAX = 20_000;
+    /** A node of the largest jobs runs about 8,000 operations in an iteration. */
+    private static final int TRACE_EVENTS_MAX = 30_000;
 
     private final long startNanos = System.nanoTime();
     private final long startMicros = System.currentTimeMillis() * 1000;

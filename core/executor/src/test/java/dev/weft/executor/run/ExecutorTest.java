@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.weft.executor.Retiling;
 import dev.weft.language.ExtraInputs;
+import dev.weft.language.Precision;
 import dev.weft.language.Program;
 import dev.weft.language.Signature;
 import dev.weft.language.compile.ProgramCompiler;
@@ -31,6 +32,7 @@ import dev.weft.tensor.wire.MatrixCodec;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -236,6 +238,52 @@ final class ExecutorTest {
         Rehearsal rehearsal = new Rehearsal(program, 3);
         assertThat(rehearsal.run(plan.layout(), 0, 1)).isEqualTo(rehearsal.expected(0));
         assertThat(rehearsal.bytesSent() / 3).isCloseTo(plan.estimate().networkBytes(), withinPercentage(10));
+    }
+
+    /** The layouts cut the sums at the points of rounding and anywhere between them. */
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("fewerSeeds")
+    void mixedPrecisionOnAnyLayoutGivesTheReferenceBits(int seed) throws IOException {
+        Random random = new Random(seed * 1_299_709L);
+        List<Integer> hidden = Stream.generate(() -> pick(random, 128, 211, 256, 401))
+                .limit(random.nextInt(2, 4))
+                .toList();
+        Activation activation = pick(random, Activation.RELU, Activation.RELU, Activation.GELU);
+        Options options = new Options(
+                Task.CLASSIFICATION,
+                hidden,
+                activation,
+                pick(random, Optimizer.values()),
+                0,
+                pick(random, 0.0, 0.2),
+                false);
+        Program exact = bind(StandardNetwork.text(options), pick(random, 5, 64, 300), pick(random, 13, 150), 10);
+        Program mixed = Precision.MIXED.applyTo(exact);
+
+        assertThat(new Rehearsal(mixed, 1).expected(0)).isNotEqualTo(new Rehearsal(exact, 1).expected(0));
+        check(mixed, random);
+        check(Precision.MIXED.applyTo(new RandomProgram(random).bind()), random);
+    }
+
+    @Test
+    void mixedPrecisionSendsLessThanHalfOfTheBytes() throws IOException {
+        Options options = new Options(
+                Task.CLASSIFICATION, Collections.nCopies(3, 1536), Activation.RELU, Optimizer.SGD, 0, 0, false);
+        Program exact = bind(StandardNetwork.text(options), 128, 64, 10);
+        List<Machine> machines = Collections.nCopies(12, new Machine(1e11, 1, 1L << 30));
+        Map<Precision, Long> bytes = new EnumMap<>(Precision.class);
+        for (Precision precision : Precision.values()) {
+            Program program = precision.applyTo(exact);
+            Plan plan =
+                    Planner.plan(program, Geometry.parse("nodes = 12, layout = pipeline"), machines, LinkCosts.NETWORK);
+            Rehearsal rehearsal = new Rehearsal(program, 2);
+
+            assertThat(rehearsal.run(plan.layout(), 0, 1)).isEqualTo(rehearsal.expected(0));
+
+            bytes.put(precision, rehearsal.bytesSent() / 2);
+            assertThat(bytes.get(precision)).isCloseTo(plan.estimate().networkBytes(), withinPercentage(10));
+        }
+        assertThat(bytes.get(Precision.MIXED)).isLessThan(bytes.get(Precision.FLOAT32) / 2);
     }
 
     private static void check(Program program, Random random) throws IOException {

@@ -1,5 +1,6 @@
 package dev.weft.planner.cost;
 
+import dev.weft.planner.frame.ValueProperties;
 import dev.weft.planner.layout.Layout;
 import dev.weft.planner.layout.LinkCosts;
 import dev.weft.planner.layout.Machine;
@@ -27,10 +28,8 @@ public final class Estimator {
     private static final double FLOPS_PER_TASK = 1e6;
     private static final double BRIEF_FLOPS = 1.5e6;
 
-    /** Half the elements, and a bitmap. */
-    private static final double SPARSE_SIZE = 0.5 + 1.0 / 32;
-
-    private static final double TIGHT_SIZE = 0.88;
+    /** What the tight code takes for an exponent, with its share of each row's header. */
+    private static final double EXPONENT_BITS = 3;
 
     private static final class Tally {
         double arithmetic;
@@ -193,12 +192,20 @@ public final class Estimator {
         return (double) tile.rect().elements() * slices;
     }
 
+    /** What a send is expected to write to its socket, for all of its slices together. */
+    public static double bytes(Task send, MatrixCodec.Effort wire) {
+        ValueProperties.Form form = ((Work.Send) send.work()).form();
+        double bits = wire == MatrixCodec.Effort.TIGHT
+                ? (form.nonNegative() ? 0 : 1) + EXPONENT_BITS + form.bits() - 1
+                : Float.SIZE;
+        // Half of the elements are left out, and a bitmap says which.
+        bits = form.sparse() && wire != MatrixCodec.Effort.PLAIN ? bits / 2 + 1 : bits;
+        return send.reads().getFirst().rect().elements() * bits / Byte.SIZE;
+    }
+
     /** Charges a transfer to its sender and its route, and returns how long one message takes to reach them all. */
     private double travel(Task task, Work.Send send, int slices) {
-        double bytes = task.reads().getFirst().rect().bytes();
-        if (layout.wire() != MatrixCodec.Effort.PLAIN) {
-            bytes *= (send.sparse() ? SPARSE_SIZE : 1) * (layout.wire() == MatrixCodec.Effort.TIGHT ? TIGHT_SIZE : 1);
-        }
+        double bytes = bytes(task, layout.wire());
         double hop = bytes * costs.flopsPerByte() + slices * costs.flopsPerMessage();
         Tally sender = tallies.get(task.node());
         sender.sent += bytes;

@@ -5,6 +5,7 @@ import dev.weft.language.Operator;
 import dev.weft.language.Shape;
 import dev.weft.language.Slot;
 import dev.weft.planner.frame.Frame;
+import dev.weft.planner.frame.ValueProperties;
 import dev.weft.planner.layout.Layout;
 import dev.weft.planner.layout.Rects;
 import dev.weft.planner.layout.Tile;
@@ -13,9 +14,9 @@ import dev.weft.planner.place.WorkBox;
 import dev.weft.planner.task.Granularity;
 import dev.weft.planner.task.View;
 import dev.weft.planner.task.Work;
-import dev.weft.tensor.Formula;
 import dev.weft.tensor.Rect;
 import dev.weft.tensor.Span;
+import dev.weft.tensor.Summation;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -23,6 +24,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -51,6 +53,7 @@ final class TaskGenerator {
     private final Map<Integer, List<WorkBox>> boxes = new HashMap<>();
     private final int[] values;
     private final TaskPositions taskPositions;
+    private final ValueProperties properties;
     private final TaskList tasks;
 
     private TaskGenerator(
@@ -62,6 +65,7 @@ final class TaskGenerator {
         this.outlets = outlets;
         this.values = IntStream.range(0, operators.size()).toArray();
         this.taskPositions = new TaskPositions(frame);
+        this.properties = new ValueProperties(operators);
         this.tasks = new TaskList(nodes, operators.size());
     }
 
@@ -132,7 +136,7 @@ final class TaskGenerator {
             for (Link link : linksByEnd.get(end)) {
                 View view =
                         new View(link.value(), link.box().result(), shape(id).batched());
-                tasks.deliver(view, link.pieces(), link.box().node(), demands.of(id), isSparse(id));
+                tasks.deliver(view, link.pieces(), link.box().node(), demands.of(id), properties.formOf(id));
             }
         }
     }
@@ -187,6 +191,9 @@ final class TaskGenerator {
             return;
         }
         int sender = from.box().node();
+        int bits = operators.get(id) instanceof Operator.Product product
+                ? product.summation().bitsAfter(from.box().inner().to())
+                : Summation.FLOAT32_BITS;
         Optional<Integer> gate = gateOf(id)
                 .filter(operator -> demands.covers(operator, from.box().result(), sender))
                 .map(operator -> values[operator]);
@@ -196,7 +203,7 @@ final class TaskGenerator {
                         from.value(),
                         piece.intersect(to.box().result()),
                         shape(id).batched());
-                tasks.pass(sums, sender, to.value(), to.box().node(), gate);
+                tasks.pass(sums, sender, to.value(), to.box().node(), gate, bits);
             }
         }
     }
@@ -229,15 +236,14 @@ final class TaskGenerator {
             case Operator.Columns columns -> new Work.ShiftColumns(columns.offset());
             case Operator.Transpose _ -> new Work.Transpose();
             case Operator.Product product
-            when layout.thrift().repacks() ->
-                new Work.MultiplyUnpacked(product, piece.inner().length(), continues);
+            when layout.thrift().repacks() -> new Work.MultiplyUnpacked(product, piece.inner(), continues);
             case Operator.Product product -> {
                 reads.set(
                         0, tasks.packed(node, reads.get(0), new Work.Pack(true, product.transposeLeft()), granularity));
                 reads.set(
                         1,
                         tasks.packed(node, reads.get(1), new Work.Pack(false, product.transposeRight()), granularity));
-                yield new Work.Multiply(piece.inner().length(), continues);
+                yield new Work.Multiply(piece.inner(), product.summation(), continues);
             }
         };
         tasks.add(work, node, granularity, reads, write);
@@ -260,28 +266,13 @@ final class TaskGenerator {
 
     /** If a sum is only ever seen through a gate that is known before it, its closed elements need not travel. */
     private Optional<Integer> gateOf(int id) {
-        List<Integer> consumers = placement.consumers(id);
-        if (consumers.size() == 1
-                && !leaving.contains(id)
-                && operators.get(consumers.getFirst()) instanceof Operator.Apply apply
-                && apply.formula() instanceof Formula.Binary(var function, Formula.Input left, Formula.Input right)
-                && function == Formula.BinaryFunction.GATE
-                && apply.inputs().get(left.index()) == id) {
-            int gate = apply.inputs().get(right.index());
-            boolean known = gate < id
-                    && taskPositions.of(gate).phase() <= taskPositions.of(id).phase();
-            return known && shape(gate).equals(shape(id)) ? Optional.of(gate) : Optional.empty();
-        }
-        return Optional.empty();
-    }
-
-    private boolean isSparse(int id) {
-        return operators.get(id) instanceof Operator.Apply apply
-                && switch (apply.formula()) {
-                    case Formula.Unary(var function, var _) -> function == Formula.UnaryFunction.RELU;
-                    case Formula.Binary(var function, var _, var _) -> function == Formula.BinaryFunction.GATE;
-                    case Formula.Input _, Formula.Constant _, Formula.Parameter _, Formula.Random _ -> false;
-                };
+        OptionalInt gate = leaving.contains(id) ? OptionalInt.empty() : properties.gateOf(id, placement.consumers(id));
+        return gate.stream()
+                .filter(known -> known < id
+                        && taskPositions.of(known).phase()
+                                <= taskPositions.of(id).phase())
+                .boxed()
+                .findFirst();
     }
 
     private Shape shape(int id) {

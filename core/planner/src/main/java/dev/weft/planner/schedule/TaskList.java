@@ -1,6 +1,7 @@
 package dev.weft.planner.schedule;
 
 import dev.weft.language.Cancellation;
+import dev.weft.planner.frame.ValueProperties;
 import dev.weft.planner.layout.Rects;
 import dev.weft.planner.layout.Tile;
 import dev.weft.planner.task.Granularity;
@@ -108,7 +109,7 @@ final class TaskList {
     }
 
     /** Brings the finished pieces of a box to all other nodes that need a part of them. */
-    void deliver(View box, List<Rect> pieces, int from, Collection<Tile> demands, boolean sparse) {
+    void deliver(View box, List<Rect> pieces, int from, Collection<Tile> demands, ValueProperties.Form form) {
         List<Tile> takersOfBox = takers(box.rect(), from, demands);
         for (Rect piece : takersOfBox.isEmpty() ? List.<Rect>of() : pieces) {
             Cancellation.pass();
@@ -125,7 +126,7 @@ final class TaskList {
                                 box.value(),
                                 route,
                                 Optional.empty(),
-                                sparse);
+                                form);
                     }
                 }
             }
@@ -153,15 +154,21 @@ final class TaskList {
     }
 
     /** Hands partial sums to the next box of a chain. */
-    void pass(View sums, int from, int toValue, int to, Optional<Integer> gate) {
+    void pass(View sums, int from, int toValue, int to, Optional<Integer> gate, int bits) {
         if (from == to) {
             add(new Work.Copy(), to, paceOf(sums), List.of(sums), new View(toValue, sums.rect(), sums.sliced()));
         } else {
-            send(sums, from, toValue, List.of(to), gate, gate.isPresent());
+            send(sums, from, toValue, List.of(to), gate, new ValueProperties.Form(false, gate.isPresent(), bits));
         }
     }
 
-    private void send(View source, int from, int toValue, List<Integer> route, Optional<Integer> gate, boolean sparse) {
+    private void send(
+            View source,
+            int from,
+            int toValue,
+            List<Integer> route,
+            Optional<Integer> gate,
+            ValueProperties.Form form) {
         Rect whole = source.rect();
         boolean sliced = source.sliced();
         int rowsMax = sliced
@@ -175,7 +182,7 @@ final class TaskList {
                 List<View> reads = new ArrayList<>(List.of(new View(source.value(), rect, sliced)));
                 gate.ifPresent(value -> reads.add(new View(value, rect, sliced)));
                 tasks.add(new Task(
-                        new Work.Send(transfer, route, sparse),
+                        new Work.Send(transfer, route, form),
                         from,
                         taskPosition,
                         paceOf(source),

@@ -7,6 +7,7 @@ import dev.weft.planner.task.Granularity;
 import dev.weft.planner.task.TaskPosition;
 import dev.weft.planner.task.View;
 import dev.weft.planner.task.Work;
+import dev.weft.tensor.Summation;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -38,7 +39,7 @@ final class TileMoves {
             for (Tile old : from) {
                 if (old.rect().overlaps(tile.rect())) {
                     View part = new View(before, old.rect().intersect(tile.rect()), false);
-                    tasks.pass(part, old.node(), after, tile.node(), Optional.empty());
+                    tasks.pass(part, old.node(), after, tile.node(), Optional.empty(), Summation.FLOAT32_BITS);
                 }
             }
             tasks.addReader(new Work.Export(slot), tile.node(), new View(after, tile.rect(), false));

@@ -21,8 +21,9 @@ public record Task(Work work, int node, TaskPosition origin, Granularity pace, L
     public double flops() {
         double written = write.isPresent() ? write.get().rect().elements() : 0;
         return switch (work) {
-            case Work.Multiply multiply -> 2 * written * multiply.innerLength();
-            case Work.MultiplyUnpacked multiply -> 2 * written * multiply.innerLength();
+            case Work.Multiply multiply -> 2 * written * multiply.terms().length();
+            case Work.MultiplyUnpacked multiply ->
+                2 * written * multiply.terms().length();
             case Work.Compute _, Work.Aggregate _ -> written;
             default -> 0;
         };

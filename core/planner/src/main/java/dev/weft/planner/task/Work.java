@@ -3,6 +3,9 @@ package dev.weft.planner.task;
 import dev.weft.language.KeyedUpdate;
 import dev.weft.language.Operator;
 import dev.weft.language.Slot;
+import dev.weft.planner.frame.ValueProperties;
+import dev.weft.tensor.Span;
+import dev.weft.tensor.Summation;
 import java.util.List;
 
 /** What a task does with the views that it reads and writes. */
@@ -15,10 +18,11 @@ public sealed interface Work {
     /** Reorders an operand for the product kernel. */
     record Pack(boolean left, boolean transpose) implements Work {}
 
-    record Multiply(int innerLength, boolean continues) implements Work {}
+    /** @param terms the part of the inner index that it adds up */
+    record Multiply(Span terms, Summation summation, boolean continues) implements Work {}
 
     /** A product that packs its own operands, bit by bit, and keeps nothing. */
-    record MultiplyUnpacked(Operator.Product product, int innerLength, boolean continues) implements Work {}
+    record MultiplyUnpacked(Operator.Product product, Span terms, boolean continues) implements Work {}
 
     record Compute(Operator.Apply apply) implements Work {}
 
@@ -53,9 +57,9 @@ public sealed interface Work {
      * Sends one copy, which the nodes of the route pass on among themselves. A second view that is read is a gate: the
      * elements that it closes are not sent.
      *
-     * @param sparse whether about half of the elements are expected to be zero or gated
+     * @param form what is expected of the elements, which says how many bytes they take
      */
-    record Send(int transfer, List<Integer> route, boolean sparse) implements Work {}
+    record Send(int transfer, List<Integer> route, ValueProperties.Form form) implements Work {}
 
     record Receive(int transfer, List<Integer> route) implements Work {}
 

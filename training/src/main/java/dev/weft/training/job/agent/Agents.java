@@ -61,7 +61,7 @@ public final class Agents implements AutoCloseable {
             return start(assignment, assignment.model().program());
         });
         cluster.rpc().handle(JobCalls.PERMIT, this::permit);
-        cluster.rpc().handle(JobCalls.TRACE, count -> timeline().latest(count));
+        cluster.rpc().handle(JobCalls.TRACE, _ -> timeline());
         cluster.rpc().handle(JobCalls.MEASURE, _ -> coreSpeedProbe.sustainedFlops(threads));
         cluster.rpc().handle(JobCalls.CLOSE, run -> {
             close(run);

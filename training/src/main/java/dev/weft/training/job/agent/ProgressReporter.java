@@ -34,6 +34,9 @@ final class ProgressReporter {
     private final List<ProgressReport.Saved> saved = new ArrayList<>();
     private Optional<NodeFailure> failure = Optional.empty();
     private long finished;
+    /** The iteration of the last profile that the driver acknowledged. A profile changes only when an iteration ends. */
+    private long profiled = Long.MIN_VALUE;
+
     private long finishedAtNanos;
     private Deadline due;
     private Deadline earliest;
@@ -80,7 +83,9 @@ final class ProgressReporter {
         while (!orphaned.passed()) {
             awaitDue();
             ProgressReport report = compose(profiles, profileDue.passed(), exertions.get());
-            profileDue = report.profile().isPresent() ? after(PROFILE_GAP) : profileDue;
+            if (report.profile().isPresent()) {
+                profileDue = after(PROFILE_GAP);
+            }
             try {
                 if (!cluster.rpc().call(assignment.driver(), JobCalls.REPORT, report, CALL_TIMEOUT)) {
                     return;
@@ -105,7 +110,8 @@ final class ProgressReporter {
             Supplier<RunProfile> profiles, boolean profileDue, WorkCounters workCounters) {
         due = after(HEARTBEAT);
         earliest = after(GATHERING);
-        Optional<RunProfile> profile = profileDue || !saved.isEmpty() ? Optional.of(profiles.get()) : Optional.empty();
+        Optional<RunProfile> profile =
+                profileDue && finished > profiled || !saved.isEmpty() ? Optional.of(profiles.get()) : Optional.empty();
         return new ProgressReport(
                 assignment.run(), cluster.self().id(), finished, losses, saved, failure, profile, workCounters);
     }
@@ -113,6 +119,7 @@ final class ProgressReporter {
     private synchronized void acknowledge(ProgressReport report) {
         losses.subList(0, report.losses().size()).clear();
         saved.subList(0, report.saved().size()).clear();
+        profiled = report.profile().isPresent() ? report.finished() : profiled;
     }
 
     private synchronized void hasten(Deadline to) {

@@ -18,6 +18,7 @@ import dev.weft.training.job.control.JobStatus;
 import dev.weft.training.job.control.OpenedAttempt;
 import dev.weft.training.job.layout.AttemptLayout;
 import dev.weft.training.job.layout.ClusterPlanner;
+import dev.weft.training.job.layout.IterationTime;
 import dev.weft.training.job.layout.LayoutController;
 import dev.weft.training.job.layout.NodeAssignment;
 import dev.weft.training.job.layout.NodeProfile;
@@ -156,6 +157,10 @@ final class Driver implements AutoCloseable {
         return latest.map(AttemptLayout::profiles).orElse(List.of());
     }
 
+    List<IterationTime> iterationTimes() {
+        return latest.map(AttemptLayout::iterationTimes).orElse(List.of());
+    }
+
     private void carryOut(DriverCommand command) {
         RunningAttempt current = running;
         switch (command) {
@@ -213,7 +218,8 @@ final class Driver implements AutoCloseable {
         }
         Model model = footing.recipe().model();
         sampleWhilePlanning(footing, model);
-        AttemptLayout sitting = layoutController.seat(model, open.trusted(), open.suspects(), latest);
+        AttemptLayout sitting = layoutController.seat(
+                model, footing.from().map(Version::number).orElse(-1L), open.trusted(), open.suspects(), latest);
         NodeAssignment nodeAssignment = sitting.seating();
         RunId run = new RunId(job.id(), recorded.nextAttempt(snapshot));
         VersionCommitter committer = new VersionCommitter(cluster, store, validator, run, footing, trend);

@@ -14,6 +14,7 @@ import dev.weft.training.job.control.DriverEvent;
 import dev.weft.training.job.control.JobStatus;
 import dev.weft.training.job.control.NodeProcessId;
 import dev.weft.training.job.layout.ClusterPlanner;
+import dev.weft.training.job.layout.IterationTime;
 import dev.weft.training.job.layout.NodeProfile;
 import dev.weft.training.job.protocol.JobCalls;
 import dev.weft.training.job.protocol.ProgressReport;
@@ -44,11 +45,22 @@ public final class Drivers implements AutoCloseable {
     private static final Endpoint<Void, Statuses> STATUS = new Endpoint<>("job.status", Void.class, Statuses.class);
 
     private static final Endpoint<Long, Profiles> PROFILES = new Endpoint<>("job.profiles", Long.class, Profiles.class);
+    private static final Endpoint<Long, Times> TIMES = new Endpoint<>("job.iterations", Long.class, Times.class);
+    private static final Duration TIMES_TIMEOUT = Duration.ofSeconds(10);
     private static final int RETIRED_MAX = 16;
 
     record Statuses(Map<Long, JobStatus> byJob) {}
 
     record Profiles(List<NodeProfile> nodes) {}
+
+    record Times(List<IterationTime> times) {}
+
+    /** What is kept of a job that this gateway drove. */
+    private record Measured(List<NodeProfile> profiles, List<IterationTime> times) {
+        static Measured of(Driver driver) {
+            return new Measured(driver.profiles(), driver.iterationTimes());
+        }
+    }
 
     private final ClusterNode cluster;
     private final Store store;
@@ -56,7 +68,7 @@ public final class Drivers implements AutoCloseable {
     private final Validator validator;
     private final ClusterPlanner clusterPlanner;
     private final Map<Long, Driver> drivers = new ConcurrentHashMap<>();
-    private final Cache<Long, List<NodeProfile>> retired =
+    private final Cache<Long, Measured> retired =
             CacheBuilder.newBuilder().maximumSize(RETIRED_MAX).build();
     private final Semaphore changes = new Semaphore(0);
     private final Registration listening;
@@ -70,7 +82,8 @@ public final class Drivers implements AutoCloseable {
         this.clusterPlanner = clusterPlanner;
         cluster.rpc().handle(JobCalls.REPORT, this::hear);
         cluster.rpc().handle(STATUS, _ -> localStatuses());
-        cluster.rpc().handle(PROFILES, this::localProfiles);
+        cluster.rpc().handle(PROFILES, job -> new Profiles(measured(job).profiles));
+        cluster.rpc().handle(TIMES, job -> new Times(measured(job).times));
         listening = cluster.catalog().onChange(_ -> changes.release());
         ticker = Thread.ofPlatform().name("job-drivers").daemon().start(this::tickForever);
     }
@@ -96,9 +109,18 @@ public final class Drivers implements AutoCloseable {
                 .orElse(List.of());
     }
 
-    private Profiles localProfiles(long job) {
+    public List<IterationTime> iterationTimes(long job) {
+        return cluster.membership()
+                .leader()
+                .map(leader -> cluster.rpc().call(leader, TIMES, job, TIMES_TIMEOUT).times)
+                .orElse(List.of());
+    }
+
+    private Measured measured(long job) {
         Driver driver = drivers.get(job);
-        return new Profiles(driver != null ? driver.profiles() : retired.asMap().getOrDefault(job, List.of()));
+        return driver != null
+                ? Measured.of(driver)
+                : retired.asMap().getOrDefault(job, new Measured(List.of(), List.of()));
     }
 
     private Statuses localStatuses() {
@@ -137,7 +159,7 @@ public final class Drivers implements AutoCloseable {
                 : List.of();
         drivers.forEach((id, driver) -> {
             if (driver.isClosed() || active.stream().noneMatch(job -> job.id() == id)) {
-                retired.put(id, driver.profiles());
+                retired.put(id, Measured.of(driver));
                 drivers.remove(id).close();
             }
         });

@@ -12,10 +12,17 @@ public final class AttemptLayout {
     final Model model;
     final Balancer balancer;
     final SpeedObservations observations;
+    private final IterationLog iterationLog;
     private List<NodeProcessId> considered;
     private Optional<NodeAssignment> successor = Optional.empty();
 
-    AttemptLayout(Model model, Balancer balancer, NodeAssignment nodeAssignment, List<NodeProcessId> considered) {
+    AttemptLayout(
+            Model model,
+            Balancer balancer,
+            NodeAssignment nodeAssignment,
+            List<NodeProcessId> considered,
+            long fromVersion) {
+        this.iterationLog = new IterationLog(nodeAssignment.workers().size(), fromVersion);
         this.model = model;
         this.balancer = balancer;
         this.observations = new SpeedObservations(nodeAssignment);
@@ -28,6 +35,11 @@ public final class AttemptLayout {
 
     public void hear(ProgressReport report) {
         observations.add(report.node(), report.profile(), report.exertion());
+        report.profile().ifPresent(profile -> iterationLog.add(observations.placeOf(report.node()), profile));
+    }
+
+    public List<IterationTime> iterationTimes() {
+        return iterationLog.times();
     }
 
     public List<NodeProfile> profiles() {

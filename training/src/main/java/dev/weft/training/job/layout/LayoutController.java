@@ -45,13 +45,17 @@ public final class LayoutController {
 
     /** @throws ClusterException if the nodes that are up, and the memory that other jobs leave, will not do */
     public AttemptLayout seat(
-            Model model, List<NodeProcessId> trusted, List<NodeProcessId> suspects, Optional<AttemptLayout> previous) {
+            Model model,
+            long fromVersion,
+            List<NodeProcessId> trusted,
+            List<NodeProcessId> suspects,
+            Optional<AttemptLayout> previous) {
         NodeAssignment nodeAssignment = previous.filter(attemptLayout -> attemptLayout.model.equals(model))
                 .flatMap(attemptLayout -> attemptLayout.successorAmong(trusted))
                 .orElseGet(() -> clusterPlanner.seat(job, model, trusted, suspects, speedsFor(model)));
         var balancer = new Balancer(
                 model.program(), ClusterPlanner.geometryOf(model, job.terms().nodes()));
-        return new AttemptLayout(model, balancer, nodeAssignment, trusted);
+        return new AttemptLayout(model, balancer, nodeAssignment, trusted, fromVersion);
     }
 
     /** Were every node to do nothing but multiply. Empty if the job is too small to have them measured. */

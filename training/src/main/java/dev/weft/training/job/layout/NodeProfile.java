@@ -9,9 +9,10 @@ import dev.weft.planner.layout.Machine;
 /**
  * What a node was expected to do in an iteration, and what it did in some whole iterations.
  *
+ * @param place its position in the layout
  * @param machine as the plan assumed it
  */
-public record NodeProfile(Address node, Machine machine, NodeLoad expected, RunProfile profile) {
+public record NodeProfile(int place, Address node, Machine machine, NodeLoad expected, RunProfile profile) {
     public double perIteration(double total) {
         return total / Math.max(1, profile.iterations());
     }

@@ -47,6 +47,10 @@ final class SpeedObservations {
         nodeAssignment = next;
     }
 
+    int placeOf(String node) {
+        return places.get(node);
+    }
+
     synchronized void add(String node, Optional<RunProfile> profile, WorkCounters workCounters) {
         int place = places.get(node);
         gauges.get(place).add(workCounters, prices(place));
@@ -129,6 +133,7 @@ final class SpeedObservations {
 
     private NodeProfile describe(int place, RunProfile profile) {
         return new NodeProfile(
+                place,
                 nodeAssignment.seats().get(place).node().address(),
                 nodeAssignment.machine(place),
                 nodeAssignment.plan().estimate().nodes().get(place),

@@ -18,9 +18,8 @@ public final class JobCalls {
     /** Driver to all agents at once. Answers what one core does in a second, or 0 if that cannot be told yet. */
     public static final Endpoint<Void, Double> MEASURE = new Endpoint<>("job.measure", Void.class, Double.class);
 
-    /** Any gateway to agent, with the most events that it wants. */
-    public static final Endpoint<Integer, NodeTrace> TRACE =
-            new Endpoint<>("job.trace", Integer.class, NodeTrace.class);
+    /** From any node that reads {@code system.trace} to an agent. */
+    public static final Endpoint<Void, NodeTrace> TRACE = new Endpoint<>("job.trace", Void.class, NodeTrace.class);
 
     /** Agent to driver. Answers false if the run is over. */
     public static final Endpoint<ProgressReport, Boolean> REPORT =

@@ -6,8 +6,4 @@ import java.util.List;
 /** The latest operations of a node's latest run, oldest first. */
 public record NodeTrace(long job, List<TraceEvent> events) {
     public static final NodeTrace NONE = new NodeTrace(0, List.of());
-
-    public NodeTrace latest(int count) {
-        return new NodeTrace(job, events.subList(events.size() - Math.clamp(count, 0, events.size()), events.size()));
-    }
 }

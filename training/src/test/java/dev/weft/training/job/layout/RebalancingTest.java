@@ -282,7 +282,7 @@ final class RebalancingTest {
 
     private AttemptLayout sit(Optional<AttemptLayout> previous) {
         nodes.forEach(node -> offer(node, AMPLE_BYTES));
-        return layoutController.seat(MODEL, clusterPlanner.workers(), List.of(), previous);
+        return layoutController.seat(MODEL, -1, clusterPlanner.workers(), List.of(), previous);
     }
 
     private AttemptLayout evict(AttemptLayout attemptLayout, NodeProcessId laggard, long now) {

@@ -11,6 +11,7 @@ import dev.weft.sql.models.syntax.ModelStatement;
 import dev.weft.sql.spi.statement.Command.Context;
 import dev.weft.training.job.TrainingService;
 import dev.weft.training.job.layout.ClusterPlanner;
+import dev.weft.training.job.layout.IterationSplit;
 import dev.weft.training.job.layout.NodeProfile;
 import dev.weft.training.job.records.TrainRequest;
 import dev.weft.training.model.Model;
@@ -22,6 +23,7 @@ import io.trino.spi.connector.ColumnMetadata;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** {@code EXPLAIN TRAIN}, which changes nothing, and {@code EXPLAIN ANALYZE TRAIN}, which trains. */
 final class Explanations {
@@ -53,7 +55,10 @@ final class Explanations {
                 trainRequest.user(),
                 () -> plan(model, Math.max(0, Versions.latestNumber(snapshot, model)), trainRequest, explain));
         long planningMillis = planning.elapsed().toMillis();
-        List<NodeProfile> profiles = explain.analyze() ? run(model, trainRequest) : List.of();
+        Optional<Long> job = explain.analyze() ? run(model, trainRequest) : Optional.empty();
+        List<NodeProfile> profiles = job.map(trainingService::profiles).orElse(List.of());
+        List<IterationSplit> splits =
+                IterationSplit.of(job.map(trainingService::iterationTimes).orElse(List.of()));
         if (explain.json()) {
             Map<String, Object> figures = explanation.figures(planningMillis);
             figures.put("flops_per_byte", flopsPerByte);
@@ -63,10 +68,12 @@ final class Explanations {
                 figures.put(
                         "measured_recomputed_flops_per_iteration", MeasuredRun.recomputedFlopsPerIteration(profiles));
                 figures.put("profiles", profiles);
+                figures.put("iteration_splits", splits);
             }
             return List.of(List.of(Json.write(figures)));
         }
-        return List.of(List.of(explanation.text() + MeasuredRun.text(profiles, explanation.shortage())));
+        return List.of(List.of(
+                explanation.text() + MeasuredRun.text(profiles, explanation.shortage()) + MeasuredRun.text(splits)));
     }
 
     /** With {@code derived = false} the program is left as it is stored: a forward pass and MINIMIZE, if it has those. */
@@ -97,9 +104,10 @@ final class Explanations {
                 clusterPlanner.costs());
     }
 
-    private List<NodeProfile> run(Model model, TrainRequest trainRequest) throws InterruptedException {
+    /** Returns the id of the job, unless there was nothing to do. */
+    private Optional<Long> run(Model model, TrainRequest trainRequest) throws InterruptedException {
         return statements.submit(ModelRef.to(model), trainRequest) instanceof TrainingService.Accepted(var job)
-                ? trainingService.profiles(statements.awaitSuccess(job).id())
-                : List.of();
+                ? Optional.of(statements.awaitSuccess(job).id())
+                : Optional.empty();
     }
 }

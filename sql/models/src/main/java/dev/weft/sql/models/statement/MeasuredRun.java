@@ -4,6 +4,7 @@ import dev.weft.executor.Activity;
 import dev.weft.executor.RunProfile;
 import dev.weft.planner.explain.Explanation;
 import dev.weft.planner.explain.MemoryShortage;
+import dev.weft.training.job.layout.IterationSplit;
 import dev.weft.training.job.layout.NodeProfile;
 import java.util.List;
 import java.util.Locale;
@@ -37,6 +38,8 @@ final class MeasuredRun {
             new Column("MB held", "%10.0f", node -> node.profile().peakMemoryBytes() / 1e6),
             new Column("expected", "%10.0f", node -> node.expected().memoryBytes() / 1e6));
 
+    private static final int SPLITS_SHOWN_MAX = 12;
+
     private MeasuredRun() {}
 
     static String text(List<NodeProfile> nodes, MemoryShortage expected) {
@@ -59,6 +62,33 @@ final class MeasuredRun {
         row(text, "mean", nodes);
         nodes.forEach(node -> row(text, node.node().toString(), List.of(node)));
         return text.append('\n').toString();
+    }
+
+    /** The mean of all but the first quarter of the iterations, and the latest few, each in the parts that {@link IterationSplit} explains. */
+    static String text(List<IterationSplit> splits) {
+        if (splits.isEmpty()) {
+            return "";
+        }
+        StringBuilder text =
+                new StringBuilder("Where an iteration's seconds went; system.iterations has them for each node\n");
+        text.append("%-22s%13s%13s%13s%13s%13s\n"
+                .formatted("iteration", "in all", "arithmetic", "links", "slowest node", "round trip"));
+        text.append(row("mean", IterationSplit.mean(splits.subList(splits.size() / 4, splits.size()))));
+        splits.subList(Math.max(0, splits.size() - SPLITS_SHOWN_MAX), splits.size())
+                .forEach(split -> text.append(row(String.valueOf(split.iteration()), split)));
+        return text.toString();
+    }
+
+    private static String row(String name, IterationSplit split) {
+        return String.format(
+                Locale.ROOT,
+                "%-22s%13.3f%13.3f%13.3f%13.3f%13.3f\n",
+                name,
+                split.seconds(),
+                split.arithmetic(),
+                split.links(),
+                split.slowestNode(),
+                split.roundTrip());
     }
 
     static long bytesPerIteration(List<NodeProfile> nodes) {

@@ -29,6 +29,7 @@ import dev.weft.training.version.VersionManifest;
 import dev.weft.training.version.Versions;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ColumnMetadata;
+import io.trino.spi.connector.ConnectorPageSource;
 import io.trino.spi.connector.SchemaTableName;
 import io.trino.spi.predicate.TupleDomain;
 import io.trino.spi.type.ArrayType;
@@ -38,9 +39,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.function.LongFunction;
 
-/** The tables about training in the schema {@code system}: {@code jobs}, {@code placement}, {@code traffic} and {@code trace}. */
+/** The tables about training in the schema {@code system}: {@code jobs}, {@code placement}, {@code iterations}, {@code traffic} and {@code trace}. */
 public final class JobTables implements TableProvider {
     private static final List<ColumnMetadata> PLACEMENT = List.of(
             new ColumnMetadata("model", VARCHAR),
@@ -80,7 +82,7 @@ public final class JobTables implements TableProvider {
 
     @Override
     public List<String> tables(StatementScope scope, String schema) {
-        return List.of("jobs", "placement", "traffic", "trace");
+        return List.of("jobs", "placement", "iterations", "traffic", "trace");
     }
 
     @Override
@@ -91,14 +93,28 @@ public final class JobTables implements TableProvider {
                 Optional.of(new ProvidedTable.Computed(
                         PLACEMENT, predicate -> placement(access.permissions(scope), predicate)));
             case "trace" ->
-                Optional.of(new ProvidedTable.Computed(
-                        TraceTable.COLUMNS,
-                        _ -> access.permissions(scope.user()).isAdministrator()
-                                ? TraceTable.rows(trainingService.timelines())
+                Optional.of(TraceTable.of(
+                        access.permissions(scope.user()).isAdministrator()
+                                ? trainingService.tracedNodes()
                                 : List.of()));
+            case "iterations" -> Optional.of(IterationsTable.of(trainingService, () -> access.permissions(scope)));
             case "traffic" -> Optional.of(TrafficTable.of(trainingService, () -> access.permissions(scope)));
             default -> Optional.empty();
         };
+    }
+
+    @Override
+    public ConnectorPageSource read(String payload, List<ColumnMetadata> columns, TupleDomain<String> predicate) {
+        return TraceTable.read(trainingService, payload, columns);
+    }
+
+    /** The latest job of each model that the predicate admits, if the user may see it. */
+    static List<Job> latestJobs(Permissions permissions, TupleDomain<String> predicate) {
+        Map<String, Job> latest = new TreeMap<>();
+        Jobs.all(permissions.snapshot()).forEach(job -> latest.put(job.terms().model(), job));
+        return latest.values().stream()
+                .filter(job -> Predicates.admits(predicate, "model", job.terms().model()) && permissions.sees(job))
+                .toList();
     }
 
     /** This table must answer when nothing else does, so without a majority it shows what the gateway last knew. */

@@ -4,13 +4,18 @@ import static io.trino.spi.type.BigintType.BIGINT;
 import static io.trino.spi.type.BooleanType.BOOLEAN;
 import static io.trino.spi.type.VarcharType.VARCHAR;
 
+import dev.weft.cluster.base.Json;
 import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.rpc.Peer;
+import dev.weft.sql.spi.statement.WorkUnit;
+import dev.weft.sql.spi.table.ProvidedTable;
+import dev.weft.training.job.TrainingService;
 import dev.weft.training.job.protocol.NodeTrace;
 import io.trino.spi.connector.ColumnMetadata;
-import java.util.ArrayList;
+import io.trino.spi.connector.ConnectorPageSource;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 
 /** {@code system.trace}: the latest operations of each node's latest run. */
 final class TraceTable {
@@ -25,21 +30,37 @@ final class TraceTable {
             new ColumnMetadata("start_micros", BIGINT),
             new ColumnMetadata("micros", BIGINT));
 
+    private static final long ROWS_PER_NODE_GUESS = 20_000;
+    private static final int ROWS_PER_PAGE = 4096;
+
     private TraceTable() {}
 
-    static List<List<Object>> rows(Map<Member, NodeTrace> timelines) {
-        List<List<Object>> rows = new ArrayList<>();
-        timelines.forEach((member, timeline) -> timeline.events()
-                .forEach(event -> rows.add(List.of(
-                        timeline.job(),
-                        member.address().toString(),
-                        (long) event.thread(),
-                        event.activity().name().toLowerCase(Locale.ROOT),
-                        event.iteration(),
-                        (long) event.row(),
-                        event.deferred(),
-                        event.startMicros(),
-                        (long) event.micros()))));
-        return rows;
+    /** A large cluster's trace has millions of rows, so each node serves its own. */
+    static ProvidedTable of(List<Member> nodes) {
+        List<WorkUnit> parts = nodes.stream()
+                .map(node -> WorkUnit.near(List.of(node.id()), Json.write(new Peer.Named(node.id(), node.address()))))
+                .toList();
+        long rows = ROWS_PER_NODE_GUESS * parts.size();
+        return new ProvidedTable.Distributed(COLUMNS, rows, rows * COLUMNS.size() * Long.BYTES, _ -> parts);
+    }
+
+    static ConnectorPageSource read(TrainingService trainingService, String payload, List<ColumnMetadata> columns) {
+        Peer.Named node = Json.read(payload, Peer.Named.class);
+        NodeTrace trace = trainingService.trace(node);
+        Iterator<RowSource.Row> rows = trace.events().stream()
+                .<RowSource.Row>map(event -> column -> switch (column) {
+                    case "job_id" -> trace.job();
+                    case "node" -> node.address().toString();
+                    case "thread" -> event.thread();
+                    case "activity" -> event.activity().name().toLowerCase(Locale.ROOT);
+                    case "iteration" -> event.iteration();
+                    case "first_row" -> event.row();
+                    case "deferred" -> event.deferred();
+                    case "start_micros" -> event.startMicros();
+                    case "micros" -> event.micros();
+                    default -> throw new IllegalArgumentException("no column " + column);
+                })
+                .iterator();
+        return new RowSource(columns, rows, ROWS_PER_PAGE);
     }
 }

@@ -13,14 +13,12 @@ import dev.weft.sql.tables.access.Permissions;
 import dev.weft.training.job.TrainingService;
 import dev.weft.training.job.layout.NodeProfile;
 import dev.weft.training.job.records.Job;
-import dev.weft.training.job.records.Jobs;
 import io.trino.spi.connector.ColumnMetadata;
 import io.trino.spi.predicate.TupleDomain;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /** {@code system.traffic}: what each node sent to each other, in the last layout of each model's latest job. */
@@ -45,28 +43,21 @@ final class TrafficTable {
         Snapshot snapshot = permissions.snapshot();
         Map<Address, String> ids =
                 Member.allIn(snapshot).stream().collect(toMap(Member::address, Member::id, (first, _) -> first));
-        Map<String, Job> latest = new TreeMap<>();
-        Jobs.all(snapshot).forEach(job -> latest.put(job.terms().model(), job));
-
         List<List<Object>> rows = new ArrayList<>();
-        latest.forEach((model, job) -> {
-            if (Predicates.admits(predicate, "model", model) && permissions.sees(job)) {
-                long place = 0;
-                for (NodeProfile sender : trainingService.profiles(job.id())) {
-                    for (var link : sender.profile().bytesSentTo().entrySet()) {
-                        rows.add(Arrays.asList(
-                                job.id(),
-                                model,
-                                ids.get(sender.node()),
-                                place,
-                                link.getKey(),
-                                sender.perIteration(link.getValue()),
-                                link.getValue() / sender.profile().elapsedSeconds()));
-                    }
-                    place++;
+        for (Job job : JobTables.latestJobs(permissions, predicate)) {
+            for (NodeProfile sender : trainingService.profiles(job.id())) {
+                for (var link : sender.profile().bytesSentTo().entrySet()) {
+                    rows.add(Arrays.asList(
+                            job.id(),
+                            job.terms().model(),
+                            ids.get(sender.node()),
+                            sender.place(),
+                            link.getKey(),
+                            sender.perIteration(link.getValue()),
+                            link.getValue() / sender.profile().elapsedSeconds()));
                 }
             }
-        });
+        }
         return rows;
     }
 }

@@ -1,0 +1,124 @@
+package dev.weft.language;
+
+import dev.weft.tensor.Formula;
+import dev.weft.tensor.Summation;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * A program whose training steps round the values that travel between nodes. It makes two changes to each step, and both
+ * depend on the step alone, so the bits still do not depend on the layout.
+ *
+ * <ol>
+ *   <li>An element-wise result that has a row for each example, and that a product reads, is rounded to bfloat16. These are the
+ *       activations and the errors. All of its readers see the rounded value.
+ *   <li>A wide product that has a row for each example rounds its running sums after every 128th term.
+ * </ol>
+ *
+ * <p>The state, sums over the batch such as gradients, the batch itself and all scoring stay in float32.
+ */
+final class MixedPrecision implements Program {
+    /** A narrower result, such as the scores of a few classes, costs little to send and may need its digits. */
+    private static final int ROUNDED_COLUMNS_MIN = 128;
+    /** This many roundings to bfloat16 add up to an error of about 0.7%. Four times as many need one bit more for that. */
+    private static final int BFLOAT16_SEGMENTS_MAX = 32;
+
+    private final Program exact;
+    private final Map<Step, Step> steps = new IdentityHashMap<>();
+
+    MixedPrecision(Program exact) {
+        this.exact = exact;
+    }
+
+    @Override
+    public synchronized Step step(long iteration) {
+        return steps.computeIfAbsent(exact.step(iteration), MixedPrecision::rounded);
+    }
+
+    @Override
+    public long steadyFrom() {
+        return exact.steadyFrom();
+    }
+
+    @Override
+    public Optional<Step> scoring(long version, int rows) {
+        return exact.scoring(version, rows);
+    }
+
+    @Override
+    public List<KeyedTable> keyedTables() {
+        return exact.keyedTables();
+    }
+
+    @Override
+    public long heapBytes() {
+        return exact.heapBytes();
+    }
+
+    private static Step rounded(Step step) {
+        List<Operator> operators = step.operators();
+        BitSet narrowed = operandsOfProducts(operators);
+        narrowed.andNot(partsOfTheBatch(operators));
+        step.state().values().forEach(narrowed::clear);
+        List<Operator> rounded = new ArrayList<>();
+        for (Operator operator : operators) {
+            rounded.add(
+                    switch (operator) {
+                        case Operator.Apply(var shape, var formula, var inputs, var parameters)
+                        when shape.batched() && narrowed.get(rounded.size()) ->
+                            new Operator.Apply(
+                                    shape,
+                                    new Formula.Unary(Formula.UnaryFunction.BFLOAT16, formula),
+                                    inputs,
+                                    parameters);
+                        case Operator.Product product
+                        when product.shape().batched() && product.shape().cols() >= ROUNDED_COLUMNS_MIN ->
+                            withRoundedSums(
+                                    product, operators.get(product.left()).shape());
+                        default -> operator;
+                    });
+        }
+        return new Step(List.copyOf(rounded), step.state(), step.result(), step.updates());
+    }
+
+    private static BitSet operandsOfProducts(List<Operator> operators) {
+        BitSet operands = new BitSet();
+        operators.stream()
+                .filter(Operator.Product.class::isInstance)
+                .forEach(product -> product.inputs().forEach(operands::set));
+        return operands;
+    }
+
+    /** Each node works these out for itself from the examples, so they never travel. */
+    private static BitSet partsOfTheBatch(List<Operator> operators) {
+        BitSet parts = new BitSet();
+        for (int id = 0; id < operators.size(); id++) {
+            Operator operator = operators.get(id);
+            parts.set(
+                    id,
+                    operator instanceof Operator.Batch
+                            || operator instanceof Operator.Apply
+                                    && operator.inputs().stream().allMatch(parts::get));
+        }
+        return parts;
+    }
+
+    private static Operator withRoundedSums(Operator.Product product, Shape left) {
+        int terms = product.transposeLeft() ? left.rows() : left.cols();
+        int bits = Summation.BFLOAT16_BITS;
+        for (long segments = BFLOAT16_SEGMENTS_MAX; segments * Summation.SEGMENT < terms; segments *= 4) {
+            bits++;
+        }
+        return new Operator.Product(
+                product.shape(),
+                product.left(),
+                product.transposeLeft(),
+                product.right(),
+                product.transposeRight(),
+                new Summation(bits));
+    }
+}

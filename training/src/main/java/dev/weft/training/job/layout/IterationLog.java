@@ -1,0 +1,37 @@
+package dev.weft.training.job.layout;
+
+import dev.weft.executor.RunProfile;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+
+/** The times of an attempt's latest iterations on each of its nodes. The more nodes there are, the fewer iterations it holds. */
+final class IterationLog {
+    private static final int ENTRIES_MAX = 40_000;
+    private static final int ENTRIES_PER_NODE_MAX = 1_000;
+
+    private final long fromVersion;
+    private final RunProfile[] latest;
+    private final Deque<IterationTime> times = new ArrayDeque<>();
+
+    IterationLog(int nodes, long fromVersion) {
+        this.fromVersion = fromVersion;
+        this.latest = new RunProfile[nodes];
+    }
+
+    /** @param total all that the node had done when it finished some iteration */
+    synchronized void add(int place, RunProfile total) {
+        RunProfile lately = latest[place] == null ? total : total.since(latest[place]);
+        if (lately.iterations() > 0) {
+            latest[place] = total;
+            times.add(IterationTime.of(place, fromVersion + total.iterations(), lately));
+        }
+        if (times.size() > Math.min(ENTRIES_MAX, ENTRIES_PER_NODE_MAX * latest.length)) {
+            times.removeFirst();
+        }
+    }
+
+    synchronized List<IterationTime> times() {
+        return List.copyOf(times);
+    }
+}

@@ -1,0 +1,68 @@
+package dev.weft.training.job.layout;
+
+import java.util.ArrayList;
+import java.util.DoubleSummaryStatistics;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.ToDoubleFunction;
+
+/**
+ * An iteration of the whole cluster, split into four parts that add up to its length.
+ *
+ * @param arithmetic of the mean node
+ * @param links the rest of the mean node's busy time
+ * @param slowestNode how much longer than the mean node the busiest one was busy
+ * @param roundTrip how long even the busiest node waited, for micro-batches to reach it and to come back
+ */
+public record IterationSplit(long iteration, double arithmetic, double links, double slowestNode, double roundTrip) {
+    public double seconds() {
+        return arithmetic + links + slowestNode + roundTrip;
+    }
+
+    /** One for each iteration that every node has reported on, in order. */
+    public static List<IterationSplit> of(List<IterationTime> times) {
+        long nodes = times.stream().mapToInt(IterationTime::place).distinct().count();
+        // Nodes report on short iterations at different moments, so each report counts for all iterations that it
+        // covers.
+        NavigableMap<Long, List<IterationTime>> byIteration = new TreeMap<>();
+        times.stream()
+                .filter(time -> time.place() == 0)
+                .forEach(time -> byIteration.put(time.iteration(), new ArrayList<>()));
+        for (IterationTime time : times) {
+            byIteration
+                    .subMap(time.iteration() - time.iterations(), false, time.iteration(), true)
+                    .values()
+                    .forEach(all -> all.add(time));
+        }
+        return byIteration.entrySet().stream()
+                .filter(entry -> entry.getValue().size() == nodes)
+                .map(entry -> of(entry.getKey(), entry.getValue()))
+                .toList();
+    }
+
+    private static IterationSplit of(long iteration, List<IterationTime> nodes) {
+        DoubleSummaryStatistics busy =
+                nodes.stream().mapToDouble(IterationTime::busy).summaryStatistics();
+        return new IterationSplit(
+                iteration,
+                mean(nodes, IterationTime::arithmetic),
+                mean(nodes, IterationTime::links),
+                busy.getMax() - busy.getAverage(),
+                mean(nodes, IterationTime::seconds) - busy.getMax());
+    }
+
+    /** The mean of some iterations, of which there must be at least one, under the number of the last. */
+    public static IterationSplit mean(List<IterationSplit> splits) {
+        return new IterationSplit(
+                splits.getLast().iteration(),
+                mean(splits, IterationSplit::arithmetic),
+                mean(splits, IterationSplit::links),
+                mean(splits, IterationSplit::slowestNode),
+                mean(splits, IterationSplit::roundTrip));
+    }
+
+    private static <T> double mean(List<T> items, ToDoubleFunction<T> value) {
+        return items.stream().mapToDouble(value).average().orElseThrow();
+    }
+}
