@@ -53,26 +53,20 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 |---|---|
 | [The fault campaign](fault-campaign.md) | Every run of the promise checker on real processes, and what it found |
 | [Simulation](simulation.md) | Whole clusters on a fake clock, from a seed, and 1,000 nodes |
+| [Plain code](plain-code.md) | How the renaming was kept from changing any stored byte, and which pages the tests read |
 | [The suite](testing.md) | How the tests run, and the reviews of changed fault tests |
 
 ## Words
 
+The [glossary](../docs/glossary.md) has the words of the code and the documents. The journal also uses these:
+
 | | |
 |---|---|
 | `desk`, `rack`, `quarter`, `full` | The benchmark's one job at four sizes: 8 cores of one machine, then 25, 100 and 400 one-core machines |
-| Block, tile | Weights are stored and shown as blocks, by default 128 x 128. A tile is the rectangle of whole blocks that one node holds |
 | Share | The part of the work that a node is given |
-| Micro-batch | The rows of a batch that travel through the layers together |
 | Bubble | The time at the start and end of an iteration in which a pipeline's nodes wait for the first micro-batch to arrive, or the last to return |
-| Frame | A piece of the unrolled program that is planned as one, usually a few iterations |
-| Slot | One matrix of the state, such as the weights of layer 3 |
-| Driver | The part of the leading gateway that steers a job |
-| Attempt | One attempt at a job, on one set of nodes. It has nothing to do with passes over the data |
 | Fence | To make the catalog refuse whatever an older attempt still sends |
-| Spool | The examples that a job has drawn and encoded, as files |
 | Packing | Copying a product's operand into the order in which the kernel reads it |
-| Lease, pin | A lease keeps files that are written but not yet committed. A pin keeps those of a snapshot that is being read |
-| Steward | The part of the leading gateway that repairs and collects files |
 | Ration | The processor time that queries may use on a node that trains |
 | C1, C2 | The JVM's quick compiler, and its optimizing one |
 | Load | Linux's load average, on a machine of 32 cores unless said otherwise. Above that, wall times mean little |

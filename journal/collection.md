@@ -16,11 +16,11 @@ None of the rejected ones was built; they fail on paper.
 | Record each reader in the catalog | Two log writes for every statement |
 | Keep everything since the oldest reader's revision | One long query keeps every model version written meanwhile |
 | Count references in the catalog | A million files in the log, and a dead writer's files are never counted |
-| **Leases in the catalog, pins in memory, and a steward that marks** | Chosen |
+| **Leases in the catalog, pins in memory, and a collector that marks** | Chosen |
 
 ## The rule
 
-Every two seconds the steward, on the leading gateway, takes a linearizable snapshot at some revision R, asks every node
+Every two seconds the collector (`StoreMaintenance`), on the leading gateway, takes a linearizable snapshot at some revision R, asks every node
 with pins for their roots, and follows manifests from all the roots. A file is garbage if it was not reached, and its
 lease had begun and ended by R. A file's id carries its lease's number, so each node can apply this to its own disk.
 
@@ -29,29 +29,29 @@ lease had begun and ended by R. A file's id carries its lease's number, so each 
 1. Under the file's lease, which the commit requires to be present. It has ended.
 2. From another entry, which the commit requires to be unchanged. By induction, no entry from R on has the file.
 3. From a pinned snapshot, with `PinnedSnapshot.guard`. That opens a lease which the commit requires, and the pin is
-   reported, even after it is closed, until the steward's own snapshot lacks that lease. So either the steward saw the
+   reported, even after it is closed, until the collector's own snapshot lacks that lease. So either the collector saw the
    pin, or its snapshot has the commit.
 
-**No reader is missed.** A node that pins has one lease for all its pins, and the steward collects nothing unless the
+**No reader is missed.** A node that pins has one lease for all its pins, and the collector collects nothing unless the
 owner of each such lease has answered. A pin is granted only if its snapshot contains that lease, and is no older than
-the last R that the node answered. So a pin that the steward did not hear of is at R or later, where no entry has the file.
+the last R that the node answered. So a pin that the collector did not hear of is at R or later, where no entry has the file.
 
 Time decides only when to end a silent node's leases, after a minute. That is a commit like any other: the node's later
 commits fail their condition, and its readers get an error.
 
-Two stewards at once do no harm, since what is garbage at one revision is garbage at all later ones. The exception is
+Two collectors at once do no harm, since what is garbage at one revision is garbage at all later ones. The exception is
 that a node also deletes live files of groups it does not belong to, and it may have joined one since. So it refuses an
 order older than the last it obeyed, or than the catalog was when it started.
 
-If a manifest cannot be read, its children are unknown. Stopping would let one lost file fill every disk, so the steward
+If a manifest cannot be read, its children are unknown. Stopping would let one lost file fill every disk, so the collector
 spares only the files of leases that had begun by then.
 
 ## Cost
 
-Manifests never change, so the steward keeps reference counts and a round costs as much as has changed. Each node holds
+Manifests never change, so the collector keeps reference counts and a round costs as much as has changed. Each node holds
 the list of live files of its own groups and is sent the difference; a round without changes is one call to each node.
 The same list tells the node what it lacks, so repair needs no protocol of its own. The price is memory in proportion
-to the number of files, on the steward and on their holders.
+to the number of files, on the collector and on their holders.
 
 ## How it is tested
 
@@ -87,7 +87,7 @@ The simulation never puts a lost disk back, never cancels a drain, and never fai
 code found one bug behind each of those gaps. Each now has a test that failed first.
 
 - **Disks that come back.** When nodes start without their disks, new ids displace the old. If a manifest was out of reach too, a
-  new steward saw no file in its children's group, and no member to wait for, so it dropped the group. The disks then came
+  new collector saw no file in its children's group, and no member to wait for, so it dropped the group. The disks then came
   back and deleted the only copies as strays. While any file may be unlisted, a group now changes only on the report of a
   holder that had all of it.
 - **A cancelled drain.** Every change to a group was conditional, but removing the drained node was not. It now is.

@@ -28,7 +28,7 @@ A version is committed by one transaction, after these steps in this order:
 The transaction requires the job's attempt, the list of versions, the list of members that was probed, and the lease under which
 the files were written. `JobsTest` plays each of those races.
 
-All decisions are in `job.steering`, which has no I/O and no clock. `JobStateMachineTest` runs it against a simulated cluster, with
+All decisions are in `job.control`, which has no I/O and no clock. `JobStateMachineTest` runs it against a simulated cluster, with
 300 seeded schedules of faults among its cases.
 
 ## Staying out of the way

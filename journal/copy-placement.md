@@ -69,16 +69,16 @@ all, since the code was still being compiled. A file of 2 kB took 8 ms.
 ## Moving a group
 
 A move marks holders as joining or leaving, and the group takes no new file until it is over. The hard part is files that
-are written but not committed: the steward does not know of them. Waiting for all older leases to end is simple, but a
+are written but not committed: the collector does not know of them. Waiting for all older leases to end is simple, but a
 training job holds one all night, and a drain would wait as long. So the holders of a moving group report the files that
-the steward did not list, and the newcomers fetch those too. A holder first makes sure that it will refuse later writes
+the collector did not list, and the newcomers fetch those too. A holder first makes sure that it will refuse later writes
 to the group (`CopyReceiver.fence`), so its report is final.
 
 **A wrong guess.** Every holder must acknowledge a write, so we first took the report of any one old holder as complete.
 The simulation lost files in 9 of its first 1,500 schedules. In the ones we looked into, a holder had come back with an
 old disk or a flipped bit, and we concluded that it had reported less than it had once acknowledged, while the holder
 with the last good copy was silent. Now a silent holder stays in the group until it answers, or until every lease from
-before the move has ended and the steward's own list is complete. With that one change all 10,000 schedules pass.
+before the move has ended and the collector's own list is complete. With that one change all 10,000 schedules pass.
 
 **Having a copy is not having a good one.** A move used to end once those who stay *listed* every file. One schedule rotted both staying
 copies of a file, unnoticed, while the third holder drained, and the only good copy was deleted. Now they read their copies of the

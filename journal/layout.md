@@ -9,11 +9,11 @@ knowing what a layer is.
 
 ## How it works
 
-1. **Kin.** Matrices that meet element by element (a weight, its gradient, its moments, its next version) are called
-   *kin*, and are tiled alike. Each product is charged to the one of its three matrices that stays put.
-2. **Heavy kin**, those with a large part of the work, share out the nodes. Nodes stand in a line and matrices in another, both measured in work, so a node may
+1. **Tiling groups.** Matrices that meet element by element (a weight, its gradient, its moments, its next version) form
+   a *tiling group*, and are tiled alike. Each product is charged to the one of its three matrices that stays put.
+2. **Heavy groups**, those with a large part of the work, share out the nodes. Nodes stand in a line and matrices in another, both measured in work, so a node may
    serve the end of one matrix and the start of the next. A matrix is cut into strips, and each strip into tiles.
-3. **Light kin** move in with whatever uses them: a bias with the end of its layer's chains, a thin last layer with the
+3. **Light groups** move in with whatever uses them: a bias with the end of its layer's chains, a thin last layer with the
    nodes that make its input, a thin first layer with the nodes that make its errors. On its own node, the first layer of
    the full model would send 800 MB of activations to each of eight others.
 4. **Candidates are priced by their real schedules**, task by task, and then evened out by a few rounds of correcting

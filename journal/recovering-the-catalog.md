@@ -46,7 +46,7 @@ and begin a lineage; in each the file could no longer be read.
 
 Sparing every stray from an earlier lineage would leak disk for ever, and still not make the files readable. Having readers ask
 all nodes would be a second way to find a file, for every miss. We built neither. Instead a node spares such a stray only
-while the group's holders have not shown that they have every live file, and reports it. The steward adds the node to the
+while the group's holders have not shown that they have every live file, and reports it. The collector adds the node to the
 group as a holder that is leaving, and from there on it is an ordinary move. It needs no record of the recovery, so it also
 works for a node that comes back much later. It has since become [the rule for every stray](copy-placement.md#moving-a-group).
 

@@ -3,13 +3,13 @@
 Faults on real processes come a few to the minute, and cannot be replayed. We also had no thousand machines. So we
 wanted the code that commits, recovers and collects to run on a fake clock, disk and network, from a seed.
 
-    mvn -pl trainer -am test -Dtest='dev.weft.trainer.simulation.SimulationTest' -Dsimulation.schedules=10000
-    mvn -pl trainer -am test -Dtest='dev.weft.trainer.simulation.SimulationTest#keeps*' -Dsimulation.replay=SEED
-    mvn -pl trainer -am test -Dtest=GrowthTest -Dsimulation.workers=100,400,1000
+    ./weft test dev.weft.training.simulation.SimulationTest -Dsimulation.schedules=10000
+    ./weft test 'dev.weft.training.simulation.SimulationTest#keeps*' -Dsimulation.replay=SEED
+    ./weft test GrowthTest -Dsimulation.workers=100,400,1000
 
 ## Getting threaded code into simulated time
 
-The decisions are pure (`JobStateMachine`, `Jobs`), but a race would hide in the threads around them: couriers, savers,
+The decisions are pure (`JobStateMachine`, `Jobs`), but a race would hide in the threads around them: grant senders, savers,
 reporters, leases, heartbeats.
 
 | Option | For | Against |
@@ -22,7 +22,7 @@ reporters, leases, heartbeats.
 We built only the last. `Rewriter` uses the JDK's class-file API to send calls such as `Thread.sleep`, and every monitor,
 to stand-ins; a blocking call that it knows and has no stand-in for fails by name. All threads are continuations on one
 real thread. A killed one never runs again, not even its `finally` blocks, and any may lose the processor before it takes
-a lock. The system needed one new seam, `Engine`.
+a lock. The system needed one new seam, `BlockExecutor`.
 
 At first 14 of 40 seeds ran differently in a second JVM. We suspected the order of `Set.of`. It was
 `Continuation.isPinned`, which we asked before each preemption and whose answer varied from run to run. Now we try to
@@ -30,7 +30,7 @@ yield and go on if that fails, and 100 of 100 seeds took the same steps in two J
 
 | Real | Modelled |
 |---|---|
-| All of `trainer.job`: ledger, steering, driver, committer, leases, agents, saver, reporter | The executor: the planner's own tiles, a toy update that shows any skipped or doubled iteration, links in a ring |
+| All of `training.job`: records, state machine, driver, committer, leases, agents, saver, reporter | The executor: the planner's own tiles, a toy update that shows any skipped or doubled iteration, links in a ring |
 | Version files, manifests, history, recomputing a lost version | The feed: one number in a table's file, and a spool of it |
 | The planner | SQL: clients call what the statements call |
 | All of the store: groups, copies, pins, leases, collection, repair | Disks, which lose what was not synced |
@@ -69,7 +69,7 @@ hours they committed 866,457 versions, recomputed 3,001 lost ones, and checked 2
 |---|---|---|
 | One copy, reported as two | 0 | Promise 1 |
 | Reads from the local replica, without the leader | 3 | Promise 2 |
-| The steward ignores pins | 0 | Promise 2 |
+| The collector ignores pins | 0 | Promise 2 |
 | The first update after a recovery is doubled | 0 | Promise 3 |
 | A commit without its conditions | 6 | Promise 3 |
 | No probe of a majority | 0 | Promise 4 |

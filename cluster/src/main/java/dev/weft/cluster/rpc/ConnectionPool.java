@@ -22,25 +22,25 @@ final class ConnectionPool implements AutoCloseable {
     private final Map<Peer, Deque<Idle>> idle = new HashMap<>();
     private boolean closed;
 
-    private record Idle(PeerConnection session, Deadline expiry) {}
+    private record Idle(PeerConnection connection, Deadline expiry) {}
 
     /** Takes an idle connection that the peer has not closed. A peer that restarted has closed all of them. */
     Optional<PeerConnection> take(Peer peer) {
         for (Idle link = pop(peer); link != null; link = pop(peer)) {
-            if (!link.expiry().passed() && isQuiet(link.session().socket())) {
-                return Optional.of(link.session());
+            if (!link.expiry().passed() && isQuiet(link.connection().socket())) {
+                return Optional.of(link.connection());
             }
-            ChannelDeadline.closeQuietly(link.session());
+            ChannelDeadline.closeQuietly(link.connection());
         }
         return Optional.empty();
     }
 
-    synchronized void giveBack(Peer peer, PeerConnection session) {
+    synchronized void giveBack(Peer peer, PeerConnection connection) {
         Deque<Idle> links = idle.computeIfAbsent(key(peer), _ -> new ArrayDeque<>());
         if (closed || links.size() == IDLE_PER_PEER_MAX) {
-            ChannelDeadline.closeQuietly(session);
+            ChannelDeadline.closeQuietly(connection);
         } else {
-            links.push(new Idle(session, Deadline.after(IDLE_MAX)));
+            links.push(new Idle(connection, Deadline.after(IDLE_MAX)));
         }
     }
 
@@ -50,14 +50,14 @@ final class ConnectionPool implements AutoCloseable {
      */
     void discard(Peer peer) {
         for (Idle link = pop(peer); link != null; link = pop(peer)) {
-            ChannelDeadline.closeQuietly(link.session());
+            ChannelDeadline.closeQuietly(link.connection());
         }
     }
 
     synchronized void closeExpired() {
         for (Deque<Idle> links : idle.values()) {
             while (!links.isEmpty() && (closed || links.getLast().expiry().passed())) {
-                ChannelDeadline.closeQuietly(links.removeLast().session());
+                ChannelDeadline.closeQuietly(links.removeLast().connection());
             }
         }
         idle.values().removeIf(Deque::isEmpty);

@@ -53,14 +53,14 @@ public final class RestoreCommand implements Callable<Integer> {
     /**
      * Sends a backup's files to the cluster. A manifest is sent after its children, whose new references it must hold.
      */
-    private record Restoration(BackupFolder folder, Index index, BackupTransfer transfer, FileRefRewriter renaming) {
+    private record Restoration(BackupFolder folder, Index index, BackupTransfer transfer, FileRefRewriter rewriter) {
         void run() throws IOException, InterruptedException {
             transfer.forEach(
                     index.files().stream().filter(file -> !file.manifest()).toList(), this::sendFile);
             for (FileRef root : index.listing().roots()) {
                 sendTree(root);
             }
-            transfer.put("listing", json(index.listing().renamed(renaming)), String.class);
+            transfer.put("listing", json(index.listing().renamed(rewriter)), String.class);
         }
 
         private void sendFile(FileRef file) throws IOException {
@@ -69,13 +69,13 @@ public final class RestoreCommand implements Callable<Integer> {
         }
 
         private void sendTree(FileRef file) throws IOException {
-            if (!renaming.has(file)) {
+            if (!rewriter.has(file)) {
                 check(file);
                 Manifest manifest = folder.manifest(file);
                 for (FileRef child : manifest.children()) {
                     sendTree(child);
                 }
-                send("manifest", file, json(renaming.of(manifest)));
+                send("manifest", file, json(rewriter.of(manifest)));
             }
         }
 
@@ -83,7 +83,7 @@ public final class RestoreCommand implements Callable<Integer> {
             int copies = index.listing()
                     .copies()
                     .getOrDefault(file.group(), CopyPlacement.table().copies());
-            renaming.add(file, transfer.put(step + "?copies=" + copies, body, FileRef.class));
+            rewriter.add(file, transfer.put(step + "?copies=" + copies, body, FileRef.class));
         }
 
         private void check(FileRef file) throws IOException {

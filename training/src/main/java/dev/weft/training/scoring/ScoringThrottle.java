@@ -18,15 +18,15 @@ final class ScoringThrottle {
     /** The longest sleep before the quota is looked at again, since it ends when training does. */
     private static final long NAP_NANOS_MAX = MILLISECONDS.toNanos(200);
 
-    private final CpuQuota ration;
+    private final CpuQuota quota;
     private long chargedNanos = THREADS.getCurrentThreadCpuTime();
 
-    private ScoringThrottle(CpuQuota ration) {
-        this.ration = ration;
+    private ScoringThrottle(CpuQuota quota) {
+        this.quota = quota;
     }
 
-    static void run(CpuQuota ration, Runnable work) {
-        ScoringThrottle scoringThrottle = new ScoringThrottle(ration);
+    static void run(CpuQuota quota, Runnable work) {
+        ScoringThrottle scoringThrottle = new ScoringThrottle(quota);
         try {
             ScopedValue.where(CURRENT, scoringThrottle).run(work);
         } finally {
@@ -46,7 +46,7 @@ final class ScoringThrottle {
         if (CURRENT.isBound()) {
             ScoringThrottle scoringThrottle = CURRENT.get();
             scoringThrottle.charge();
-            for (long wait = scoringThrottle.ration.waitNanos(); wait > 0; wait = scoringThrottle.ration.waitNanos()) {
+            for (long wait = scoringThrottle.quota.waitNanos(); wait > 0; wait = scoringThrottle.quota.waitNanos()) {
                 nap(Math.min(wait, NAP_NANOS_MAX));
             }
         }
@@ -66,7 +66,7 @@ final class ScoringThrottle {
 
     private void charge() {
         long now = THREADS.getCurrentThreadCpuTime();
-        ration.charge(now - chargedNanos);
+        quota.charge(now - chargedNanos);
         chargedNanos = now;
     }
 

@@ -22,7 +22,7 @@ import java.util.TreeSet;
  * next.
  */
 final class IterationRanges {
-    private static final int ERAS_MAX = 256;
+    private static final int RANGES_MAX = 256;
 
     /**
      * A member of some iteration, kept in a version.
@@ -31,10 +31,10 @@ final class IterationRanges {
      */
     record Kept(Slot member, long iteration, Slot before) {}
 
-    private record Demand(IterationRange era, Slot member, long iteration, TextPosition position) {}
+    private record Demand(IterationRange range, Slot member, long iteration, TextPosition position) {}
 
     private final TemplateIndex templateIndex;
-    private final NavigableMap<Long, IterationRange> eras = new TreeMap<>();
+    private final NavigableMap<Long, IterationRange> ranges = new TreeMap<>();
     private final int lagMax;
 
     IterationRanges(TemplateIndex templateIndex, UnrollBudget budget) {
@@ -42,13 +42,13 @@ final class IterationRanges {
         NavigableSet<Long> starts = starts(templateIndex.templates());
         for (long start : starts) {
             Long next = starts.higher(start);
-            eras.put(
+            ranges.put(
                     start,
                     new IterationRange(start, next == null ? Template.ENDLESS : next - 1, templateIndex, budget));
         }
         unroll(budget);
-        lagMax = eras.values().stream()
-                .flatMap(era -> era.past().keySet().stream())
+        lagMax = ranges.values().stream()
+                .flatMap(range -> range.past().keySet().stream())
                 .mapToInt(target -> target instanceof ReferenceTarget.Lagged(var _, int lag) ? lag : 1)
                 .max()
                 .orElse(1);
@@ -62,9 +62,9 @@ final class IterationRanges {
                 starts.add(template.last() + 1);
             }
             isolateFixedIterations(template.query(), starts);
-            if (starts.size() > ERAS_MAX) {
+            if (starts.size() > RANGES_MAX) {
                 throw template.position()
-                        .error("the definitions may change at most " + ERAS_MAX + " times over the iterations");
+                        .error("the definitions may change at most " + RANGES_MAX + " times over the iterations");
             }
         }
         return starts;
@@ -89,17 +89,18 @@ final class IterationRanges {
      */
     private void unroll(UnrollBudget budget) {
         Deque<Demand> demands = new ArrayDeque<>();
-        for (IterationRange era : eras.values()) {
+        for (IterationRange range : ranges.values()) {
             for (Template template : templateIndex.templates()) {
-                if (!template.onDemand() && template.covers(era.first())) {
+                if (!template.onDemand() && template.covers(range.first())) {
                     TemplateIndex.members(template, budget)
-                            .forEach(member -> demands.add(new Demand(era, member, era.first(), template.position())));
+                            .forEach(member ->
+                                    demands.add(new Demand(range, member, range.first(), template.position())));
                 }
             }
         }
         while (!demands.isEmpty()) {
             Demand demand = demands.remove();
-            IterationRange reader = demand.era();
+            IterationRange reader = demand.range();
             reader.demand(demand.member(), demand.iteration(), demand.position(), (target, position) -> {
                 long earliest = earliest(reader, target);
                 if (earliest < 0) {
@@ -117,22 +118,22 @@ final class IterationRanges {
         }
     }
 
-    Collection<IterationRange> eras() {
-        return eras.values();
+    Collection<IterationRange> ranges() {
+        return ranges.values();
     }
 
-    IterationRange eraOf(long iteration) {
-        return eras.floorEntry(iteration).getValue();
+    IterationRange rangeOf(long iteration) {
+        return ranges.floorEntry(iteration).getValue();
     }
 
     long steadyFrom() {
-        return eras.lastKey();
+        return ranges.lastKey();
     }
 
     /** The earliest iteration that is sure to have the same step: only near its range's end does the future differ. */
     long representative(long iteration) {
-        IterationRange era = eraOf(iteration);
-        return era.last() == Template.ENDLESS || iteration <= era.last() - lagMax ? era.first() : iteration;
+        IterationRange range = rangeOf(iteration);
+        return range.last() == Template.ENDLESS || iteration <= range.last() - lagMax ? range.first() : iteration;
     }
 
     /** The first iteration from which a range reads the target. */
@@ -148,7 +149,7 @@ final class IterationRanges {
     Collection<IterationRange> writers(IterationRange reader, ReferenceTarget target) {
         long earliest = earliest(reader, target);
         long latest = target instanceof ReferenceTarget.Lagged(var _, int lag) ? reader.last() - lag : earliest;
-        return eras.subMap(eraOf(earliest).first(), true, latest, true).values();
+        return ranges.subMap(rangeOf(earliest).first(), true, latest, true).values();
     }
 
     /** The slot of the previous version in which an iteration finds its target. */
@@ -164,7 +165,8 @@ final class IterationRanges {
     /** The state of a version: whatever a later iteration reads of it or of what came before. */
     Map<Slot, Kept> state(long version) {
         Map<Slot, Kept> state = new HashMap<>();
-        for (IterationRange reader : eras.tailMap(eraOf(version + 1).first()).values()) {
+        for (IterationRange reader :
+                ranges.tailMap(rangeOf(version + 1).first()).values()) {
             for (ReferenceTarget target : reader.past().keySet()) {
                 Cancellation.pass();
                 if (target instanceof ReferenceTarget.Pinned(var member, long iteration) && iteration <= version) {

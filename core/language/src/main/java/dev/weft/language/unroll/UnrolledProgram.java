@@ -56,14 +56,14 @@ public final class UnrolledProgram implements Program {
         UnrollBudget budget = new UnrollBudget();
         templateIndex = new TemplateIndex(templates);
         iterationRanges = new IterationRanges(templateIndex, budget);
-        for (IterationRange iterationRange : iterationRanges.eras()) {
+        for (IterationRange iterationRange : iterationRanges.ranges()) {
             OperatorLowering lowering =
                     lowering(iterationRange, new OperatorLowering.Mode(signature, signature.batchSize(), true), budget);
             iterationRange.instances().forEach(lowering::lower);
             training.put(iterationRange, lowering);
         }
         keyedLowering = lowerKeys();
-        for (IterationRange iterationRange : iterationRanges.eras()) {
+        for (IterationRange iterationRange : iterationRanges.ranges()) {
             iterationRange.past().forEach((target, position) -> requireSteadyShape(iterationRange, target, position));
             if (iterationRange.first() > 0) {
                 clause(LOSS)
@@ -105,12 +105,12 @@ public final class UnrolledProgram implements Program {
         if (version < 0 || rows < 1) {
             throw new IllegalArgumentException("cannot score " + rows + " rows at version " + version);
         }
-        return clause(PREDICT).map(_ -> scoring(iterationRanges.eraOf(version + 1), rows));
+        return clause(PREDICT).map(_ -> scoring(iterationRanges.rangeOf(version + 1), rows));
     }
 
     /** Every table of an iteration, each after those that it reads. */
     public synchronized List<Table> tables(long iteration) {
-        IterationRange iterationRange = iterationRanges.eraOf(iteration);
+        IterationRange iterationRange = iterationRanges.rangeOf(iteration);
         UnrollBudget budget = new UnrollBudget();
         List<Table> tables = new ArrayList<>();
         for (TemplateInstance instance : iterationRange.instances()) {
@@ -138,7 +138,7 @@ public final class UnrolledProgram implements Program {
         SortedMap<Long, Step> whole =
                 new TreeMap<>(Map.of(0L, new Step(List.of(), new LinkedHashMap<>(), OptionalInt.empty())));
         for (IterationRange range :
-                signature.inputs().keys().isEmpty() ? List.<IterationRange>of() : iterationRanges.eras()) {
+                signature.inputs().keys().isEmpty() ? List.<IterationRange>of() : iterationRanges.ranges()) {
             whole.put(range.first(), build(range.first()));
             if (range.last() != Template.ENDLESS) {
                 whole.put(range.last(), build(range.last()));
@@ -173,7 +173,7 @@ public final class UnrolledProgram implements Program {
         };
 
         Map<TextPosition, List<String>> printed = new HashMap<>();
-        for (IterationRange iterationRange : iterationRanges.eras()) {
+        for (IterationRange iterationRange : iterationRanges.ranges()) {
             OperatorLowering lowering = training.get(iterationRange);
             JoinPrinter indexed = new JoinPrinter(iterationRange, lowering, freshName, timeless, false);
             JoinPrinter constant = new JoinPrinter(iterationRange, lowering, freshName, timeless, true);
@@ -198,7 +198,7 @@ public final class UnrolledProgram implements Program {
     }
 
     private Step build(long iteration) {
-        OperatorLowering lowering = training.get(iterationRanges.eraOf(iteration));
+        OperatorLowering lowering = training.get(iterationRanges.rangeOf(iteration));
         MatrixGraphBuilder matrixGraphBuilder = lowering.matrices();
         TreeMap<Slot, IterationRanges.Kept> slots = new TreeMap<>(SLOT_ORDER);
         slots.putAll(iterationRanges.state(iteration));
@@ -263,7 +263,7 @@ public final class UnrolledProgram implements Program {
     }
 
     private Shape shape(Slot member, long iteration) {
-        return training.get(iterationRanges.eraOf(iteration)).valueOf(member).kept();
+        return training.get(iterationRanges.rangeOf(iteration)).valueOf(member).kept();
     }
 
     private Optional<TextPosition> clause(Slot clause) {
@@ -277,7 +277,7 @@ public final class UnrolledProgram implements Program {
     private void requireSteadyShape(IterationRange reader, ReferenceTarget target, TextPosition position) {
         Slot member = target.member();
         long earliest = IterationRanges.earliest(reader, target);
-        MatrixValue first = training.get(iterationRanges.eraOf(earliest)).valueOf(member);
+        MatrixValue first = training.get(iterationRanges.rangeOf(earliest)).valueOf(member);
         for (IterationRange writer : iterationRanges.writers(reader, target)) {
             MatrixValue later = training.get(writer).valueOf(member);
             if (!later.kept().equals(first.kept())) {

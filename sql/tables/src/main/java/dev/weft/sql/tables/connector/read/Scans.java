@@ -124,12 +124,12 @@ public final class Scans implements ConnectorSplitManager, ConnectorPageSourcePr
         if (predicate.isNone()) {
             return new EmptyPageSource();
         }
-        if (split instanceof FileSplit workUnit) {
+        if (split instanceof FileSplit range) {
             DataFileReader rows = new DataFileReader(
                     bytes,
-                    workUnit.file(),
-                    workUnit.start(),
-                    workUnit.length(),
+                    range.file(),
+                    range.start(),
+                    range.length(),
                     columns.stream().map(WeftColumn::inFile).toList(),
                     predicate,
                     memory);

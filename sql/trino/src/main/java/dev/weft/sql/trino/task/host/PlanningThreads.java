@@ -23,13 +23,13 @@ final class PlanningThreads {
     private final CpuAccount account;
 
     @Inject
-    PlanningThreads(ClusterNode node, TokenBucketQuota ration) {
+    PlanningThreads(ClusterNode node, TokenBucketQuota quota) {
         // Threads are few, because each runnable one gets as much of a core as training does.
         this.threads = new BoundedExecutor(
                 Executors.newCachedThreadPool(
                         Thread.ofPlatform().daemon().name("task-work-", 0).factory()),
                 4 + 4 * node.self().cores());
-        this.account = ration.forOverhead();
+        this.account = quota.forOverhead();
     }
 
     <T> T get(Supplier<T> work) {

@@ -10,23 +10,23 @@ import io.trino.operator.PageTooLargeException;
 import io.trino.server.TaskUpdateRequest;
 
 /** The tasks of another node, reached through its {@link TaskService}. */
-record RemoteTaskHost(TaskRpc link, TaskCalls wire, TaskCalls.Boot self) implements TaskHost {
+record RemoteTaskHost(TaskRpc rpc, TaskCalls calls, TaskCalls.Boot self) implements TaskHost {
     @Override
     public TaskStatus update(TaskId task, TaskUpdateRequest update) {
         RpcMessage<TaskCalls.Update> request =
-                new RpcMessage<>(new TaskCalls.Update(task.toString(), self), wire.encode(update));
-        return wire.decode(call(task, TaskCalls.UPDATE, request).data(), TaskStatus.class);
+                new RpcMessage<>(new TaskCalls.Update(task.toString(), self), calls.encode(update));
+        return calls.decode(call(task, TaskCalls.UPDATE, request).data(), TaskStatus.class);
     }
 
     @Override
     public Report watch(TaskId task, Seen seen) {
         RpcMessage<TaskCalls.Watch> request = RpcMessage.of(new TaskCalls.Watch(task.toString(), seen));
-        return wire.decode(call(task, TaskCalls.WATCH, request).data(), Report.class);
+        return calls.decode(call(task, TaskCalls.WATCH, request).data(), Report.class);
     }
 
     @Override
     public void end(TaskId task, Ending ending) {
-        call(task, TaskCalls.END, new RpcMessage<>(task.toString(), wire.encode(ending)));
+        call(task, TaskCalls.END, new RpcMessage<>(task.toString(), calls.encode(ending)));
     }
 
     @Override
@@ -41,13 +41,13 @@ record RemoteTaskHost(TaskRpc link, TaskCalls wire, TaskCalls.Boot self) impleme
 
     private <Q, R> RpcMessage<R> call(TaskId task, Endpoint<Q, R> endpoint, RpcMessage<Q> request) {
         try {
-            return link.call(endpoint, request, task.attemptId());
+            return rpc.call(endpoint, request, task.attemptId());
         } catch (RemoteFailure e) {
             throw e.is(PageTooLargeException.class)
                     ? new PageTooLargeException()
                     : WeftError.NODE_FAILED.because(
                             "Node %s failed (%s); the statement can be retried"
-                                    .formatted(link.address(), e.getMessage()),
+                                    .formatted(rpc.address(), e.getMessage()),
                             e);
         }
     }
