@@ -26,7 +26,7 @@ public enum Activity {
             case Work.Send _ -> SENDING;
             case Work.Receive _ -> RECEIVING;
             case Work.Fetch _, Work.RequestVectors _ -> FEED;
-            case Work.LookUp _, Work.Scatter _ -> ELEMENTWISE;
+            case Work.LookUp _, Work.Scatter _, Work.MultiplySparse _ -> ELEMENTWISE;
             case Work.Compute _, Work.Aggregate _, Work.Transpose _, Work.ShiftColumns _, Work.Copy _ -> ELEMENTWISE;
             case Work.Import _, Work.Export _, Work.Keep _, Work.ReportLoss _, Work.Await _ -> ELEMENTWISE;
         };

@@ -23,6 +23,11 @@ public interface RunCallbacks {
 
     void readBatch(long iteration, Operator.BatchPart part, Rect rect, Matrix into);
 
+    /** Reads a rectangle of the features without its zeros. An entry's key is its column, counted from the rectangle's first. */
+    default SparseRows readNonZeros(long iteration, Rect rect) {
+        throw new UnsupportedOperationException("This run's features are dense");
+    }
+
     /** Reads some examples' rows of a sparse input. Only a program that has keyed tables asks. */
     default SparseRows readKeys(long iteration, int input, Span rows) {
         throw new UnsupportedOperationException("This run has no sparse inputs");

@@ -8,9 +8,15 @@ import java.util.Optional;
  *
  * @param keys the sparse inputs, which the text reads as {@code keys[i][1]}, {@code keys[i][2]} and so on
  * @param groups dense inputs with names of their own
+ * @param nonZeros about how many of an example's encoded features are not zero, or 0 if that is not known. It guides the
+ *     planner and changes no bit
  */
-public record ExtraInputs(List<Keys> keys, List<Group> groups) {
+public record ExtraInputs(List<Keys> keys, List<Group> groups, int nonZeros) {
     public static final ExtraInputs NONE = new ExtraInputs(List.of(), List.of());
+
+    public ExtraInputs(List<Keys> keys, List<Group> groups) {
+        this(keys, groups, 0);
+    }
 
     /**
      * A sparse input.

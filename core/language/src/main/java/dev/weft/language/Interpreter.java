@@ -62,7 +62,7 @@ public record Interpreter(
     public Matrix evaluate(Operator operator, long iteration, IntFunction<Matrix> values) {
         return switch (operator) {
             case Operator.Read(var shape, var slot) -> given(slot, shape, slots.apply(slot));
-            case Operator.Batch(var shape, var part, int first) -> {
+            case Operator.Batch(var shape, var part, int first, var _) -> {
                 Matrix whole = batch.apply(part);
                 yield given(
                         part,

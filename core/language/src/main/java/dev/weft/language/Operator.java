@@ -21,8 +21,9 @@ public sealed interface Operator {
      * Columns of a part of this iteration's batch.
      *
      * @param firstColumn where they begin in the part, which is 0 unless they are a named group of the features
+     * @param nonZeros how many elements of a row are expected not to be zero, at most
      */
-    record Batch(Shape shape, BatchPart part, int firstColumn) implements Operator {}
+    record Batch(Shape shape, BatchPart part, int firstColumn, int nonZeros) implements Operator {}
 
     /**
      * The product of a sparse input of the batch with a slot of a {@link KeyedTable}, as the previous version has it.

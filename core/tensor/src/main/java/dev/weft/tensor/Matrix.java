@@ -46,6 +46,10 @@ public record Matrix(MemorySegment data, int rows, int cols, int stride) {
 
     /** Sets every element to +0. */
     public void clear() {
+        if (stride == cols) {
+            data.asSlice(0, byteOffset(rows, 0)).fill((byte) 0);
+            return;
+        }
         for (int row = 0; cols > 0 && row < rows; row++) {
             data.asSlice(byteOffset(row, 0), (long) cols * Float.BYTES).fill((byte) 0);
         }

@@ -73,6 +73,21 @@ public record Encoding(
                 .toList();
     }
 
+    /** About how many of an example's inputs are not zero. The terms of all bags follow from the bytes that they take. */
+    public int typicalNonZeros() {
+        int bytesWithoutTerms = Float.BYTES
+                + features.stream().mapToInt(feature -> feature.spooledBytes(0)).sum();
+        int others = features.stream()
+                .mapToInt(feature -> switch (feature) {
+                    case Feature.Category _ -> 1;
+                    case Feature.Bag _ -> 0;
+                    default -> feature.width();
+                })
+                .sum();
+        int terms = Math.max(0, typicalExampleBytes() - bytesWithoutTerms) / Feature.SPOOLED_TERM_BYTES;
+        return Math.min(featureWidth(), Math.max(1, others + terms));
+    }
+
     public int featureWidth() {
         return features.stream().mapToInt(Feature::width).sum();
     }

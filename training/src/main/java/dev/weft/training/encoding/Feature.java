@@ -16,6 +16,8 @@ import java.util.List;
     @Type(Feature.Embedded.class)
 })
 public sealed interface Feature {
+    int SPOOLED_TERM_BYTES = 6;
+
     String column();
 
     int width();
@@ -28,7 +30,7 @@ public sealed interface Feature {
     default int spooledBytes(long terms) {
         return switch (this) {
             case Category _ -> 2;
-            case Bag _ -> 1 + 6 * (int) Math.min(terms, width());
+            case Bag _ -> 1 + SPOOLED_TERM_BYTES * (int) Math.min(terms, width());
             case Moment _ -> Double.BYTES;
             case Embedded embedded -> 1 + Long.BYTES * (embedded.bag() ? (int) Math.min(terms, 1 << 16) : 1);
             default -> width() * Float.BYTES;

@@ -25,6 +25,9 @@ public interface BatchReader extends AutoCloseable {
      */
     void read(long iteration, BatchPart part, Rect rect, Matrix into);
 
+    /** Reads a rectangle of the features without its zeros. An entry's key is its column, counted from the rectangle's first. */
+    SparseRows readNonZeros(long iteration, Rect rect);
+
     /** Reads some examples' rows of a sparse input. It fails as {@link #read} does. */
     SparseRows readKeys(long iteration, int input, Span rows);
 

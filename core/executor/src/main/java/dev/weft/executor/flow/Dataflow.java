@@ -192,7 +192,9 @@ public final class Dataflow {
     private boolean entersBatch(Task task) {
         return task.pace() == Granularity.MICRO_BATCH
                 && !task.origin().repeated()
-                && (task.work() instanceof Work.Multiply || task.work() instanceof Work.MultiplyUnpacked)
+                && (task.work() instanceof Work.Multiply
+                        || task.work() instanceof Work.MultiplyUnpacked
+                        || task.work() instanceof Work.MultiplySparse)
                 && batchValues.contains(task.reads().getFirst().value());
     }
 

@@ -7,6 +7,9 @@ import dev.weft.executor.memory.PinnedBlocks;
 import dev.weft.executor.memory.PooledMatrix;
 import dev.weft.tensor.Rect;
 import dev.weft.tensor.product.Packed;
+import dev.weft.tensor.sparse.SparseRows;
+import dev.weft.tensor.sparse.SparseWindow;
+import java.util.function.Function;
 
 /** One execution of a dataflow: its counters, and the memory that is live. */
 public final class FrameExecution {
@@ -26,6 +29,7 @@ public final class FrameExecution {
     private final MemoryPool.Block[] blocks;
     private final PooledMatrix[] matrices;
     private final Packed[] packings;
+    private final SparseRows[] nonZeros;
 
     public FrameExecution(long number, long firstIteration, Dataflow flow, MemoryPool pool) {
         this.number = number;
@@ -40,6 +44,7 @@ public final class FrameExecution {
         this.blocks = new MemoryPool.Block[uses.length];
         this.matrices = new PooledMatrix[uses.length];
         this.packings = new Packed[uses.length];
+        this.nonZeros = new SparseRows[uses.length];
     }
 
     /** A chunk gets its memory when it is first touched. */
@@ -78,11 +83,25 @@ public final class FrameExecution {
         packings[access.chunk()] = packed;
     }
 
+    /** Fills the whole chunk of an access with a matrix that is held without its zeros, unless that has been done. */
+    public void fillSparse(Access access, Function<Rect, SparseRows> read) {
+        if (nonZeros[access.chunk()] == null) {
+            nonZeros[access.chunk()] = read.apply(flow.chunkRect(access.chunk()));
+        }
+    }
+
+    public SparseWindow sparse(Access access) {
+        return new SparseWindow(nonZeros[access.chunk()], access.rect().within(flow.chunkRect(access.chunk())));
+    }
+
     /** Frees each chunk after its last use. */
     synchronized void release(Operation operation) {
         for (Access access : operation.accesses()) {
-            if (--uses[access.chunk()] == 0 && blocks[access.chunk()] != null) {
-                blocks[access.chunk()].release();
+            if (--uses[access.chunk()] == 0) {
+                nonZeros[access.chunk()] = null;
+                if (blocks[access.chunk()] != null) {
+                    blocks[access.chunk()].release();
+                }
             }
         }
     }

@@ -21,6 +21,7 @@ import dev.weft.tensor.fold.Folds;
 import dev.weft.tensor.product.Packed;
 import dev.weft.tensor.product.Products;
 import dev.weft.tensor.product.Transposes;
+import dev.weft.tensor.sparse.SparseProducts;
 import dev.weft.tensor.wire.MatrixCodec;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -125,6 +126,13 @@ final class ComputeThread {
                         continues || continuesOwnSums(readyOperation),
                         product.summation(),
                         terms.from());
+            case Work.MultiplySparse multiply ->
+                SparseProducts.multiply(
+                        frameExecution.sparse(first),
+                        multiply.transposeLeft(),
+                        read(frameExecution, accesses.get(1)),
+                        write(frameExecution, last),
+                        multiply.continues() || continuesOwnSums(readyOperation));
             case Work.Compute(var apply) -> compute(readyOperation, apply);
             case Work.Aggregate(var reduce, boolean continues) -> {
                 if (reduce.over() == Operator.Axis.ROWS) {
@@ -149,7 +157,14 @@ final class ComputeThread {
                 keys.lookUp(readyOperation.iteration(), lookup, last.rect().rows(), write(frameExecution, last));
             case Work.Scatter scatter ->
                 keys.scatter(readyOperation.iteration(), scatter, first.rect().rows(), read(frameExecution, first));
-            case Work.Fetch(var part, int firstColumn) ->
+            case Work.Fetch fetch
+            when fetch.sparse() ->
+                frameExecution.fillSparse(
+                        last,
+                        rect -> runCallbacks.readNonZeros(
+                                readyOperation.iteration(),
+                                new Rect(rect.rows(), rect.cols().shift(fetch.firstColumn()))));
+            case Work.Fetch(var part, int firstColumn, var _) ->
                 runCallbacks.readBatch(
                         readyOperation.iteration(),
                         part,

@@ -156,6 +156,23 @@ final class ExecutorTest {
         check(new RandomProgram(random).bind(), random);
     }
 
+    @ParameterizedTest(name = "seed {0}")
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+    void leavingOutTheZerosOfTheFeaturesChangesNoBit(int seed) throws IOException {
+        Random random = new Random(seed * 49_979_687L);
+        List<Integer> hidden = pick(random, List.<Integer>of(), List.of(7), List.of(150, 31));
+        var options = new Options(Task.CLASSIFICATION, hidden, Activation.RELU, Optimizer.ADAM, 0, 0, false);
+        var signature = new Signature(
+                pick(random, 1, 64, 700),
+                pick(random, 90, 600),
+                3,
+                7,
+                Map.of("learning_rate", 0.01),
+                new ExtraInputs(List.of(), List.of(), 6));
+        assertThat(check(ProgramCompiler.bind(StandardNetwork.text(options), signature), random).sparseReads)
+                .hasPositiveValue();
+    }
+
     /** Two inputs share a table that starts at random, a named group is dense, and each vector has a rate of its own. */
     @ParameterizedTest(name = "seed {0}")
     @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9})
@@ -286,7 +303,7 @@ final class ExecutorTest {
         assertThat(bytes.get(Precision.MIXED)).isLessThan(bytes.get(Precision.FLOAT32) / 2);
     }
 
-    private static void check(Program program, Random random) throws IOException {
+    private static Rehearsal check(Program program, Random random) throws IOException {
         Rehearsal rehearsal = new Rehearsal(program, LAST_VERSION);
         for (long fromVersion : List.of(-1L, 1L + random.nextInt(3))) {
             Layout layout = anyLayout(program, random);
@@ -295,6 +312,7 @@ final class ExecutorTest {
                     .isEqualTo(rehearsal.expected(fromVersion));
         }
         checkRetilings(program, random);
+        return rehearsal;
     }
 
     /** Frames hold up to four iterations, so these take effect at one or two borders between frames. */

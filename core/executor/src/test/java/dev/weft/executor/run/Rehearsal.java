@@ -56,6 +56,9 @@ final class Rehearsal {
     private final KeyedRehearsal keyed;
     private List<RunProfile> profiles;
 
+    /** How often features were read without their zeros, in all runs. */
+    final AtomicInteger sparseReads = new AtomicInteger();
+
     Rehearsal(Program program, int lastVersion) {
         this.program = program;
         this.keyed = new KeyedRehearsal(program);
@@ -159,13 +162,20 @@ final class Rehearsal {
                 .reduce(Rect::hull)
                 .orElseThrow();
         Matrix batch = Matrix.zeros(whole.rows().length(), whole.cols().length());
+        double density = step.operators().stream()
+                .filter(operator -> operator instanceof Operator.Batch other && other.part() == part)
+                .mapToDouble(operator -> (double) ((Operator.Batch) operator).nonZeros()
+                        / operator.shape().cols())
+                .min()
+                .orElseThrow();
         SplittableRandom random = new SplittableRandom(iteration * 8 + part.ordinal());
         for (int row = 0; row < batch.rows(); row++) {
             int hot = random.nextInt(batch.cols());
             for (int col = 0; col < batch.cols(); col++) {
                 boolean oneHot = part == BatchPart.LABELS && batch.cols() > 1;
                 double value = part == BatchPart.WEIGHTS ? random.nextDouble() : random.nextGaussian();
-                batch.set(row, col, oneHot ? (col == hot ? 1 : 0) : (float) value);
+                boolean absent = density < 1 && random.nextDouble() >= density;
+                batch.set(row, col, oneHot ? (col == hot ? 1 : 0) : absent ? 0 : (float) value);
             }
         }
         return batch;
@@ -195,6 +205,23 @@ final class Rehearsal {
         @Override
         public void readBatch(long iteration, BatchPart part, Rect rect, Matrix into) {
             batch(program.step(iteration), iteration, part).window(rect).copyTo(into);
+        }
+
+        @Override
+        public SparseRows readNonZeros(long iteration, Rect rect) {
+            sparseReads.incrementAndGet();
+            Matrix dense = batch(program.step(iteration), iteration, BatchPart.FEATURES)
+                    .window(rect);
+            SparseRows.Builder rows = new SparseRows.Builder(dense.rows());
+            for (int row = 0; row < dense.rows(); row++) {
+                for (int col = 0; col < dense.cols(); col++) {
+                    if (dense.get(row, col) != 0) {
+                        rows.add(col, dense.get(row, col));
+                    }
+                }
+                rows.endRow();
+            }
+            return rows.build();
         }
 
         @Override

@@ -196,7 +196,8 @@ final class OperatorLowering {
             case FromItem.Batch(var part, int first, int width) ->
                 Table.of(algebra.node(
                         new MatrixOperation.Given(),
-                        matrixGraphBuilder.add(new Operator.Batch(new Shape(mode.rows(), width, true), part, first))));
+                        matrixGraphBuilder.add(new Operator.Batch(
+                                new Shape(mode.rows(), width, true), part, first, nonZeros(part, width)))));
             case FromItem.Generated generated ->
                 Table.of(terms(instance, List.of(), List.of()).generate(generated));
             case FromItem.TableExpression(var query) -> {
@@ -211,6 +212,11 @@ final class OperatorLowering {
             case FromItem.Branches(int variable, var queries) ->
                 query(queries.get(instance.variables()[variable]), instance);
         };
+    }
+
+    private int nonZeros(Operator.BatchPart part, int width) {
+        int known = mode.signature().inputs().nonZeros();
+        return part == Operator.BatchPart.FEATURES && known > 0 ? Math.min(known, width) : width;
     }
 
     private void check(ShapeCheck check, List<String> names, List<Extent> extents, TemplateInstance instance) {

@@ -10,6 +10,7 @@ import dev.weft.planner.task.Granularity;
 import dev.weft.planner.task.Task;
 import dev.weft.planner.task.View;
 import dev.weft.planner.task.Work;
+import dev.weft.tensor.Rect;
 import dev.weft.tensor.wire.MatrixCodec;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -25,6 +26,8 @@ public final class Estimator {
     private static final double FLOPS_PER_ELEMENT_TOUCHED = 35;
     private static final double FLOPS_PER_ELEMENT_ENCODED = 60;
     private static final double FLOPS_PER_WEIGHT_STREAMED = 24;
+    private static final double FLOPS_PER_SPARSE_ENTRY = 2_000;
+    private static final double FLOPS_PER_SPARSE_TERM = 30;
     private static final double FLOPS_PER_TASK = 1e6;
     private static final double BRIEF_FLOPS = 1.5e6;
 
@@ -164,6 +167,15 @@ public final class Estimator {
             case Work.Multiply _ -> task.flops() + FLOPS_PER_WEIGHT_STREAMED * streamed(task, slices);
             case Work.MultiplyUnpacked _ ->
                 task.flops() + FLOPS_PER_ELEMENT_PACKED * (streamed(task, slices) + read(task));
+            case Work.MultiplySparse multiply -> {
+                Rect left = task.reads().getFirst().rect();
+                int width = task.reads().getLast().rect().cols().length();
+                yield FLOPS_PER_ELEMENT_TOUCHED * written
+                        + left.elements()
+                                * multiply.density()
+                                * (FLOPS_PER_SPARSE_ENTRY + FLOPS_PER_SPARSE_TERM * width);
+            }
+            case Work.Fetch fetch when fetch.sparse() -> FLOPS_PER_SPARSE_ENTRY * fetch.density() * written;
             case Work.Pack _ -> FLOPS_PER_ELEMENT_PACKED * written;
             case Work.Compute _, Work.Aggregate _, Work.Transpose _, Work.ShiftColumns _, Work.Copy _, Work.Fetch _ ->
                 FLOPS_PER_ELEMENT_TOUCHED * (written + read(task));

@@ -226,7 +226,7 @@ final class TaskGenerator {
         }
         Work work = switch (operator) {
             case Operator.Read(var _, Slot slot) -> new Work.Import(slot);
-            case Operator.Batch(var _, var part, int firstColumn) -> new Work.Fetch(part, firstColumn);
+            case Operator.Batch batch -> new Work.Fetch(batch.part(), batch.firstColumn(), density(id));
             case Operator.Lookup lookup -> {
                 tasks.add(new Work.RequestVectors(lookup), node, granularity, List.of(), write);
                 yield new Work.LookUp(lookup);
@@ -235,6 +235,8 @@ final class TaskGenerator {
             case Operator.Reduce reduce -> new Work.Aggregate(reduce, continues);
             case Operator.Columns columns -> new Work.ShiftColumns(columns.offset());
             case Operator.Transpose _ -> new Work.Transpose();
+            case Operator.Product product when density(product.left()) < 1 ->
+                new Work.MultiplySparse(product.transposeLeft(), density(product.left()), continues);
             case Operator.Product product
             when layout.thrift().repacks() -> new Work.MultiplyUnpacked(product, piece.inner(), continues);
             case Operator.Product product -> {
@@ -247,6 +249,16 @@ final class TaskGenerator {
             }
         };
         tasks.add(work, node, granularity, reads, write);
+    }
+
+    /** The share of an operator's elements that are held: 1, unless they are a batch of which the zeros are left out. */
+    private double density(int id) {
+        return operators.get(id) instanceof Operator.Batch batch && placement.isFree(id) && !leaving.contains(id)
+                ? SparseBatches.density(
+                        batch,
+                        id,
+                        placement.consumers(id).stream().map(operators::get).toList())
+                : 1;
     }
 
     /** Update in place: an input that is needed for nothing else, and lies where the result will, lends its memory. */

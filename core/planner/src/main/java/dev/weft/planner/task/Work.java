@@ -24,6 +24,9 @@ public sealed interface Work {
     /** A product that packs its own operands, bit by bit, and keeps nothing. */
     record MultiplyUnpacked(Operator.Product product, Span terms, boolean continues) implements Work {}
 
+    /** A product whose left operand was fetched without its zeros. It has the bits of the dense product. */
+    record MultiplySparse(boolean transposeLeft, double density, boolean continues) implements Work {}
+
     record Compute(Operator.Apply apply) implements Work {}
 
     record Aggregate(Operator.Reduce reduce, boolean continues) implements Work {}
@@ -38,8 +41,16 @@ public sealed interface Work {
     /** Touches nothing. It keeps the next task that writes its view from starting before the view that it reads is made. */
     record Await() implements Work {}
 
-    /** @param firstColumn of the part, that the view's column 0 stands for */
-    record Fetch(Operator.BatchPart part, int firstColumn) implements Work {}
+    /**
+     * @param firstColumn of the part, that the view's column 0 stands for
+     * @param density the share of the elements that it holds. Below 1 it holds only those that are not zero, and only a {@link
+     *     MultiplySparse} can read them
+     */
+    record Fetch(Operator.BatchPart part, int firstColumn, double density) implements Work {
+        public boolean sparse() {
+            return density < 1;
+        }
+    }
 
     /**
      * Reads the keys of its view's rows, and asks their owners for their vectors. It touches nothing, and is done only when

@@ -70,6 +70,39 @@ public final class SparseProducts {
         Reference.reachabilityFence(out);
     }
 
+    /**
+     * Sets {@code out} to, or continues it with, {@code left} or its transpose times {@code right}. As long as {@code right} is
+     * finite this gives the bits of the dense product, since a term that is zero changes no sum that began at +0.
+     */
+    public static void multiply(SparseWindow left, boolean transpose, Matrix right, Matrix out, boolean accumulate) {
+        Span rows = left.rect().rows();
+        Span cols = left.rect().cols();
+        Raw.requireShape(right, (transpose ? rows : cols).length(), out.cols());
+        Raw.requireShape(out, (transpose ? cols : rows).length(), right.cols());
+        long from = Raw.address(right);
+        long to = Raw.address(out);
+        if (!accumulate) {
+            out.clear();
+        }
+        SparseRows entries = left.matrix();
+        for (int row = 0; row < rows.length(); row++) {
+            int end = entries.starts()[rows.from() + row + 1];
+            for (int entry = entries.starts()[rows.from() + row]; entry < end; entry++) {
+                long key = entries.keys()[entry];
+                if (cols.from() <= key && key < cols.to()) {
+                    int col = (int) key - cols.from();
+                    addScaled(
+                            entries.weights()[entry],
+                            from + right.byteOffset(transpose ? row : col, 0),
+                            to + out.byteOffset(transpose ? col : row, 0),
+                            out.cols());
+                }
+            }
+        }
+        Reference.reachabilityFence(right);
+        Reference.reachabilityFence(out);
+    }
+
     /** Adds each row of {@code in}, first to last, to the row of {@code sums} that its position names. */
     public static void addRows(Matrix in, int[] positions, Matrix sums) {
         Raw.requireShape(in, positions.length, sums.cols());

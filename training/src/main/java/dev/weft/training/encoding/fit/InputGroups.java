@@ -62,7 +62,7 @@ public final class InputGroups {
         List<ExtraInputs.Keys> keys = encoding.embedded().stream()
                 .map(feature -> new ExtraInputs.Keys(nameOf(feature, options), feature.distinct()))
                 .toList();
-        return new ExtraInputs(keys, groups);
+        return new ExtraInputs(keys, groups, encoding.typicalNonZeros());
     }
 
     private static Optional<String> nameOf(Feature feature, InputOptions options) {

@@ -35,6 +35,10 @@ public record ExampleFormat(boolean classified, List<Field> fields) {
     /** The last two are present for their own forms alone. */
     public record Field(Form form, int width, Optional<Feature.Moment> moment, Optional<Feature.Embedded> embedded) {}
 
+    public interface InputConsumer {
+        void accept(int position, float value);
+    }
+
     public static ExampleFormat of(Encoding encoding) {
         List<Field> fields = new ArrayList<>();
         for (Feature feature : encoding.features()) {
@@ -73,30 +77,61 @@ public record ExampleFormat(boolean classified, List<Field> fields) {
     public void readFeatures(ByteCursor example, float[] into) {
         int offset = 0;
         for (Field field : fields) {
-            switch (field.form()) {
-                case FLOATS -> example.getFloats(into, offset, field.width());
-                case ONE_HOT -> {
-                    Arrays.fill(into, offset, offset + field.width(), 0);
-                    into[offset + example.getVarint()] = 1;
-                }
-                case SPARSE -> {
-                    Arrays.fill(into, offset, offset + field.width(), 0);
-                    int position = offset;
-                    for (int entries = example.getVarint(); entries > 0; entries--) {
-                        int entry = example.getVarint();
-                        position += entry >>> 1;
-                        into[position] = (entry & 1) == 0 ? 1 : example.getFloat();
-                    }
-                }
-                case KEYS ->
-                    into[offset] = SpooledKeys.read(
-                                    example, field.embedded().orElseThrow().bag(), null)
-                            ? 0
-                            : 1;
-                case MOMENT ->
-                    field.moment().orElseThrow().expand(Double.longBitsToDouble(example.getLong()), into, offset);
+            if (field.form() == Form.ONE_HOT || field.form() == Form.SPARSE) {
+                Arrays.fill(into, offset, offset + field.width(), 0);
+                readEntries(field, example, offset, (position, value) -> into[position] = value);
+            } else {
+                readDense(field, example, into, offset);
             }
             offset += field.width();
+        }
+    }
+
+    /**
+     * Reads on from the label, and gives the inputs that are not zero, in order. Its time does not depend on how many values
+     * a category has, or how many terms a bag may have.
+     *
+     * @param scratch has an element for each input
+     */
+    public void readNonZeros(ByteCursor example, float[] scratch, InputConsumer consumer) {
+        int offset = 0;
+        for (Field field : fields) {
+            if (field.form() == Form.ONE_HOT || field.form() == Form.SPARSE) {
+                readEntries(field, example, offset, consumer);
+            } else {
+                readDense(field, example, scratch, offset);
+                for (int position = offset; position < offset + field.width(); position++) {
+                    if (scratch[position] != 0) {
+                        consumer.accept(position, scratch[position]);
+                    }
+                }
+            }
+            offset += field.width();
+        }
+    }
+
+    private static void readEntries(Field field, ByteCursor example, int offset, InputConsumer consumer) {
+        if (field.form() == Form.ONE_HOT) {
+            consumer.accept(offset + example.getVarint(), 1);
+            return;
+        }
+        int position = offset;
+        for (int entries = example.getVarint(); entries > 0; entries--) {
+            int entry = example.getVarint();
+            position += entry >>> 1;
+            consumer.accept(position, (entry & 1) == 0 ? 1 : example.getFloat());
+        }
+    }
+
+    private static void readDense(Field field, ByteCursor example, float[] into, int offset) {
+        switch (field.form()) {
+            case FLOATS -> example.getFloats(into, offset, field.width());
+            case KEYS ->
+                into[offset] =
+                        SpooledKeys.read(example, field.embedded().orElseThrow().bag(), null) ? 0 : 1;
+            case MOMENT ->
+                field.moment().orElseThrow().expand(Double.longBitsToDouble(example.getLong()), into, offset);
+            case ONE_HOT, SPARSE -> throw new IllegalArgumentException(field.form() + " is not dense");
         }
     }
 

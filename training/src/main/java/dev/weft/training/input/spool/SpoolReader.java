@@ -32,6 +32,7 @@ final class SpoolReader implements BatchReader {
     private static final int ITERATIONS_KEPT_BEHIND = 1;
 
     private static final int SEGMENTS_KEPT_AHEAD = 3;
+    private static final int LOOKS_IN_A_SEGMENT = 8;
 
     private record Known(Spool spool, Supplier<SpoolIndex> index) {}
 
@@ -43,7 +44,7 @@ final class SpoolReader implements BatchReader {
     private final Path scratch;
     private final Deque<Known> newestFirst = new ConcurrentLinkedDeque<>();
     private final SegmentCache segments = new SegmentCache();
-    private final AtomicLong current = new AtomicLong();
+    private final AtomicLong lookedAheadAt = new AtomicLong();
 
     SpoolReader(Store store, Path scratch) {
         this.store = store;
@@ -60,7 +61,7 @@ final class SpoolReader implements BatchReader {
             newestFirst.removeLast();
         }
         // The next read looks ahead again, into this spool if it should.
-        current.set(0);
+        lookedAheadAt.set(0);
     }
 
     @Override
@@ -81,6 +82,28 @@ final class SpoolReader implements BatchReader {
     }
 
     @Override
+    public SparseRows readNonZeros(long iteration, Rect rect) {
+        Known known = require(iteration);
+        ExampleFormat format = known.index().get().shape().examples();
+        float[] scratch = new float[format.width()];
+        Span cols = rect.cols();
+        SparseRows.Builder entries = new SparseRows.Builder(rect.rows().length());
+        ExampleFormat.InputConsumer inRect = (position, value) -> {
+            if (cols.from() <= position && position < cols.to()) {
+                entries.add(position - cols.from(), value);
+            }
+        };
+        visit(known, iteration, rect.rows(), (_, records, record) -> {
+            ByteCursor example = records.open(record);
+            format.readLabel(example);
+            format.readNonZeros(example, scratch, inRect);
+            entries.endRow();
+        });
+        noteRead(known, iteration);
+        return entries.build();
+    }
+
+    @Override
     public SparseRows readKeys(long iteration, int input, Span rows) {
         Known known = require(iteration);
         ExampleFormat format = known.index().get().shape().examples();
@@ -94,9 +117,16 @@ final class SpoolReader implements BatchReader {
         return keys.build();
     }
 
+    /** Looks ahead a few times in each segment, or in each iteration if those are longer. */
     private void noteRead(Known known, long iteration) {
-        if (current.getAndSet(iteration) != iteration) {
-            Thread.startVirtualThread(() -> advanceTo(known.index().get(), iteration));
+        SpoolIndex index = known.index().get();
+        long gap = index.rows()
+                / index.shuffle().segments()
+                / LOOKS_IN_A_SEGMENT
+                / index.shape().batchSize();
+        long last = lookedAheadAt.get();
+        if ((last == 0 || Math.abs(iteration - last) > gap) && lookedAheadAt.compareAndSet(last, iteration)) {
+            Thread.startVirtualThread(() -> advanceTo(index, iteration));
         }
     }
 

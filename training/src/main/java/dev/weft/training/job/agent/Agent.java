@@ -132,6 +132,11 @@ final class Agent implements RunCallbacks, AutoCloseable {
     }
 
     @Override
+    public SparseRows readNonZeros(long iteration, Rect rect) {
+        return fromSpool(() -> batches.readNonZeros(iteration, rect));
+    }
+
+    @Override
     public SparseRows readKeys(long iteration, int input, Span rows) {
         return fromSpool(() -> batches.readKeys(iteration, input, rows));
     }

@@ -131,6 +131,11 @@ public final class ToyFeeds implements Feeds {
             public void prefetch(long iteration) {}
 
             @Override
+            public SparseRows readNonZeros(long iteration, Rect rect) {
+                throw new UnsupportedOperationException("A simulated model's features are dense");
+            }
+
+            @Override
             public SparseRows readKeys(long iteration, int input, Span rows) {
                 throw new UnsupportedOperationException("A simulated model has no keys");
             }

@@ -81,7 +81,7 @@ public final class Onnx {
             case Operator.Read(var shape, var slot) ->
                 slots.computeIfAbsent(
                         slot, _ -> graph.matrix(slot.toString(), shape.rows(), shape.cols(), weights.apply(slot)));
-            case Operator.Batch(var shape, var _, int first) ->
+            case Operator.Batch(var shape, var _, int first, var _) ->
                 shape.cols() == featureWidth
                         ? features
                         : graph.apply(
