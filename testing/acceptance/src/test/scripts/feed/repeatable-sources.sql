@@ -48,6 +48,16 @@ FROM readings GROUP BY 1 ORDER BY 1;
 > 1 | 1.0 | 0.6666666666666666 | 1.0 | -1.0E30 | [-3, -2, -1]
 > 2 | 6.0 | 0.25 | 0.7071067811865476 | 4.0 | [-5, -4]
 
+-- Among thousands of groups, some need more than two doubles for their sums, and some overflow on the way.
+SELECT count(*) AS sums, count_if(total = k + 1e-20 * k AND mean = total / 8) AS exact
+FROM (SELECT k, sum(x) AS total, avg(x) AS mean
+      FROM TABLE(sequence(1, 3000)) AS numbers(k)
+      CROSS JOIN UNNEST(ARRAY[1e40, k, if(k % 2 = 0, 1.7e308, 0), if(k % 2 = 0, 1.7e308, 0), 1e-20 * k, -1e40,
+                              if(k % 2 = 0, -1.7e308, 0), if(k % 2 = 0, -1.7e308, 0)]) AS terms(x)
+      GROUP BY k);
+> sums | exact
+> 3000 | 3000
+
 -- Ties are broken by the other columns, but not for functions that treat ties alike.
 SELECT sensor, value FROM readings ORDER BY sensor LIMIT 2;
 > sensor | value

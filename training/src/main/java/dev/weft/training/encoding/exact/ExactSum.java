@@ -8,8 +8,9 @@ import java.math.MathContext;
 import java.nio.ByteBuffer;
 
 /**
- * A sum of doubles without rounding, so that it does not depend on their order. It is a fixed-point number in digits
- * of 32 bits, which are held in longs so that carries can wait. Only the few digits in use are stored.
+ * A sum of doubles without rounding, so that it does not depend on their order. It is the sum of three doubles, each of which
+ * takes what the one before it loses, and of a rest that ordinary data leaves at zero. The rest is a fixed-point number in
+ * digits of 32 bits, which are held in longs so that carries can wait. Only the few digits in use are stored.
  */
 public final class ExactSum {
     /** The unit is 2^-1074, the smallest double. */
@@ -18,7 +19,12 @@ public final class ExactSum {
     private static final long DIGIT_MASK = 0xFFFF_FFFFL;
     private static final int ADDS_BETWEEN_CARRIES = 1 << 30;
 
-    private long[] digits = {};
+    private static final long[] NO_DIGITS = {};
+
+    private double high;
+    private double middle;
+    private double low;
+    private long[] digits = NO_DIGITS;
 
     /** The place of {@code digits[0]}. */
     private int lowest;
@@ -29,6 +35,25 @@ public final class ExactSum {
     private double nonFinite;
 
     public void add(double value) {
+        double sum = high + value;
+        if (!(Math.abs(sum) < TwoDoubles.SAFE_MAX)) {
+            addToDigits(value);
+            return;
+        }
+        double lost = TwoDoubles.error(high, value, sum);
+        high = sum;
+        sum = middle + lost;
+        lost = TwoDoubles.error(middle, lost, sum);
+        middle = sum;
+        if (lost != 0) {
+            sum = low + lost;
+            lost = TwoDoubles.error(low, lost, sum);
+            low = sum;
+            addToDigits(lost);
+        }
+    }
+
+    private void addToDigits(double value) {
         long bits = Double.doubleToRawLongBits(value);
         int exponent = (int) (bits >>> 52) & 0x7FF;
         if (exponent == 0x7FF) {
@@ -67,6 +92,9 @@ public final class ExactSum {
     }
 
     public void add(ExactSum other) {
+        add(other.high);
+        add(other.middle);
+        add(other.low);
         carry();
         cover(other.lowest, other.digits.length);
         for (int digit = 0; digit < other.digits.length; digit++) {
@@ -82,14 +110,14 @@ public final class ExactSum {
 
     /** The sum of the finite values. */
     public BigDecimal exact() {
-        BigInteger units = units();
-        if (units.signum() == 0) {
+        Units units = units();
+        if (units.count().signum() == 0) {
             return BigDecimal.ZERO;
         }
-        int zeros = Math.min(units.getLowestSetBit(), UNIT_EXPONENT);
-        int scale = UNIT_EXPONENT - zeros;
-        return new BigDecimal(
-                units.shiftRight(zeros).multiply(BigInteger.valueOf(5).pow(scale)), scale);
+        int scale =
+                Math.max(0, UNIT_EXPONENT - 32 * units.place() - units.count().getLowestSetBit());
+        BigInteger whole = units.count().shiftLeft(32 * units.place() - UNIT_EXPONENT + scale);
+        return new BigDecimal(whole.multiply(BigInteger.valueOf(5).pow(scale)), scale);
     }
 
     public double value() {
@@ -113,12 +141,11 @@ public final class ExactSum {
 
     @JsonValue
     public byte[] toBytes() {
-        BigInteger units = units();
-        int zeroDigits = Math.max(units.getLowestSetBit(), 0) / 32;
-        byte[] significant = units.shiftRight(32 * zeroDigits).toByteArray();
+        Units units = units();
+        byte[] significant = units.count().toByteArray();
         return ByteBuffer.allocate(Float.BYTES + 1 + significant.length)
                 .putFloat((float) nonFinite)
-                .put((byte) zeroDigits)
+                .put((byte) units.place())
                 .put(significant)
                 .array();
     }
@@ -138,12 +165,21 @@ public final class ExactSum {
         return sum;
     }
 
-    private BigInteger units() {
-        BigInteger units = BigInteger.ZERO;
-        for (int digit = digits.length - 1; digit >= 0; digit--) {
-            units = units.shiftLeft(32).add(BigInteger.valueOf(digits[digit]));
+    /** A number as a count of the units of one digit's place. */
+    private record Units(BigInteger count, int place) {}
+
+    private Units units() {
+        ExactSum all = new ExactSum();
+        all.digits = digits.clone();
+        all.lowest = lowest;
+        all.addToDigits(high);
+        all.addToDigits(middle);
+        all.addToDigits(low);
+        BigInteger count = BigInteger.ZERO;
+        for (int digit = all.digits.length - 1; digit >= 0; digit--) {
+            count = count.shiftLeft(32).add(BigInteger.valueOf(all.digits[digit]));
         }
-        return units.shiftLeft(32 * lowest);
+        return new Units(count, all.lowest);
     }
 
     /** Makes room for some digits, from a place upwards. */

@@ -3,6 +3,7 @@ package dev.weft.training.encoding.exact;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigDecimal;
+import java.math.MathContext;
 import java.util.Random;
 import java.util.stream.DoubleStream;
 import org.junit.jupiter.api.Test;
@@ -27,6 +28,30 @@ final class ExactSumTest {
             total.add(ExactSum.fromBytes(parts[2].toBytes()));
             assertThat(total.exact()).isEqualByComparingTo(expected);
         }
+    }
+
+    /** Means of two, four or eight values often lie exactly between two doubles. */
+    @Test
+    void aSumInTwoDoublesIsDividedAsItsDecimalIs() {
+        Random random = new Random(2);
+        int undecided = 0;
+        for (int trial = 0; trial < 200_000; trial++) {
+            int count = 1 + random.nextInt(trial % 3 == 0 ? 1000 : 8);
+            double scale = Math.pow(10, random.nextInt(-12, 30));
+            double left = scale * random.nextGaussian();
+            double right =
+                    scale * (trial % 2 == 0 ? random.nextGaussian() : Math.rint(100 * random.nextGaussian()) / 100);
+            double quick = TwoDoubles.dividedBy(left + right, TwoDoubles.error(left, right, left + right), count);
+            double expected = new BigDecimal(left)
+                    .add(new BigDecimal(right))
+                    .divide(BigDecimal.valueOf(count), MathContext.DECIMAL128)
+                    .doubleValue();
+            undecided += Double.isNaN(quick) ? 1 : 0;
+            if (!Double.isNaN(quick)) {
+                assertThat(quick).as("(%s + %s) / %d", left, right, count).isEqualTo(expected);
+            }
+        }
+        assertThat(undecided).isLessThan(500);
     }
 
     @Test

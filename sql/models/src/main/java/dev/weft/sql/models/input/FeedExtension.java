@@ -3,6 +3,7 @@ package dev.weft.sql.models.input;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.sql.models.input.exact.DoubleAggregates;
 import dev.weft.sql.models.input.exact.RealAggregates;
+import dev.weft.sql.models.input.exact.SpreadAggregates;
 import dev.weft.sql.models.input.exact.TwinFunctions;
 import dev.weft.sql.spi.Extension;
 import dev.weft.sql.spi.function.TableFunction;
@@ -52,6 +53,7 @@ public final class FeedExtension implements Extension {
                 return Set.of(
                         DoubleAggregates.class,
                         RealAggregates.class,
+                        SpreadAggregates.class,
                         TwinFunctions.class,
                         TwinFunctions.Bits.class,
                         TwinFunctions.Identity.class);

@@ -2,7 +2,6 @@ package dev.weft.sql.models.input.exact;
 
 import static io.trino.spi.type.DoubleType.DOUBLE;
 
-import dev.weft.training.encoding.exact.Moments;
 import io.trino.spi.block.BlockBuilder;
 import io.trino.spi.function.AggregationFunction;
 import io.trino.spi.function.AggregationState;
@@ -12,75 +11,46 @@ import io.trino.spi.function.OutputFunction;
 import io.trino.spi.function.SqlNullable;
 import io.trino.spi.function.SqlType;
 import io.trino.spi.type.StandardTypes;
-import java.util.function.ToDoubleFunction;
 
-/** The exact aggregates of {@code DOUBLE}. Each is named like Trino's own, with {@code exact_} before it. */
+/** The exact sum and mean that return {@code DOUBLE}. Each is named like Trino's own, with {@code exact_} before it. */
 @AggregationFunction
 public final class DoubleAggregates {
     private DoubleAggregates() {}
 
     @InputFunction
-    public static void input(@AggregationState MomentsState state, @SqlType(StandardTypes.DOUBLE) double value) {
-        state.moments().add(value);
+    public static void input(@AggregationState SumState state, @SqlType(StandardTypes.DOUBLE) double value) {
+        state.groups().add(value);
     }
 
     @InputFunction
-    public static void input(@AggregationState MomentsState state, @SqlType(StandardTypes.BIGINT) long value) {
-        state.moments().add((double) value);
+    public static void input(@AggregationState SumState state, @SqlType(StandardTypes.BIGINT) long value) {
+        state.groups().add((double) value);
     }
 
     @CombineFunction
-    public static void combine(@AggregationState MomentsState state, @AggregationState MomentsState other) {
-        state.moments().add(other.moments());
+    public static void combine(@AggregationState SumState state, @AggregationState SumState other) {
+        state.groups().add(other.groups());
     }
 
     @AggregationFunction("exact_sum")
     @SqlNullable
     @OutputFunction(StandardTypes.DOUBLE)
-    public static void sum(@AggregationState MomentsState state, BlockBuilder out) {
-        write(state, 1, out, moments -> moments.sum().value());
+    public static void sum(@AggregationState SumState state, BlockBuilder out) {
+        if (state.groups().count() == 0) {
+            out.appendNull();
+        } else {
+            DOUBLE.writeDouble(out, state.groups().sum());
+        }
     }
 
     @AggregationFunction("exact_avg")
     @SqlNullable
     @OutputFunction(StandardTypes.DOUBLE)
-    public static void average(@AggregationState MomentsState state, BlockBuilder out) {
-        write(state, 1, out, moments -> moments.mean());
-    }
-
-    @AggregationFunction(value = "exact_variance", alias = "exact_var_samp")
-    @SqlNullable
-    @OutputFunction(StandardTypes.DOUBLE)
-    public static void variance(@AggregationState MomentsState state, BlockBuilder out) {
-        write(state, 2, out, moments -> moments.variance(moments.count() - 1));
-    }
-
-    @AggregationFunction("exact_var_pop")
-    @SqlNullable
-    @OutputFunction(StandardTypes.DOUBLE)
-    public static void populationVariance(@AggregationState MomentsState state, BlockBuilder out) {
-        write(state, 1, out, moments -> moments.variance(moments.count()));
-    }
-
-    @AggregationFunction(value = "exact_stddev", alias = "exact_stddev_samp")
-    @SqlNullable
-    @OutputFunction(StandardTypes.DOUBLE)
-    public static void deviation(@AggregationState MomentsState state, BlockBuilder out) {
-        write(state, 2, out, moments -> Math.sqrt(moments.variance(moments.count() - 1)));
-    }
-
-    @AggregationFunction("exact_stddev_pop")
-    @SqlNullable
-    @OutputFunction(StandardTypes.DOUBLE)
-    public static void populationDeviation(@AggregationState MomentsState state, BlockBuilder out) {
-        write(state, 1, out, moments -> Math.sqrt(moments.variance(moments.count())));
-    }
-
-    private static void write(MomentsState state, int countMin, BlockBuilder out, ToDoubleFunction<Moments> result) {
-        if (state.moments().count() < countMin) {
+    public static void mean(@AggregationState SumState state, BlockBuilder out) {
+        if (state.groups().count() == 0) {
             out.appendNull();
         } else {
-            DOUBLE.writeDouble(out, result.applyAsDouble(state.moments()));
+            DOUBLE.writeDouble(out, state.groups().mean());
         }
     }
 }

@@ -2,7 +2,6 @@ package dev.weft.sql.models.input.exact;
 
 import static io.trino.spi.type.RealType.REAL;
 
-import dev.weft.training.encoding.exact.Moments;
 import io.trino.spi.block.BlockBuilder;
 import io.trino.spi.function.AggregationFunction;
 import io.trino.spi.function.AggregationState;
@@ -12,42 +11,41 @@ import io.trino.spi.function.OutputFunction;
 import io.trino.spi.function.SqlNullable;
 import io.trino.spi.function.SqlType;
 import io.trino.spi.type.StandardTypes;
-import java.util.function.ToDoubleFunction;
 
-/** The aggregates that return {@code REAL} for {@code REAL}. */
+/** The exact sum and mean that return {@code REAL} for {@code REAL}. */
 @AggregationFunction
 public final class RealAggregates {
     private RealAggregates() {}
 
     @InputFunction
-    public static void input(@AggregationState MomentsState state, @SqlType(StandardTypes.REAL) long value) {
-        state.moments().add(Float.intBitsToFloat((int) value));
+    public static void input(@AggregationState SumState state, @SqlType(StandardTypes.REAL) long value) {
+        state.groups().add(Float.intBitsToFloat((int) value));
     }
 
     @CombineFunction
-    public static void combine(@AggregationState MomentsState state, @AggregationState MomentsState other) {
-        state.moments().add(other.moments());
+    public static void combine(@AggregationState SumState state, @AggregationState SumState other) {
+        state.groups().add(other.groups());
     }
 
     @AggregationFunction("exact_sum")
     @SqlNullable
     @OutputFunction(StandardTypes.REAL)
-    public static void sum(@AggregationState MomentsState state, BlockBuilder out) {
-        write(state, 1, out, moments -> moments.sum().value());
+    public static void sum(@AggregationState SumState state, BlockBuilder out) {
+        if (state.groups().count() == 0) {
+            out.appendNull();
+        } else {
+            REAL.writeFloat(out, (float) state.groups().sum());
+        }
     }
 
     @AggregationFunction("exact_avg")
     @SqlNullable
     @OutputFunction(StandardTypes.REAL)
-    public static void average(@AggregationState MomentsState state, BlockBuilder out) {
-        write(state, 1, out, moments -> moments.mean());
-    }
-
-    private static void write(MomentsState state, int countMin, BlockBuilder out, ToDoubleFunction<Moments> result) {
-        if (state.moments().count() < countMin) {
+    public static void mean(@AggregationState SumState state, BlockBuilder out) {
+        if (state.groups().count() == 0) {
             out.appendNull();
         } else {
-            REAL.writeFloat(out, (float) result.applyAsDouble(state.moments()));
+            REAL.writeFloat(out, (float) state.groups().mean());
         }
     }
 }
