@@ -26,6 +26,9 @@ final class SparseBatches {
     }
 
     private static boolean takesSparse(Operator consumer, int id) {
-        return consumer instanceof Operator.Product product && product.right() != id && !product.transposeRight() && !product.summation().rounds();
+        return consumer instanceof Operator.Product product
+                && product.right() != id
+                && !product.transposeRight()
+                && !product.summation().rounds();
     }
 }

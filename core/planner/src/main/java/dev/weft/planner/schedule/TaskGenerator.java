@@ -235,7 +235,8 @@ final class TaskGenerator {
             case Operator.Reduce reduce -> new Work.Aggregate(reduce, continues);
             case Operator.Columns columns -> new Work.ShiftColumns(columns.offset());
             case Operator.Transpose _ -> new Work.Transpose();
-            case Operator.Product product when density(product.left()) < 1 ->
+            case Operator.Product product
+            when density(product.left()) < 1 ->
                 new Work.MultiplySparse(product.transposeLeft(), density(product.left()), continues);
             case Operator.Product product
             when layout.thrift().repacks() -> new Work.MultiplyUnpacked(product, piece.inner(), continues);
