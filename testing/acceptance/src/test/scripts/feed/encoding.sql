@@ -19,19 +19,16 @@ SELECT * FROM enc_all.inputs ORDER BY position;
 > 5 | fragile | false | 0.0 | 1.0
 > 6 | fragile | true | 0.0 | 1.0
 > 7 | fragile | (other) | 0.0 | 1.0
-> 8 | sent | NULL | 20455.0 | 1.0
-> 9 | sent | sin(week) | 0.0 | 1.0
-> 10 | sent | cos(week) | 0.0 | 1.0
-> 11 | sent | sin(year) | 0.0 | 1.0
-> 12 | sent | cos(year) | 0.0 | 1.0
-> 13 | shocks | 1 | 2.0 | 1.0
-> 14 | shocks | 2 | 5.0 | 1.0
-> 15 | tags | cold | 0.0 | 1.0
-> 16 | tags | heavy | 0.0 | 1.0
-> 17 | tags | (other) | 0.0 | 1.0
-> 18 | contents | books | 0.0 | 1.0
-> 19 | contents | glass | 0.0 | 1.0
-> 20 | contents | (other) | 0.0 | 1.0
+> 8 | sent | sin(week) | 0.0 | 1.0
+> 9 | sent | cos(week) | 0.0 | 1.0
+> 10 | shocks | 1 | 2.0 | 1.0
+> 11 | shocks | 2 | 5.0 | 1.0
+> 12 | tags | cold | 0.0 | 1.0
+> 13 | tags | heavy | 0.0 | 1.0
+> 14 | tags | (other) | 0.0 | 1.0
+> 15 | contents | books | 0.0 | 1.0
+> 16 | contents | glass | 0.0 | 1.0
+> 17 | contents | (other) | 0.0 | 1.0
 
 -- A batch is full even when the source is smaller, and each pass has every labelled row once.
 -- quiet

@@ -27,9 +27,11 @@ SHOW CREATE MODEL keyed;
 >     batch_size = 300,
 >     seed = 5,
 >     standardize = true,
+>     extrapolate_dates = false,
 >     embed = ARRAY['customer', 'tags', 'port'],
 >     embedding_size = 4,
 >     keep_versions = 3,
+>     keep_jobs = 7,
 >     geometry = 'block = 128')
 > AS SELECT * FROM orders
 

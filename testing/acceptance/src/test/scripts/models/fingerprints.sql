@@ -15,7 +15,8 @@ SELECT version, fingerprint FROM pinned_classifier.versions WHERE version IN (0,
 > 60 | 78db40662c4f315a
 
 CREATE MODEL pinned_regression WITH (
-    label = 'x1', task = 'regression', hidden = ARRAY[23], activation = 'gelu', optimizer = 'sgd', batch_size = 50, seed = 12)
+    label = 'x1', task = 'regression', hidden = ARRAY[23], activation = 'gelu', optimizer = 'sgd', batch_size = 50, seed = 12,
+    standardize_label = false)
 AS SELECT signal, x1 FROM examples;
 
 -- quiet

@@ -5,7 +5,7 @@ SELECT i AS id, sin(i) AS x, i % 3 = 0 AS flag, IF(i % 100 = 0, NULL, sin(i) > 0
 
 CREATE MODEL lifecycle WITH (
     label = 'above', id = 'id', hidden = ARRAY[37, 1, 19], activation = 'TANH', learning_rate = 1e-2, batch_size = 32,
-    class_weights = MAP(ARRAY[true], ARRAY[2.5]), seed = -7, geometry = 'nodes = 3, block = 16')
+    class_weights = MAP(ARRAY[true], ARRAY[2.5]), seed = -7, keep_jobs = 0, geometry = 'nodes = 3, block = 16')
 AS SELECT * FROM points /* using recursive */ WHERE 'using recursive' <> '';
 
 SHOW CREATE MODEL lifecycle;
@@ -24,7 +24,9 @@ SHOW CREATE MODEL lifecycle;
 >     seed = -7,
 >     class_weights = MAP(ARRAY['true'], ARRAY[2.5]),
 >     standardize = true,
+>     extrapolate_dates = false,
 >     keep_versions = 3,
+>     keep_jobs = 0,
 >     geometry = 'block = 16, nodes = 3')
 > AS SELECT * FROM points /* using recursive */ WHERE 'using recursive' <> ''
 
@@ -42,6 +44,7 @@ SHOW TABLES FROM lifecycle;
 > Table
 > biases
 > history
+> input_columns
 > inputs
 > optimizer_state
 > versions
@@ -182,7 +185,9 @@ SHOW CREATE MODEL halving;
 >     batch_size = 4,
 >     seed = 0,
 >     standardize = true,
+>     extrapolate_dates = false,
 >     keep_versions = 3,
+>     keep_jobs = 7,
 >     geometry = 'block = 128')
 > AS SELECT 1 AS x
 > USING RECURSIVE

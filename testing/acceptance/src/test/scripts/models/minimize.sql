@@ -22,7 +22,10 @@ EXPLAIN (TYPE LOGICAL) TRAIN MODEL plane;
 >     batch_size = 64,
 >     seed = 0,
 >     standardize = false,
+>     standardize_label = false,
+>     extrapolate_dates = false,
 >     keep_versions = 3,
+>     keep_jobs = 7,
 >     geometry = 'block = 128')
 > AS SELECT x, y, height FROM points
 > USING RECURSIVE
@@ -76,7 +79,7 @@ FROM plane.w new, plane.w FOR VERSION AS OF 160 old, plane.w FOR VERSION AS OF 1
 > moved_at_first | moved_later
 > true | 0.0
 ALTER MODEL plane SET (optimizer = 'adam');
-> ERROR: Option 'optimizer' cannot be altered; these can: learning_rate, weight_decay, clip_norm, warmup_iterations, decay_iterations, decay_shape, decay_to, dropout, validate_every, patience, min_delta, keep_versions, geometry
+> ERROR: Option 'optimizer' cannot be altered; these can: learning_rate, weight_decay, clip_norm, warmup_iterations, decay_iterations, decay_shape, decay_to, dropout, holdout_rows, validate_every, patience, min_delta, restore_best, keep_versions, keep_jobs, publish_margin, geometry, precision
 DROP MODEL plane;
 
 -- The standard network is a forward pass and MINIMIZE.
@@ -100,7 +103,10 @@ EXPLAIN (TYPE LOGICAL) TRAIN MODEL ninetieth WITH (derived = false);
 >     batch_size = 256,
 >     seed = 0,
 >     standardize = true,
+>     standardize_label = true,
+>     extrapolate_dates = false,
 >     keep_versions = 3,
+>     keep_jobs = 7,
 >     geometry = 'block = 128')
 > AS SELECT x, x + id % 100 / 100e0 AS noisy FROM points
 > USING RECURSIVE

@@ -15,11 +15,16 @@ SHOW CREATE MODEL nightly;
 >     batch_size = 256,
 >     seed = 0,
 >     standardize = true,
+>     extrapolate_dates = false,
 >     holdout = 0.25,
+>     holdout_rows = 4096,
 >     validate_every = 100,
 >     patience = 2,
 >     min_delta = 0,
+>     restore_best = true,
 >     keep_versions = 3,
+>     keep_jobs = 7,
+>     publish_margin = 0.02,
 >     geometry = 'block = 128')
 > AS SELECT * FROM (VALUES (1, true), (2, false)) t(x, y)
 
@@ -44,7 +49,7 @@ ALTER MODEL nightly SET SCHEDULE '0 22 * * *';
 > ERROR: line 1:46: Expected FOR n ITERATIONS, FOR n EPOCHS, FOR INTERVAL or TO VERSION n, but found the end of the statement
 
 ALTER MODEL nightly SET (holdout = 0.5);
-> ERROR: Option 'holdout' cannot be altered; these can: learning_rate, weight_decay, clip_norm, warmup_iterations, decay_iterations, decay_shape, decay_to, dropout, validate_every, patience, min_delta, keep_versions, geometry, precision
+> ERROR: Option 'holdout' cannot be altered; these can: learning_rate, weight_decay, clip_norm, warmup_iterations, decay_iterations, decay_shape, decay_to, dropout, holdout_rows, validate_every, patience, min_delta, restore_best, keep_versions, keep_jobs, publish_margin, geometry, precision
 
 ALTER MODEL nightly DROP SCHEDULE;
 
@@ -57,4 +62,4 @@ CREATE MODEL nightly WITH (label = 'y', patience = 2) AS SELECT 1 AS x, true AS 
 > ERROR: Option 'patience' needs a model that was created with a holdout
 
 CREATE MODEL nightly WITH (label = 'y', holdout = 1) AS SELECT 1 AS x, true AS y;
-> ERROR: Option 'holdout' must be above 0 and below 1
+> ERROR: Option 'holdout' must be above 0 and below 1, or a condition in quotes

@@ -34,6 +34,9 @@ public final class ExportCommand implements Callable<Integer> {
     @Option(names = "--model-version", paramLabel = "N", description = "Default: the latest.")
     private Long version;
 
+    @Option(names = "--tag", paramLabel = "TAG", description = "The version with this tag, such as published.")
+    private String tag;
+
     @Parameters(index = "0", paramLabel = "MODEL")
     private String model;
 
@@ -61,7 +64,7 @@ public final class ExportCommand implements Callable<Integer> {
     private long fetch(Gateway gateway, String format, Path target) throws IOException, InterruptedException {
         try (OutputStream out = Files.newOutputStream(target);
                 var transfer = new ModelTransfer(gateway)) {
-            save(transfer.send(transfer.request(format, model, version)), out);
+            save(transfer.send(transfer.request(format, model, version, tag)), out);
         }
         return Files.size(target);
     }

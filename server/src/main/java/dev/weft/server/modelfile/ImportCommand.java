@@ -32,8 +32,8 @@ public final class ImportCommand implements Callable<Integer> {
     private String send(Gateway gateway) throws IOException, InterruptedException {
         var contents = HttpRequest.BodyPublishers.ofFile(file);
         try (var transfer = new ModelTransfer(gateway)) {
-            return ModelTransfer.text(
-                    transfer.send(transfer.request("safetensors", model, null).PUT(contents)));
+            return ModelTransfer.text(transfer.send(
+                    transfer.request("safetensors", model, null, null).PUT(contents)));
         }
     }
 }

@@ -23,9 +23,10 @@ final class ModelTransfer implements AutoCloseable {
         this.http = gateway.httpClient();
     }
 
-    /** @param version null for the latest */
-    HttpRequest.Builder request(String format, String model, Long version) {
-        String query = "model=" + URLEncoder.encode(model, UTF_8) + (version == null ? "" : "&version=" + version);
+    /** @param version like the tag, null unless the user has given it */
+    HttpRequest.Builder request(String format, String model, Long version, String tag) {
+        String query = "model=" + URLEncoder.encode(model, UTF_8) + (version == null ? "" : "&version=" + version)
+                + (tag == null ? "" : "&tag=" + URLEncoder.encode(tag, UTF_8));
         return gateway.request(ModelFiles.PATH + "/" + format + "?" + query);
     }
 

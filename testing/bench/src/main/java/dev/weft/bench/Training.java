@@ -220,7 +220,7 @@ final class Training implements Callable<Integer> {
         return String.format(
                 Locale.ROOT,
                 """
-                CREATE OR REPLACE MODEL %s WITH (label = 'label', id = 'id', hidden = ARRAY%s, optimizer = '%s',
+                CREATE OR REPLACE MODEL %s WITH (label = 'label', id = 'id', task = 'classification', hidden = ARRAY%s, optimizer = '%s',
                     learning_rate = %.3e, batch_size = %d, seed = %d%s%s)
                 AS SELECT id, signal, x1, x2, x3, label FROM %s""",
                 model,

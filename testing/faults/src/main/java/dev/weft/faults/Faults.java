@@ -82,6 +82,11 @@ public final class Faults implements Callable<Integer> {
     @Option(names = "--chores", description = "Also load, delete, update, optimize and run weft export throughout.")
     private boolean chores;
 
+    @Option(
+            names = "--releases",
+            description = "Also publish, tag, restore and clone a model throughout, and read its published version.")
+    private boolean releases;
+
     @Option(names = "--dir", description = "A new folder for the logs and the record. Default: a temporary one.")
     private Path dir;
 
@@ -207,6 +212,9 @@ public final class Faults implements Callable<Integer> {
         }
         if (chores) {
             workload.addChores();
+        }
+        if (releases) {
+            workload.addReleases(seed);
         }
         if (servers.getFirst().login().isPresent()) {
             workload.addGuests();

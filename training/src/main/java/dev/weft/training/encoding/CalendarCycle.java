@@ -21,4 +21,9 @@ public enum CalendarCycle {
         double turns = moment / days;
         return 2 * Math.PI * (turns - Math.floor(turns));
     }
+
+    /** Which of so many equal parts of the cycle a moment falls in, from 0. */
+    public int part(double moment, int parts) {
+        return Math.min(parts - 1, (int) (angle(moment) / (2 * Math.PI) * parts));
+    }
 }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -17,6 +18,7 @@ import java.util.stream.Stream;
  * @param storedRows how many the source's tables held then, from which its later size can be guessed
  * @param exampleBytes about how large a spooled example was then, which decides how the rows are shuffled. It is 0 in an
  *     encoding from before spools were sparse, whose model keeps the shuffle of that time
+ * @param reports what the fitting found in each column; none for a model that is older than these
  */
 public record Encoding(
         List<Feature> features,
@@ -26,7 +28,8 @@ public record Encoding(
         long skippedRows,
         long storedRows,
         Optional<Holdout> holdout,
-        int exampleBytes) {
+        int exampleBytes,
+        List<ColumnReport> reports) {
     /** Stands for rare, unseen and NULL values in {@link #inputs}. */
     public static final String OTHER = "(other)";
 
@@ -46,8 +49,12 @@ public record Encoding(
      */
     public record Input(int position, String column, Optional<String> category, double mean, double scale) {}
 
+    public Encoding {
+        reports = Objects.requireNonNullElse(reports, List.of());
+    }
+
     public Encoding holdingOut(Optional<Holdout> split) {
-        return new Encoding(features, target, id, rows, skippedRows, storedRows, split, exampleBytes);
+        return new Encoding(features, target, id, rows, skippedRows, storedRows, split, exampleBytes, reports);
     }
 
     /** About how many of the fitted rows are trained on. */
@@ -112,7 +119,13 @@ public record Encoding(
             throw new EncodingException(
                     "These weights were trained on %s, but the model has %s".formatted(other.outline(), outline()));
         }
-        return new Encoding(other.features, target, id, rows, skippedRows, storedRows, holdout, exampleBytes);
+        // The weights predict the label in the units that they were trained in.
+        Optional<PredictionTarget> scaled = target.map(ours -> ours instanceof PredictionTarget.Quantity
+                        && other.target.orElse(null) instanceof PredictionTarget.Quantity theirs
+                ? new PredictionTarget.Quantity(ours.column(), ours.type(), theirs.scaling())
+                : ours);
+        return new Encoding(
+                other.features, scaled, id, rows, skippedRows, storedRows, holdout, exampleBytes, other.reports);
     }
 
     private List<String> outline() {
@@ -133,8 +146,10 @@ public record Encoding(
         for (Feature feature : features) {
             switch (feature) {
                 case Feature.Numeric(var column, var scaling) -> addScaled(inputs, column, Optional.empty(), scaling);
-                case Feature.Moment(var column, var scaling, var cycles) -> {
-                    addScaled(inputs, column, Optional.empty(), scaling);
+                case Feature.Moment(var column, var scaling, var cycles, boolean cyclesOnly) -> {
+                    if (!cyclesOnly) {
+                        addScaled(inputs, column, Optional.empty(), scaling);
+                    }
                     for (CalendarCycle cycle : cycles) {
                         String name = cycle.name().toLowerCase(Locale.ROOT);
                         addPlain(inputs, column, List.of("sin(" + name + ")", "cos(" + name + ")"));

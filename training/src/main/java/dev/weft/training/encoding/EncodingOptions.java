@@ -14,6 +14,8 @@ public record EncodingOptions(
         Optional<String> id,
         boolean regression,
         boolean standardize,
+        boolean standardizeLabel,
+        boolean extrapolateDates,
         Map<String, Double> classWeights,
         InputOptions inputs,
         boolean embedsWideText) {}

@@ -55,21 +55,33 @@ public sealed interface Feature {
         }
     }
 
-    /** A date or a time: its place on the time line, then a sine and a cosine for each cycle that it has. */
-    record Moment(String column, Scaling scaling, List<CalendarCycle> cycles) implements Feature {
+    /**
+     * A date or a time: its place on the time line, then a sine and a cosine for each cycle that it has.
+     *
+     * @param cyclesOnly whether its place on the time line is left out, because later dates would lie beyond all that were learned
+     */
+    record Moment(String column, Scaling scaling, List<CalendarCycle> cycles, boolean cyclesOnly) implements Feature {
+        /** The position of the first sine. */
+        public int cyclesStart() {
+            return cyclesOnly ? 0 : 1;
+        }
+
         @Override
         public int width() {
-            return 1 + 2 * cycles.size();
+            return cyclesStart() + 2 * cycles.size();
         }
 
         /** Writes the inputs for a number of days since 1970, or for NaN if the moment is missing. */
         public void expand(double days, float[] into, int offset) {
-            into[offset] = scaling.apply(days);
+            if (!cyclesOnly) {
+                into[offset] = scaling.apply(days);
+            }
+            int first = offset + cyclesStart();
             for (int cycle = 0; cycle < cycles.size(); cycle++) {
                 double angle = cycles.get(cycle).angle(days);
                 // Math's sine may differ in the last bit between processors.
-                into[offset + 1 + 2 * cycle] = Double.isNaN(days) ? 0 : (float) StrictMath.sin(angle);
-                into[offset + 2 + 2 * cycle] = Double.isNaN(days) ? 0 : (float) StrictMath.cos(angle);
+                into[first + 2 * cycle] = Double.isNaN(days) ? 0 : (float) StrictMath.sin(angle);
+                into[first + 2 * cycle + 1] = Double.isNaN(days) ? 0 : (float) StrictMath.cos(angle);
             }
         }
     }

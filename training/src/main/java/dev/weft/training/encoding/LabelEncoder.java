@@ -3,6 +3,7 @@ package dev.weft.training.encoding;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** Reads a row's label as the position of its class, or as a regression's quantity. */
@@ -15,6 +16,7 @@ public final class LabelEncoder {
 
     private final int column;
     private final boolean regression;
+    private final Optional<Feature.Scaling> scaling;
     private final Map<String, Integer> classes;
     /** Every row of a scan is looked up, and most labels are small numbers, which need not become text for that. */
     private final double[] byNumber;
@@ -23,6 +25,7 @@ public final class LabelEncoder {
         check(target, columns);
         column = SourceColumn.positionOf(target.column(), columns);
         regression = target instanceof PredictionTarget.Quantity;
+        scaling = target instanceof PredictionTarget.Quantity quantity ? quantity.scaling() : Optional.empty();
         classes = target instanceof PredictionTarget.Classes all ? FeatureEncoder.positionsOf(all.values()) : Map.of();
         byNumber = new double
                 [!regression && WHOLE_NUMBERS.contains(columns.get(column).type()) ? NUMBERED_CLASSES : 0];
@@ -43,8 +46,14 @@ public final class LabelEncoder {
         }
     }
 
-    /** NaN if the label is missing. Only a finite result can be trained on. */
+    /** What the network is to learn. Only a finite result can be trained on. */
     public double encode(RowPage rowPage, int row) {
+        double label = actual(rowPage, row);
+        return scaling.isPresent() && !Double.isNaN(label) ? scaling.get().apply(label) : label;
+    }
+
+    /** What a prediction is compared with, or NaN if the label is missing. */
+    public double actual(RowPage rowPage, int row) {
         Cells labels = rowPage.column(column);
         if (labels.isNull(row)) {
             return Double.NaN;

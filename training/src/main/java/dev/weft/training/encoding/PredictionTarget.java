@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import java.util.Optional;
 
 /** What the model learns to predict. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "kind")
@@ -27,8 +28,18 @@ public sealed interface PredictionTarget {
         }
     }
 
-    /** A regression's target, which is used as it is. */
-    record Quantity(String column, String type) implements PredictionTarget {
+    /**
+     * A regression's target. The network learns {@code (label - mean) / scale}, and scoring undoes that.
+     *
+     * @param scaling empty if the label is used as it is
+     */
+    record Quantity(String column, String type, Optional<Feature.Scaling> scaling) implements PredictionTarget {
+        public double inUnitsOfLabel(double output) {
+            return scaling.isPresent()
+                    ? output * scaling.get().scale() + scaling.get().mean()
+                    : output;
+        }
+
         @Override
         public int width() {
             return 1;

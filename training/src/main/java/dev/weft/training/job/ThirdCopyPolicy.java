@@ -12,8 +12,11 @@ import dev.weft.training.version.Versions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
 
 /**
  * For how long each model has had work that no safe version holds, and so when it is due for a third copy. It goes by the
@@ -32,10 +35,14 @@ final class ThirdCopyPolicy {
      */
     private record Exposure(long safeVersion, long sinceNanos, long latestVersion, Deadline rested) {}
 
+    /** @param version empty for whichever is the latest when the copying begins */
+    record Due(Model model, OptionalLong version) {}
+
     private final Clock clock;
     private final Duration delay;
     private final Map<String, Duration> waits = new HashMap<>();
     private Map<String, Exposure> exposures = Map.of();
+    private Map<Due, Deadline> lastingDeadlines = Map.of();
 
     /** @param delay the wait for a model that is at rest, or quickly copied */
     ThirdCopyPolicy(Clock clock, Duration delay) {
@@ -43,8 +50,30 @@ final class ThirdCopyPolicy {
         this.delay = delay;
     }
 
-    /** Takes a look, and returns the models that are due. */
-    List<Model> due(Snapshot snapshot) {
+    /** Takes a look, and returns what is due: the latest versions first. */
+    List<Due> due(Snapshot snapshot) {
+        return Stream.concat(
+                        dueForTheLatest(snapshot).stream().map(model -> new Due(model, OptionalLong.empty())),
+                        dueAmongTheLasting(snapshot).stream())
+                .toList();
+    }
+
+    /** A job's last version, or one with a tag, is due after the delay if it is kept that long. Newer ones come first. */
+    private List<Due> dueAmongTheLasting(Snapshot snapshot) {
+        Map<Due, Deadline> seen = new LinkedHashMap<>();
+        for (Model model : Models.all(snapshot)) {
+            for (Version version : Versions.lasting(snapshot, model).reversed()) {
+                if (!version.isSafe()) {
+                    Due due = new Due(model, OptionalLong.of(version.number()));
+                    seen.put(due, lastingDeadlines.getOrDefault(due, Deadline.after(delay, clock)));
+                }
+            }
+        }
+        lastingDeadlines = seen;
+        return seen.keySet().stream().filter(due -> seen.get(due).passed()).toList();
+    }
+
+    private List<Model> dueForTheLatest(Snapshot snapshot) {
         List<Model> models = Models.all(snapshot);
         Map<String, Exposure> seen = new HashMap<>();
         List<Model> due = new ArrayList<>();

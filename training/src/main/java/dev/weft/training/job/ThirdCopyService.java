@@ -8,7 +8,6 @@ import dev.weft.cluster.base.FanOut;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.rpc.Endpoint;
-import dev.weft.cluster.rpc.Unreachable;
 import dev.weft.store.CopyPlacement;
 import dev.weft.store.FileRef;
 import dev.weft.store.FileWriter;
@@ -18,23 +17,23 @@ import dev.weft.store.Store;
 import dev.weft.store.StoreStatus;
 import dev.weft.training.job.records.ThirdCopyRecord;
 import dev.weft.training.model.Model;
+import dev.weft.training.version.HolderCalls;
 import dev.weft.training.version.Version;
 import dev.weft.training.version.VersionManifest;
 import dev.weft.training.version.Versions;
 import io.airlift.log.Logger;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicReference;
 
 /**
- * Now and then writes a model's latest version again, with three copies. A job writes two, always to the same pair of
+ * Now and then writes a model's latest version again, with three copies, and likewise each job's last version and any
+ * that has a tag. A job writes two, always to the same pair of
  * machines, so two lost disks would otherwise take every version at once. The leading gateway decides, by its
  * {@link ThirdCopyPolicy}, and the files' holders do the work.
  */
@@ -72,13 +71,15 @@ public final class ThirdCopyService implements AutoCloseable {
         if (!cluster.self().gateway()) {
             return;
         }
-        for (Model model : thirdCopyPolicy.due(cluster.catalog().latest())) {
+        for (ThirdCopyPolicy.Due due : thirdCopyPolicy.due(cluster.catalog().latest())) {
             try {
                 if (cluster.catalog().isLeader() && machinesUp() >= Version.SAFE_COPIES) {
-                    secure(model);
+                    secure(due.model(), due.version());
                 }
             } catch (ClusterException e) {
-                LOG.warn("Model '%s' does not get its third copy yet: %s", model.name(), e.getMessage());
+                LOG.warn(
+                        "Model '%s' does not get its third copy yet: %s",
+                        due.model().name(), e.getMessage());
             }
         }
     }
@@ -91,14 +92,14 @@ public final class ThirdCopyService implements AutoCloseable {
                 .count();
     }
 
-    private void secure(Model model) {
+    private void secure(Model model, OptionalLong number) {
         Catalog catalog = cluster.catalog();
         StoreStatus status = store.status();
         Versions.latest(catalog.latest(), model).ifPresent(latest -> ThirdCopyRecord.requireRoom(status, latest));
         long start = cluster.clock().nanos();
         try (OpenLease open = store.openLease("a third copy of model " + model.name())) {
             Lease lease = open.lease();
-            catalog.update(snapshot -> ThirdCopyRecord.begin(snapshot, model, lease));
+            catalog.update(snapshot -> ThirdCopyRecord.begin(snapshot, model, number, lease));
             Versions.held(catalog.snapshot(), model).ifPresent(version -> {
                 FileRef manifest = copy(version, lease);
                 catalog.update(snapshot -> ThirdCopyRecord.record(snapshot, model, version, manifest, lease));
@@ -134,30 +135,9 @@ public final class ThirdCopyService implements AutoCloseable {
         return store.writeManifest(lease, SAFE, safe.toManifest()).ref();
     }
 
-    /** By any holder that will: one may be starting, or may go down and never answer. */
     private FileRef copy(FileRef file, Lease lease) {
-        List<Member> holders = new ArrayList<>(store.holders(file));
-        Collections.shuffle(holders);
-        var failure = new ClusterException("No node that holds file %s is up".formatted(file));
-        for (Member holder : holders) {
-            var copied = new AtomicReference<FileRef>();
-            try {
-                FanOut.run(
-                        List.of(new Copy(file, lease)),
-                        copy -> copied.set(cluster.rpc().call(holder, COPY, copy, COPY_TIMEOUT)),
-                        () -> requireAlive(holder));
-                return copied.get();
-            } catch (Unreachable e) {
-                failure = e;
-            }
-        }
-        throw failure;
-    }
-
-    private void requireAlive(Member holder) {
-        if (!cluster.membership().isAlive(holder.id())) {
-            throw new Unreachable(holder, "it is down", null);
-        }
+        return HolderCalls.onAny(
+                cluster, store, file, holder -> cluster.rpc().call(holder, COPY, new Copy(file, lease), COPY_TIMEOUT));
     }
 
     private FileRef rewrite(Copy copy) {

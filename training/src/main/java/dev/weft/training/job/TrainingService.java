@@ -124,7 +124,7 @@ public final class TrainingService implements AutoCloseable {
             }
             Jobs.requireIdle(Transaction.on(pin.snapshot()), model);
             clusterPlanner.checkTrainable(model, asked.nodes());
-            FrozenQuery source = feeds.freeze(model.definition().source(), pin.snapshot());
+            FrozenQuery source = feeds.freeze(model.definition().trainingSource(), pin.snapshot());
             TrainRequest trainRequest = inIterations(asked, model, source);
             Snapshot decidedAt = cluster.catalog()
                     .update(snapshot ->
@@ -156,12 +156,13 @@ public final class TrainingService implements AutoCloseable {
         if (!(trainRequest.extent() instanceof TrainRequest.ToVersion(long target))) {
             return Optional.empty();
         }
-        return Versions.latest(snapshot, model)
-                .filter(latest -> latest.number() >= target)
-                .<Receipt>map(AlreadyThere::new)
-                .or(() -> Jobs.activeOn(snapshot, model)
-                        .filter(job -> job.terms().target().equals(OptionalLong.of(target)))
-                        .map(Accepted::new));
+        // A job that has committed its last version may not have published it yet, so it is waited for.
+        return Jobs.activeOn(snapshot, model)
+                .filter(job -> job.terms().target().equals(OptionalLong.of(target)))
+                .<Receipt>map(Accepted::new)
+                .or(() -> Versions.latest(snapshot, model)
+                        .filter(latest -> latest.number() >= target)
+                        .map(AlreadyThere::new));
     }
 
     /** Asks the model's job, if it has one, to commit what it has and end. */

@@ -68,4 +68,28 @@ public record ModelDefinition(ModelOptions options, SourceQuery source, String p
             }
         }
     }
+
+    /** The same definition, whose query runs with another user's rights. */
+    public ModelDefinition ownedBy(String user) {
+        return new ModelDefinition(
+                options, new SourceQuery(source.sql(), source.catalog(), source.schema(), user), program);
+    }
+
+    /** The query that a job runs: the model's own, without the rows that a holdout's condition picks. */
+    public SourceQuery trainingSource() {
+        return filtered("IS DISTINCT FROM true");
+    }
+
+    /** The query among whose rows the held-out ones are. It reads the same tables as {@link #trainingSource}. */
+    public SourceQuery heldOutSource() {
+        return filtered("");
+    }
+
+    private SourceQuery filtered(String test) {
+        return options.validation()
+                .flatMap(ValidationOptions::condition)
+                .map(condition -> source.withSql(
+                        "SELECT * FROM (\n%s\n) WHERE (\n%s\n) %s".formatted(source.sql(), condition, test)))
+                .orElse(source);
+    }
 }

@@ -29,6 +29,7 @@ import java.util.SortedMap;
  *
  * @param network empty if the model brings its own program
  * @param optimization empty if the program has no MINIMIZE clause
+ * @param boundedDates the opposite of {@code extrapolate_dates}, so that it is false for a model that is older than the option
  * @param geometry as {@link Geometry} reads it
  */
 public record ModelOptions(
@@ -42,9 +43,12 @@ public record ModelOptions(
         long seed,
         SortedMap<String, Double> classWeights,
         boolean standardize,
+        boolean standardizeLabel,
+        boolean boundedDates,
         InputOptions inputs,
         Optional<ValidationOptions> validation,
         int keepVersions,
+        PublishingOptions publishing,
         String geometry,
         Precision precision) {
     private static final List<String> NAMES = concat(
@@ -63,11 +67,17 @@ public record ModelOptions(
                     "dropout",
                     "class_weights",
                     "standardize",
+                    "standardize_label",
+                    "extrapolate_dates",
                     "holdout",
+                    "holdout_rows",
                     "validate_every",
                     "patience",
                     "min_delta",
+                    "restore_best",
                     "keep_versions",
+                    "keep_jobs",
+                    "publish_margin",
                     "geometry",
                     "precision"));
 
@@ -78,7 +88,18 @@ public record ModelOptions(
     private static final List<String> ALTERABLE = concat(
             List.of("learning_rate"),
             OptimizerOptions.ALTERABLE,
-            List.of("dropout", "validate_every", "patience", "min_delta", "keep_versions", "geometry", "precision"));
+            List.of(
+                    "dropout",
+                    "holdout_rows",
+                    "validate_every",
+                    "patience",
+                    "min_delta",
+                    "restore_best",
+                    "keep_versions",
+                    "keep_jobs",
+                    "publish_margin",
+                    "geometry",
+                    "precision"));
 
     private static final int BATCH_SIZE_MAX = 1 << 20;
     private static final int KEEP_VERSIONS_MAX = 10_000;
@@ -99,6 +120,7 @@ public record ModelOptions(
     public ModelOptions {
         inputs = Objects.requireNonNullElse(inputs, InputOptions.NONE);
         precision = Objects.requireNonNullElse(precision, Precision.FLOAT32);
+        publishing = Objects.requireNonNullElse(publishing, PublishingOptions.DEFAULTS);
         if (optimization.isEmpty()) {
             optimization = network.map(shape -> Optimization.of(shape.optimizer, shape.weightDecay));
         }
@@ -107,23 +129,29 @@ public record ModelOptions(
     /** @param ownProgram whether the statement has a {@code USING RECURSIVE} clause */
     public static ModelOptions from(Map<String, Object> given, boolean ownProgram) {
         OptionValues values = new OptionValues(given, NAMES);
+        int batchSize = values.count("batch_size", BATCH_SIZE_MAX).orElse(256);
+        Task task = values.choice("task", Task.class).orElse(Task.CLASSIFICATION);
+        boolean standardize = values.flag("standardize").orElse(true);
         ModelOptions options = new ModelOptions(
                 values.text("label"),
                 values.text("id"),
-                values.choice("task", Task.class).orElse(Task.CLASSIFICATION),
+                task,
                 ownProgram ? Optional.empty() : Optional.of(network(values)),
                 !ownProgram || OptimizerOptions.NAMES.stream().anyMatch(values::has)
                         ? Optional.of(OptimizerOptions.from(values))
                         : Optional.empty(),
                 values.number("learning_rate", rate -> rate >= 0, "a number of at least 0")
                         .orElse(0.001),
-                values.count("batch_size", BATCH_SIZE_MAX).orElse(256),
+                batchSize,
                 values.integer("seed").orElse(0L),
                 values.weights("class_weights"),
-                values.flag("standardize").orElse(true),
+                standardize,
+                task == Task.REGRESSION && values.flag("standardize_label").orElse(standardize),
+                !values.flag("extrapolate_dates").orElse(false),
                 InputOptionValues.from(values, ownProgram),
-                ValidationOptions.from(values),
+                ValidationOptions.from(values, batchSize),
                 values.count("keep_versions", KEEP_VERSIONS_MAX).orElse(3),
+                PublishingOptions.from(values),
                 geometry(values.text("geometry").orElse("")),
                 values.choice("precision", Precision.class).orElse(Precision.FLOAT32));
         for (String name : OF_THE_NETWORK) {
@@ -181,9 +209,14 @@ public record ModelOptions(
             values.put("class_weights", classWeights);
         }
         values.put("standardize", standardize);
+        if (task == Task.REGRESSION) {
+            values.put("standardize_label", standardizeLabel);
+        }
+        values.put("extrapolate_dates", !boundedDates);
         InputOptionValues.addTo(values, inputs);
         validation.ifPresent(checks -> checks.addTo(values));
         values.put("keep_versions", (long) keepVersions);
+        publishing.addTo(values);
         values.put("geometry", geometry);
         if (precision != Precision.FLOAT32) {
             values.put("precision", nameOf(precision));
@@ -216,15 +249,20 @@ public record ModelOptions(
                 seed,
                 classWeights,
                 standardize,
+                standardizeLabel,
+                boundedDates,
                 inputs,
                 validation,
                 keepVersions,
+                publishing,
                 geometry,
                 precision);
     }
 
     public Optional<Holdout> holdout() {
-        return validation.map(checks -> new Holdout(checks.holdout(), seed));
+        return validation
+                .filter(checks -> checks.condition().isEmpty())
+                .map(checks -> new Holdout(checks.holdout(), seed));
     }
 
     public EncodingOptions encoding() {
@@ -233,6 +271,8 @@ public record ModelOptions(
                 id,
                 task == Task.REGRESSION,
                 standardize,
+                standardizeLabel,
+                !boundedDates,
                 classWeights,
                 inputs,
                 network.isPresent() && inputs.maxCategories().isEmpty());

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.DoublePredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.commons.text.similarity.LevenshteinDistance;
 
@@ -20,13 +21,41 @@ import org.apache.commons.text.similarity.LevenshteinDistance;
  * Double}, {@link Boolean}, {@link List} or {@link Map}.
  */
 public final class OptionValues {
+    /** What other systems call some of our options. */
+    private static final Map<String, String> SYNONYMS = Map.of(
+            "model_type",
+            "task",
+            "objective",
+            "task",
+            "target",
+            "label",
+            "lr",
+            "learning_rate",
+            "layers",
+            "hidden",
+            "early_stop",
+            "patience",
+            "early_stopping",
+            "patience",
+            "validation_split",
+            "holdout",
+            "random_state",
+            "seed");
+    /** A name is no misspelling of another if more than this share of its letters would have to change. */
+    private static final double MISSPELT_SHARE_MAX = 0.4;
+
     private final Map<String, Object> values;
 
     /** @throws ModelException if there is an option that is not known */
     public OptionValues(Map<String, Object> values, List<String> known) {
         for (String name : values.keySet()) {
             if (!known.contains(name)) {
-                throw invalid("Unknown option '%s'; did you mean '%s'?", name, nearest(name, known));
+                throw invalid(
+                        "Unknown option '%s'; %s",
+                        name,
+                        nearest(name, known)
+                                .map("did you mean '%s'?"::formatted)
+                                .orElse("the options are " + String.join(", ", known)));
             }
         }
         this.values = values;
@@ -48,12 +77,20 @@ public final class OptionValues {
         return get(name, Long.class, "a whole number");
     }
 
+    public boolean isText(String name) {
+        return values.get(name) instanceof String;
+    }
+
     public Optional<Integer> count(String name, int max) {
+        return whole(name, 1, max);
+    }
+
+    public Optional<Integer> whole(String name, int min, int max) {
         return get(name, Object.class, "").map(value -> {
-            if (value instanceof Long number && number >= 1 && number <= max) {
+            if (value instanceof Long number && number >= min && number <= max) {
                 return number.intValue();
             }
-            throw mustBe(name, "a whole number from 1 to " + max);
+            throw mustBe(name, "a whole number from %d to %d".formatted(min, max));
         });
     }
 
@@ -150,16 +187,17 @@ public final class OptionValues {
     }
 
     /** A name that contains the other, as {@code hidden_units} does, is nearer than any other. */
-    private static String nearest(String name, List<String> known) {
-        return known.stream()
-                .min(Comparator.comparing((String other) ->
-                                !(other.startsWith(name) || (other.length() > 2 && name.contains(other))))
-                        .thenComparingDouble(
-                                other -> (double) editDistance(name, other) / Math.max(name.length(), other.length())))
-                .orElseThrow();
+    private static Optional<String> nearest(String name, List<String> known) {
+        Predicate<String> contained = other -> other.startsWith(name) || (other.length() > 2 && name.contains(other));
+        return Optional.ofNullable(SYNONYMS.get(name))
+                .filter(known::contains)
+                .or(() -> known.stream()
+                        .filter(contained.or(other -> difference(name, other) <= MISSPELT_SHARE_MAX))
+                        .min(Comparator.comparing((String other) -> !contained.test(other))
+                                .thenComparingDouble(other -> difference(name, other))));
     }
 
-    private static int editDistance(String from, String to) {
-        return LevenshteinDistance.getDefaultInstance().apply(from, to);
+    private static double difference(String from, String to) {
+        return (double) LevenshteinDistance.getDefaultInstance().apply(from, to) / Math.max(from.length(), to.length());
     }
 }

@@ -5,44 +5,92 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * How a model is measured while it trains, and when it has had enough.
+ * How a model is measured while it trains, and when it has had enough. The stored options of a model that is older than
+ * {@code rows} and {@code restoreBest} read as 0 and false, which is how such a model has always behaved.
  *
- * @param holdout the share of the rows that is never trained on
- * @param every those rows are scored after each multiple of this many iterations
+ * @param holdout the share of the rows that is never trained on, or 0 if a condition picks them
+ * @param condition in SQL, over the columns of the model's query
+ * @param rows how many different held-out rows a job draws and scores; with 0, every check scans the source for all of them
+ * @param every the rows are scored after each multiple of this many iterations
  * @param patience how many such checks in a row may fail to improve before training stops; 0 never stops it
  * @param minDelta by how much the loss must fall to count as improved
+ * @param restoreBest whether early stopping ends by restoring the best version
  */
-public record ValidationOptions(double holdout, int every, int patience, double minDelta) {
-    static final List<String> SETTINGS = List.of("validate_every", "patience", "min_delta");
+public record ValidationOptions(
+        double holdout,
+        Optional<String> condition,
+        int rows,
+        int every,
+        int patience,
+        double minDelta,
+        boolean restoreBest) {
+    private static final List<String> SETTINGS =
+            List.of("holdout_rows", "validate_every", "patience", "min_delta", "restore_best", "publish_margin");
+    private static final int ROWS_MAX = 500_000;
+    private static final int DEFAULT_ROWS_MIN = 4096;
+    private static final int DEFAULT_ROWS_MAX = 100_000;
+    private static final int DEFAULT_BATCHES = 8;
+    private static final int INTERVAL_STEP = 100;
+    /** Scoring a row takes a third of the arithmetic of training on it, so at this ratio the checks cost under 3%. */
+    private static final int TRAINED_PER_SCORED = 12;
 
-    static Optional<ValidationOptions> from(OptionValues values) {
-        Optional<Double> holdout = values.number("holdout", share -> share > 0 && share < 1, "above 0 and below 1");
-        for (String name : SETTINGS) {
-            if (holdout.isEmpty() && values.has(name)) {
+    static Optional<ValidationOptions> from(OptionValues values, int batchSize) {
+        if (!values.has("holdout")) {
+            SETTINGS.stream().filter(values::has).findFirst().ifPresent(name -> {
                 throw ModelException.invalid("Option '%s' needs a model that was created with a holdout", name);
-            }
+            });
+            return Optional.empty();
         }
-        return holdout.map(share -> new ValidationOptions(
+        Optional<String> condition = values.isText("holdout") ? values.text("holdout") : Optional.empty();
+        double share = condition.isPresent()
+                ? 0
+                : values.number(
+                                "holdout",
+                                given -> given > 0 && given < 1,
+                                "above 0 and below 1, or a condition in quotes")
+                        .orElseThrow();
+        return Optional.of(new ValidationOptions(
                 share,
-                values.count("validate_every", Integer.MAX_VALUE).orElse(100),
-                values.number(
-                                "patience",
-                                checks -> checks >= 0 && checks == (int) checks,
-                                "a whole number of at least 0")
-                        .orElse(0.0)
-                        .intValue(),
+                condition,
+                values.whole("holdout_rows", 0, ROWS_MAX).orElse(defaultRows(batchSize)),
+                values.count("validate_every", Integer.MAX_VALUE).orElse(INTERVAL_STEP),
+                values.whole("patience", 0, Integer.MAX_VALUE).orElse(0),
                 values.number("min_delta", delta -> delta >= 0, "a number of at least 0")
-                        .orElse(0.0)));
+                        .orElse(0.0),
+                values.flag("restore_best").orElse(true)));
     }
 
     void addTo(Map<String, Object> values) {
-        values.put("holdout", holdout);
+        values.put("holdout", condition.isPresent() ? condition.get() : holdout);
+        values.put("holdout_rows", (long) rows);
         values.put("validate_every", (long) every);
         values.put("patience", (long) patience);
         values.put("min_delta", minDelta);
+        values.put("restore_best", restoreBest);
     }
 
     public boolean isDueAt(long version) {
         return version > 0 && version % every == 0;
+    }
+
+    public boolean scansForEachCheck() {
+        return rows == 0;
+    }
+
+    /** A model that scans for each check still draws rows, to compare its last version with the published one. */
+    public int rowsToDraw(int batchSize) {
+        return scansForEachCheck() ? defaultRows(batchSize) : rows;
+    }
+
+    /** The default of {@code validate_every}, for a source that has so many rows to train on. */
+    public long affordableInterval(int batchSize, long trainingRows) {
+        double heldOut = condition.isPresent() ? trainingRows : trainingRows * holdout / (1 - holdout);
+        double scored = scansForEachCheck() ? heldOut : Math.min(rows, heldOut);
+        double steps = Math.ceil(TRAINED_PER_SCORED * scored / batchSize / INTERVAL_STEP);
+        return INTERVAL_STEP * Math.clamp((long) steps, 1, Integer.MAX_VALUE / INTERVAL_STEP);
+    }
+
+    private static int defaultRows(int batchSize) {
+        return Math.clamp((long) DEFAULT_BATCHES * batchSize, DEFAULT_ROWS_MIN, DEFAULT_ROWS_MAX);
     }
 }

@@ -121,14 +121,16 @@ public final class Scorer {
     }
 
     private void report(Matrix result, Span chunk, Predictions predictions) {
-        boolean classifies = target().orElse(null) instanceof PredictionTarget.Classes;
+        PredictionTarget target = target().orElse(null);
         double[] values = new double[width];
         for (int row = 0; row < chunk.length(); row++) {
             for (int col = 0; col < width; col++) {
                 values[col] = result.get(row, col);
             }
-            if (classifies) {
-                Probabilities.normalize(values);
+            switch (target) {
+                case PredictionTarget.Classes _ -> Probabilities.normalize(values);
+                case PredictionTarget.Quantity quantity -> values[0] = quantity.inUnitsOfLabel(values[0]);
+                case null -> {}
             }
             predictions.accept(chunk.from() + row, values);
         }

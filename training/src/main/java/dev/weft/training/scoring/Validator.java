@@ -1,10 +1,26 @@
 package dev.weft.training.scoring;
 
+import dev.weft.store.FileRef;
+import dev.weft.store.Lease;
+import dev.weft.training.model.Model;
 import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.Version;
+import java.util.Optional;
 
-/** Measures versions on the rows that training never sees. */
+/** Measures versions on the rows that training never sees. It runs on a gateway, and its sums are exact, so its results are the same on any nodes. */
 public interface Validator {
-    /** On a gateway. It reads the whole source, and its sums are exact, so the result is the same on any nodes. */
-    float heldOutLoss(TrainingRecipe recipe, Version version);
+    String NO_ROWS = "No row of the model's source is held out; it needs more rows, or a larger holdout";
+
+    /**
+     * A bounded sample of a job's held-out rows, which depends on its recipe alone.
+     *
+     * @param drawn is returned if it can still be read. Otherwise the source is scanned, and the rows written under the lease
+     */
+    FileRef heldOutRows(TrainingRecipe recipe, Optional<Version.HeldOut> drawn, Lease lease);
+
+    /** @param rows from {@link #heldOutRows}, of any job of this model */
+    float loss(Model model, Version version, FileRef rows);
+
+    /** Reads the whole source. */
+    float lossOfAllHeldOutRows(TrainingRecipe recipe, Version version);
 }

@@ -16,4 +16,9 @@ public record FrozenQuery(
         files = List.copyOf(files);
         tables = List.copyOf(tables);
     }
+
+    /** Another query of the same tables, at the same moment. */
+    public FrozenQuery running(SourceQuery other) {
+        return new FrozenQuery(other, snapshot, files, tables, timeMillis);
+    }
 }

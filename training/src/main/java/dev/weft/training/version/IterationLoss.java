@@ -1,6 +1,7 @@
 package dev.weft.training.version;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -15,5 +16,19 @@ public record IterationLoss(long iteration, float value, float seconds, Optional
 
     public IterationLoss withHeldOut(Optional<Float> loss) {
         return new IterationLoss(iteration, value, seconds, loss);
+    }
+
+    /**
+     * Continues a running average. It follows the first iterations closely, since their losses fall fast, and in the end
+     * spans about a hundred. It is carried from version to version, so it does not depend on which ones were committed.
+     */
+    public static Optional<Double> smoothed(Optional<Double> before, List<IterationLoss> losses) {
+        Optional<Double> average = before;
+        for (IterationLoss loss : losses) {
+            double weight = Math.max(0.01, 10.0 / (loss.iteration + 9));
+            average = Optional.of(
+                    average.map(old -> old + weight * (loss.value - old)).orElse((double) loss.value));
+        }
+        return average;
     }
 }

@@ -21,6 +21,11 @@ public record TrainingRecipe(long after, Model model, FrozenQuery source) {
                 model.options().batchSize());
     }
 
+    /** The same recipe, for a version that has the content of one that it made. */
+    public TrainingRecipe following(long version) {
+        return new TrainingRecipe(version, model, source);
+    }
+
     /** Whether two recipes train and check alike, on the same rows, so that their held-out losses can be compared. */
     public boolean isSameCourseAs(TrainingRecipe other) {
         return source.snapshot().equals(other.source.snapshot())

@@ -8,14 +8,19 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The commit record of the state after one iteration.
  *
  * @param fingerprint of all of the state, however it is tiled
  * @param minCopies the fewest machines on which any of its files was synced when they were recorded
- * @param loss of the iteration that made it
+ * @param loss of the batch of the iteration that made it
  * @param trend empty without a holdout, and until the first check
+ * @param smoothedLoss a running average of the batches' losses up to here
+ * @param heldOut empty until its job has drawn held-out rows
+ * @param origin present if no iteration made it, because it was restored or cloned
+ * @param endsJob whether a job ended with it. A restore, a clone and an import each count as a job
  */
 public record Version(
         long number,
@@ -26,11 +31,26 @@ public record Version(
         Optional<Float> loss,
         long job,
         FileRef manifest,
-        Optional<HoldoutTrend> trend) {
-    /** In place of a job, for a version that was imported. */
+        Optional<HoldoutTrend> trend,
+        Optional<Double> smoothedLoss,
+        Optional<HeldOut> heldOut,
+        Optional<Origin> origin,
+        boolean endsJob) {
+    /** In place of a job, for a version that a statement has imported, restored or cloned. */
     public static final long NO_JOB = 0;
 
     public static final int SAFE_COPIES = 3;
+
+    /**
+     * The rows that the version's job drew from the held-out part of its source. They live as long as the version.
+     *
+     * @param rows a manifest of their files
+     * @param loss of this version on them, if it has been scored
+     */
+    public record HeldOut(FileRef rows, Optional<Float> loss) {}
+
+    /** The version whose content this one has. */
+    public record Origin(String model, long version) {}
 
     public Version(
             long number,
@@ -41,7 +61,20 @@ public record Version(
             Optional<Float> loss,
             long job,
             FileRef manifest) {
-        this(number, committedAt, fingerprint, minCopies, bytes, loss, job, manifest, Optional.empty());
+        this(
+                number,
+                committedAt,
+                fingerprint,
+                minCopies,
+                bytes,
+                loss,
+                job,
+                manifest,
+                Optional.empty(),
+                Optional.empty(),
+                Optional.empty(),
+                Optional.empty(),
+                false);
     }
 
     /** The record of a version whose parts and manifest are synced, as of now. */
@@ -69,11 +102,9 @@ public record Version(
     }
 
     public Optional<Float> heldOutLoss() {
-        return trend.filter(known -> known.checkedVersion() == number).map(HoldoutTrend::loss);
-    }
-
-    public Version withTrend(Optional<HoldoutTrend> other) {
-        return new Version(number, committedAt, fingerprint, minCopies, bytes, loss, job, manifest, other);
+        return trend.filter(known -> known.checkedVersion() == number)
+                .map(HoldoutTrend::loss)
+                .or(() -> heldOut.flatMap(HeldOut::loss));
     }
 
     /** Whether it outlives any two disks. */
@@ -82,8 +113,80 @@ public record Version(
         return minCopies >= SAFE_COPIES;
     }
 
+    /** The files that its record keeps alive. */
+    List<FileRef> roots() {
+        return Stream.concat(Stream.of(manifest), heldOut.map(HeldOut::rows).stream())
+                .toList();
+    }
+
+    public Version measured(
+            Optional<Double> newSmoothedLoss, Optional<HoldoutTrend> newTrend, Optional<HeldOut> newHeldOut) {
+        return new Version(
+                number,
+                committedAt,
+                fingerprint,
+                minCopies,
+                bytes,
+                loss,
+                job,
+                manifest,
+                newTrend,
+                newSmoothedLoss,
+                newHeldOut,
+                origin,
+                endsJob);
+    }
+
+    public Version endingJob() {
+        return new Version(
+                number,
+                committedAt,
+                fingerprint,
+                minCopies,
+                bytes,
+                loss,
+                job,
+                manifest,
+                trend,
+                smoothedLoss,
+                heldOut,
+                origin,
+                true);
+    }
+
     /** The same bits, in other files. */
     public Version withFiles(FileRef otherManifest, int copies) {
-        return new Version(number, committedAt, fingerprint, copies, bytes, loss, job, otherManifest, trend);
+        return new Version(
+                number,
+                committedAt,
+                fingerprint,
+                copies,
+                bytes,
+                loss,
+                job,
+                otherManifest,
+                trend,
+                smoothedLoss,
+                heldOut,
+                origin,
+                endsJob);
+    }
+
+    /** A new version with this one's content, as of now. It has made no checks of its own, so it has no trend. */
+    public Version copiedAs(long newNumber, long newJob, String fromModel) {
+        return new Version(
+                newNumber,
+                Instant.now(),
+                fingerprint,
+                minCopies,
+                bytes,
+                loss,
+                newJob,
+                manifest,
+                Optional.empty(),
+                smoothedLoss,
+                heldOut,
+                Optional.of(new Origin(fromModel, number)),
+                true);
     }
 }

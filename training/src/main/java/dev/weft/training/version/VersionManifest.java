@@ -51,6 +51,11 @@ public record VersionManifest(
         return versionManifest;
     }
 
+    /** The same content, at the end of another history. */
+    public VersionManifest withHistory(LossHistory other) {
+        return of(tiles, shards, other);
+    }
+
     public Manifest toManifest() {
         return new Manifest(
                 Stream.concat(stateFiles().stream(), history.files().stream()).toList(), Json.pack(this));

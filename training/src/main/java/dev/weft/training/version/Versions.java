@@ -1,6 +1,5 @@
 package dev.weft.training.version;
 
-import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.store.FileRef;
@@ -8,9 +7,9 @@ import dev.weft.store.Lease;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.ModelException;
 import dev.weft.training.model.ModelException.Reason;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 
 /** Where a model's versions, and the recipes that made them, are in the catalog. */
 public final class Versions {
@@ -32,24 +31,45 @@ public final class Versions {
         return snapshot.get(key(model, number), Version.class);
     }
 
-    /**
-     * The version that a reader asks for: a given one, or else the latest.
-     *
-     * @throws ModelException if there is no such version
-     */
-    public static Version get(Snapshot snapshot, Model model, OptionalLong number) {
+    /** @throws ModelException if there is no such version */
+    public static Version get(Snapshot snapshot, Model model, VersionSelector selector) {
         Version latest = latest(snapshot, model)
-                .orElseThrow(() -> new ModelException(
-                        Reason.NOT_FOUND,
-                        "Model '%s' has no version yet; TRAIN MODEL makes the first".formatted(model.name())));
-        if (number.isEmpty()) {
-            return latest;
-        }
-        return find(snapshot, model, number.getAsLong())
-                .orElseThrow(() -> new ModelException(
-                        Reason.NOT_FOUND,
-                        "Model '%1$s' has no version %2$d; the latest is %3$d, and %1$s.versions lists those that are kept"
-                                .formatted(model.name(), number.getAsLong(), latest.number())));
+                .orElseThrow(
+                        () -> notFound("Model '%s' has no version yet; TRAIN MODEL makes the first", model.name()));
+        long number = switch (selector) {
+            case VersionSelector.Latest _ -> latest.number();
+            case VersionSelector.Numbered(long given) -> given;
+            case VersionSelector.Tagged(String tag) ->
+                Tags.of(snapshot, model).find(tag).orElseThrow(() -> unknownTag(model, tag));
+        };
+        return find(snapshot, model, number)
+                .orElseThrow(() -> notFound(
+                        "Model '%1$s' has no version %2$d; the latest is %3$d, and %1$s.versions lists those that are kept",
+                        model.name(), number, latest.number()));
+    }
+
+    private static ModelException unknownTag(Model model, String tag) {
+        return tag.equalsIgnoreCase(Tags.PUBLISHED)
+                ? notFound(
+                        "Model '%1$s' has no published version yet; the end of a job makes one, or ALTER MODEL %1$s PUBLISH",
+                        model.name())
+                : notFound("Model '%1$s' has no tag '%2$s'; %1$s.versions lists its tags", model.name(), tag);
+    }
+
+    private static ModelException notFound(String format, Object... arguments) {
+        return new ModelException(Reason.NOT_FOUND, format.formatted(arguments));
+    }
+
+    public static Optional<Version> published(Snapshot snapshot, Model model) {
+        return Tags.of(snapshot, model).published().flatMap(number -> find(snapshot, model, number));
+    }
+
+    /** The versions that are meant to outlast the checkpoints around them, oldest first. */
+    public static List<Version> lasting(Snapshot snapshot, Model model) {
+        Collection<Long> tagged = Tags.of(snapshot, model).versions().values();
+        return all(snapshot, model).stream()
+                .filter(version -> version.endsJob() || tagged.contains(version.number()))
+                .toList();
     }
 
     /** Those that are kept, oldest first. */
@@ -57,25 +77,22 @@ public final class Versions {
         return snapshot.scan(prefix(model), Version.class);
     }
 
-    /** What made a committed iteration, for as long as some version of the same job is kept. */
-    public static Optional<TrainingRecipe> recipe(Snapshot snapshot, Model model, long iteration) {
-        if (iteration > latestNumber(snapshot, model)) {
-            return Optional.empty();
-        }
+    /** What made a version that is kept. For one that was restored or cloned, it is what made its content. */
+    public static TrainingRecipe recipeOf(Snapshot snapshot, Model model, Version version) {
         return snapshot.scan(recipePrefix(model), TrainingRecipe.class).reversed().stream()
-                .filter(recipe -> recipe.after() < iteration)
-                .findFirst();
+                .filter(recipe -> recipe.after() < version.number())
+                .findFirst()
+                .orElseThrow();
     }
 
-    /** Adds the next version, on condition that no other has been added, and lets go of those that are too old. */
-    public static void append(Transaction.Builder transaction, TrainingRecipe recipe, Version version) {
-        Model model = recipe.model();
-        String recipeKey = recipePrefix(model) + digits(recipe.after() + 1);
-        if (transaction.snapshot().get(recipeKey).isEmpty()) {
-            transaction.put(recipeKey, recipe, recipe.source().files());
-        }
-        put(transaction, model, version);
-        keepOnly(transaction, model, model.options().keepVersions() - 1, version.trend(), recipe.after());
+    /** What made a committed iteration, for as long as that or a later version of the same job is kept. */
+    public static Optional<TrainingRecipe> recipe(Snapshot snapshot, Model model, long iteration) {
+        return all(snapshot, model).stream()
+                .filter(version -> version.number() >= iteration)
+                .findFirst()
+                .filter(version -> version.origin().isEmpty())
+                .map(version -> recipeOf(snapshot, model, version))
+                .filter(recipe -> recipe.after() < iteration);
     }
 
     /** Keeps one version besides the others while the lease lasts, in place of any that was held before. */
@@ -89,48 +106,11 @@ public final class Versions {
                 .flatMap(hold -> find(snapshot, model, hold.version()));
     }
 
-    /** Lets go of the versions that the model's {@code keep_versions} no longer covers. */
-    public static void trim(Transaction.Builder transaction, Model model) {
-        requireUnchanged(transaction, model);
-        Optional<HoldoutTrend> trend = latest(transaction.snapshot(), model).flatMap(Version::trend);
-        keepOnly(transaction, model, model.options().keepVersions(), trend, Long.MAX_VALUE);
-    }
-
-    /** Deletes all but the snapshot's latest versions, the best, the last safe and the held one, and the recipes before {@code inUse} that made none of those. */
-    private static void keepOnly(
-            Transaction.Builder transaction, Model model, int count, Optional<HoldoutTrend> trend, long inUse) {
-        Snapshot snapshot = transaction.requireUnchanged(holdKey(model)).snapshot();
-        long held = held(snapshot, model).map(Version::number).orElse(-1L);
-        List<Version> versions = all(snapshot, model);
-        int surplus = Math.max(0, versions.size() - count);
-        long best = trend.map(HoldoutTrend::bestVersion).orElse(-1L);
-        long safe = versions.stream()
-                .filter(Version::isSafe)
-                .mapToLong(Version::number)
-                .max()
-                .orElse(-1);
-        List<Version> dropped = versions.subList(0, surplus).stream()
-                .filter(old -> old.number() != best && old.number() != safe && old.number() != held)
-                .toList();
-        dropped.forEach(old -> transaction.delete(key(model, old.number())));
-        long oldestNeeded = versions.stream()
-                .filter(version -> !dropped.contains(version))
-                .findFirst()
-                .map(oldest ->
-                        recipe(snapshot, model, oldest.number()).orElseThrow().after())
-                .orElse(inUse);
-        for (Entry entry : snapshot.scan(recipePrefix(model))) {
-            if (entry.as(TrainingRecipe.class).after() < oldestNeeded) {
-                transaction.delete(entry.key());
-            }
-        }
-    }
-
     /** Writes one version's record, on condition that the model's versions are as they were. */
     public static void put(Transaction.Builder transaction, Model model, Version version) {
         transaction
                 .requireUnchangedUnder(prefix(model))
-                .put(key(model, version.number()), version, FileRef.names(List.of(version.manifest())));
+                .put(key(model, version.number()), version, FileRef.names(version.roots()));
     }
 
     public static void requireUnchanged(Transaction.Builder transaction, Model model) {
@@ -138,7 +118,7 @@ public final class Versions {
     }
 
     public static void deleteAll(Transaction.Builder transaction, Model model) {
-        for (String prefix : List.of(prefix(model), recipePrefix(model), holdKey(model))) {
+        for (String prefix : List.of(prefix(model), recipePrefix(model), holdKey(model), Tags.key(model))) {
             transaction.requireUnchangedUnder(prefix);
             transaction.snapshot().scan(prefix).forEach(entry -> transaction.delete(entry.key()));
         }
@@ -148,11 +128,15 @@ public final class Versions {
         return "version/" + model.id() + "/";
     }
 
-    private static String recipePrefix(Model model) {
+    static String recipeKey(Model model, TrainingRecipe recipe) {
+        return recipePrefix(model) + digits(recipe.after() + 1);
+    }
+
+    static String recipePrefix(Model model) {
         return "recipe/" + model.id() + "/";
     }
 
-    private static String holdKey(Model model) {
+    static String holdKey(Model model) {
         return "hold/" + model.id() + "/";
     }
 

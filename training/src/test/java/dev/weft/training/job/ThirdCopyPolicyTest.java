@@ -14,6 +14,7 @@ import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.SourceQuery;
 import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.Version;
+import dev.weft.training.version.VersionEdit;
 import dev.weft.training.version.Versions;
 import java.time.Duration;
 import java.time.Instant;
@@ -89,12 +90,12 @@ final class ThirdCopyPolicyTest implements Clock {
     private void commit(int copies) {
         catalog.update(snapshot -> {
             long latest = Versions.latestNumber(snapshot, MODEL);
-            Transaction.Builder transaction = Transaction.on(snapshot);
-            Versions.append(
-                    transaction,
-                    new TrainingRecipe(latest, MODEL, new FrozenQuery(QUERY, "", List.of(), List.of(), 0)),
-                    new Version(latest + 1, Instant.EPOCH, "bits", copies, 4, Optional.empty(), latest, FILE));
-            return transaction.build();
+            return new VersionEdit(Transaction.on(snapshot), MODEL)
+                    .append(
+                            new TrainingRecipe(latest, MODEL, new FrozenQuery(QUERY, "", List.of(), List.of(), 0)),
+                            new Version(latest + 1, Instant.EPOCH, "bits", copies, 4, Optional.empty(), latest, FILE))
+                    .apply()
+                    .build();
         });
     }
 

@@ -2,8 +2,8 @@ package dev.weft.training.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
-import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.membership.Member;
 import dev.weft.language.Slot;
@@ -21,9 +21,12 @@ import dev.weft.training.model.Models;
 import dev.weft.training.simulation.world.Arithmetic;
 import dev.weft.training.simulation.world.Boot;
 import dev.weft.training.simulation.world.Server;
+import dev.weft.training.simulation.world.ToyValidator;
 import dev.weft.training.simulation.world.World;
+import dev.weft.training.version.HoldoutTrend;
 import dev.weft.training.version.IterationLoss;
 import dev.weft.training.version.LossHistory;
+import dev.weft.training.version.Tags;
 import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.Version;
 import dev.weft.training.version.VersionManifest;
@@ -46,13 +49,19 @@ import java.util.stream.Stream;
 
 /** Checks the five promises against what the disks, the network and the catalog really did. */
 final class Referee implements World.Witness {
-    /** A version as a run without faults would have made it. */
-    private record Expected(String fingerprint, Map<Slot, Matrix> state) {}
+    /**
+     * A version as a run without faults would have made it.
+     *
+     * @param source of the job that made its content
+     * @param restores the numbers up to its own that restores have used up
+     */
+    private record Expected(String fingerprint, Map<Slot, Matrix> state, long source, Set<Long> restores) {}
 
     final Map<String, Integer> counts = new TreeMap<>();
 
     private final World world;
     private final Map<String, SortedMap<Long, Expected>> expectedByModel = new HashMap<>();
+    private final Map<FileRef, Expected> byManifest = new HashMap<>();
     private final Map<FileRef, Manifest> manifests = new HashMap<>();
 
     /** For each file, the disks that synced it and have not deleted it, with their machines. Sabotage is not counted. */
@@ -150,20 +159,33 @@ final class Referee implements World.Witness {
                     "Promise 3: the model changed under job %d",
                     job.id());
         }
-        for (Entry entry : after.scan("version/")) {
-            if (entry.revision() == after.revision()) {
-                world.check(active.size() == 1, "Promise 3: a version was committed after its job had ended");
-                active.forEach(job -> checkCommit(proposer, before, job, entry.as(Version.class)));
+        for (Model each : Models.all(after)) {
+            for (Version version : Versions.all(after, each)) {
+                Optional<Version> was = Versions.find(before, each, version.number());
+                if (was.filter(old -> old.manifest().equals(version.manifest())).isPresent()) {
+                    world.check(
+                            was.get().fingerprint().equals(version.fingerprint()),
+                            "Promise 3: version %d was changed",
+                            version.number());
+                } else if (version.origin().isPresent()) {
+                    world.check(Jobs.activeOn(after, each).isEmpty(), "Promise 4: a version was restored under a job");
+                    checkCopy(proposer, before, each, version);
+                } else {
+                    world.check(active.size() == 1, "Promise 3: a version was committed after its job had ended");
+                    active.forEach(job -> checkCommit(proposer, before, job, version));
+                }
             }
+            checkTags(before, after, each);
         }
         for (Job job : Jobs.all(after)) {
             if (!job.isActive() && Jobs.find(before, job.id()).orElseThrow().isActive()) {
                 checkEnd(job, after, model.orElseThrow());
+                checkPublication(job, before, after, model.orElseThrow());
             }
         }
     }
 
-    private void checkCommit(Boot proposer, Snapshot before, Job job, Version version) {
+    private void checkSaved(Boot proposer, Snapshot before, Version version) {
         world.log("version %d is committed by %s", version.number(), proposer.server);
         for (String file : filesOf(version.manifest())) {
             world.check(
@@ -184,7 +206,98 @@ final class Referee implements World.Witness {
                 inTouch,
                 members.size(),
                 version.number());
+    }
 
+    /** A version that was restored or cloned. */
+    private void checkCopy(Boot proposer, Snapshot before, Model model, Version version) {
+        checkSaved(proposer, before, version);
+        Version.Origin origin = version.origin().orElseThrow();
+        SortedMap<Long, Expected> history = expectedByModel.computeIfAbsent(model.id(), _ -> new TreeMap<>());
+        if (!origin.model().equals(model.name())) {
+            // The original may have been replaced since the statement chose it, so it is known by its manifest.
+            Expected original = byManifest.get(version.manifest());
+            world.check(
+                    history.isEmpty() && original.fingerprint.equals(version.fingerprint()),
+                    "Promise 3: a clone has other bits than its original");
+            history.put(version.number(), original);
+            return;
+        }
+        Expected original = history.get(origin.version());
+        world.check(
+                version.number() == history.lastKey() + 1,
+                "Promise 3: restored version %d is not the next",
+                version.number());
+        world.check(
+                original.fingerprint.equals(version.fingerprint()),
+                "Promise 3: version %d restores other bits",
+                version.number());
+        Set<Long> restores = Sets.union(history.lastEntry().getValue().restores, Set.of(version.number()))
+                .immutableCopy();
+        history.put(version.number(), new Expected(original.fingerprint, original.state, original.source, restores));
+        byManifest.put(version.manifest(), history.get(version.number()));
+    }
+
+    private void checkTags(Snapshot before, Snapshot after, Model model) {
+        Tags tags = Tags.of(after, model);
+        tags.versions()
+                .forEach((tag, version) -> world.check(
+                        Versions.find(after, model, version).isPresent(),
+                        "Promise 2: the version of tag %s is gone",
+                        tag));
+        long was = Tags.of(before, model).published().orElse(-1L);
+        long is = tags.published().orElse(-1L);
+        world.check(is >= was, "Promise 2: the tag published went back from %d to %d", was, is);
+        world.check(
+                is == was || (Jobs.activeOn(after, model).isEmpty() && is == Versions.latestNumber(after, model)),
+                "Promise 2: checkpoint %d was published",
+                is);
+    }
+
+    /** Faults may keep a result that has to be judged from being published, but must never let one through. */
+    private void checkPublication(Job job, Snapshot before, Snapshot after, Model model) {
+        Job.Ending ending = job.ending().orElseThrow();
+        Optional<Version> incumbent = Versions.published(before, model);
+        boolean moved =
+                !Tags.of(before, model).published().equals(Tags.of(after, model).published());
+        boolean eligible = ending.error().isEmpty()
+                && !job.terms().unpublished()
+                && ending.version().filter(last -> last.job() == job.id()).isPresent();
+        boolean judged = eligible && model.options().validation().isPresent();
+        boolean worse = false;
+        if (judged && incumbent.isPresent()) {
+            SortedMap<Long, Expected> history = expectedByModel.get(model.id());
+            long tonight = Long.parseLong(Jobs.find(before, job.id())
+                    .orElseThrow()
+                    .recipe()
+                    .orElseThrow()
+                    .source()
+                    .snapshot());
+            worse = LongStream.of(tonight, history.get(incumbent.get().number()).source)
+                    .anyMatch(source -> ToyValidator.loss(ending.version().orElseThrow(), source)
+                            > ToyValidator.loss(incumbent.get(), source)
+                                    * (1 + model.options().publishing().margin()));
+        }
+        boolean excused = judged && (job.stopping() || !destroyed.isEmpty());
+        world.check(
+                moved == ending.published()
+                        && moved == ending.unpublishedBecause().isEmpty(),
+                "Job %d misreports its publication",
+                job.id());
+        world.check(
+                moved == (eligible && !worse) || (!moved && excused),
+                "Promise 2: job %d is wrongly published or withheld: %s",
+                job.id(),
+                ending.unpublishedBecause());
+        count(moved ? "published job" : worse ? "withheld job" : "unpublished job");
+        if (ending.version()
+                .filter(last -> last.job() == job.id() && last.origin().isPresent())
+                .isPresent()) {
+            count("restored best");
+        }
+    }
+
+    private void checkCommit(Boot proposer, Snapshot before, Job job, Version version) {
+        checkSaved(proposer, before, version);
         Model model = job.recipe().orElseThrow().model();
         SortedMap<Long, Expected> history = expectedByModel.computeIfAbsent(model.id(), _ -> new TreeMap<>());
         if (Versions.find(before, model, version.number()).isPresent()) {
@@ -197,6 +310,7 @@ final class Referee implements World.Witness {
                     version.number());
             history.put(version.number(), compute(job, history, version.number()));
         }
+        byManifest.put(version.manifest(), history.get(version.number()));
         world.check(
                 history.get(version.number()).fingerprint.equals(version.fingerprint()),
                 "Promise 3: version %d has other bits than a run without faults",
@@ -211,14 +325,17 @@ final class Referee implements World.Witness {
         if (error.isPresent()) {
             world.check(destroyed.stream().anyMatch(error.get()::contains), "Job %d failed: %s", job.id(), error.get());
             world.check(
-                    Versions.all(snapshot, model).stream()
-                            .allMatch(version -> isAnyDestroyed(filesOf(version.manifest()))),
+                    !canBeComputedAgain(snapshot, model),
                     "Job %d gave up, though an earlier version is whole",
                     job.id());
         } else if (job.terms().target().isPresent()) {
             long target = job.terms().target().getAsLong();
+            boolean early = Versions.latest(snapshot, model)
+                    .flatMap(Version::trend)
+                    .filter(HoldoutTrend::stopped)
+                    .isPresent();
             world.check(
-                    job.stopping() ? latest <= target : latest == target,
+                    job.stopping() || early ? latest <= target : latest == target,
                     "Promise 3: job %d ended at version %d, not %d",
                     job.id(),
                     latest,
@@ -226,10 +343,29 @@ final class Referee implements World.Witness {
         }
     }
 
+    /** Whether some version is whole, and the kept ones after it follow from it by iterations whose recipes are all known. */
+    private boolean canBeComputedAgain(Snapshot snapshot, Model model) {
+        long startOfNext = -1;
+        for (Version version : Versions.all(snapshot, model).reversed()) {
+            if (startOfNext > version.number()) {
+                return false;
+            }
+            if (!isAnyDestroyed(filesOf(version.manifest()))) {
+                return true;
+            }
+            if (version.origin().isPresent()) {
+                return false;
+            }
+            startOfNext = Versions.recipeOf(snapshot, model, version).after();
+        }
+        return false;
+    }
+
     /** Reads a whole version as a query would. */
     void checkContent(Store store, Model model, Version version) {
         VersionManifest versionManifest = VersionManifest.read(store, version.manifest());
-        expectedByModel.get(model.id()).get(version.number()).state.forEach((slot, expected) -> {
+        Expected wanted = expectedByModel.get(model.id()).get(version.number());
+        wanted.state.forEach((slot, expected) -> {
             Rect whole = Rect.of(expected.rows(), expected.cols());
             Matrix read = Arithmetic.zeros(whole);
             versionManifest.read(store, slot, whole, read);
@@ -245,6 +381,7 @@ final class Referee implements World.Witness {
                 // Losses are not computed again, so once all three copies have been destroyed only the rest can be
                 // checked.
                 LongStream.rangeClosed(segment.firstIteration(), segment.lastIteration())
+                        .filter(iteration -> !wanted.restores.contains(iteration))
                         .forEach(iteration -> losses.add(new IterationLoss(iteration, 0, 0)));
             } else {
                 losses.addAll(segment.read(store));
@@ -256,6 +393,7 @@ final class Referee implements World.Witness {
                         .map(IterationLoss::iteration)
                         .toList()
                         .equals(LongStream.rangeClosed(1, version.number())
+                                .filter(iteration -> !wanted.restores.contains(iteration))
                                 .boxed()
                                 .toList()),
                 "Promise 3: the history of version %d does not have each iteration once",
@@ -287,7 +425,11 @@ final class Referee implements World.Witness {
                     0,
                     0);
         }
-        return new Expected(HexFormat.of().toHexDigits(fingerprint), state);
+        return new Expected(
+                HexFormat.of().toHexDigits(fingerprint),
+                state,
+                source,
+                parent < 0 ? Set.of() : history.get(parent).restores);
     }
 
     private long machinesWith(String file) {

@@ -23,9 +23,14 @@ final class Simulation {
     private final Clients clients;
 
     Simulation(long seed, Optional<Plant> plant, boolean verbose) {
+        this(seed, plant, verbose, false);
+    }
+
+    /** @param publishing whether the users also use holdouts, tags, restores and clones */
+    Simulation(long seed, Optional<Plant> plant, boolean verbose, boolean publishing) {
         world = new World(seed);
         referee = new Referee(world);
-        clients = new Clients(world, referee);
+        clients = new Clients(world, referee, publishing);
         world.witness = referee;
         world.plant = plant;
         world.verbose = verbose;

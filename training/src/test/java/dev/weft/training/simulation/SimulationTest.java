@@ -21,11 +21,30 @@ final class SimulationTest {
 
     @Test
     void keepsThePromisesUnderFaultsAndThenFinishes() {
+        runSchedules(false, "committed version", "collected copy", "read", "finished job", "stopped job");
+    }
+
+    @Test
+    void keepsThemAlsoForTagsRestoresAndClones() {
+        runSchedules(
+                true,
+                "read published",
+                "read clone",
+                "restore",
+                "clone back",
+                "tag",
+                "publish",
+                "published job",
+                "withheld job",
+                "restored best");
+    }
+
+    private static void runSchedules(boolean publishing, String... mustHappen) {
         Map<String, Long> totals = new ConcurrentSkipListMap<>();
         var failures = new ConcurrentSkipListMap<Long, AssertionError>();
         LongStream.range(FIRST_SEED, FIRST_SEED + SCHEDULES).parallel().forEach(seed -> {
             try {
-                new Simulation(seed, Optional.empty(), REPLAY != null)
+                new Simulation(seed, Optional.empty(), REPLAY != null, publishing)
                         .run()
                         .forEach((event, count) -> totals.merge(event, (long) count, Long::sum));
             } catch (AssertionError failure) {
@@ -40,8 +59,7 @@ final class SimulationTest {
                     failures.firstEntry().getValue());
         }
         if (REPLAY == null) {
-            assertThat(totals)
-                    .containsKeys("committed version", "collected copy", "read", "finished job", "stopped job");
+            assertThat(totals).containsKeys(mustHappen);
         }
     }
 

@@ -7,6 +7,7 @@ import dev.weft.store.FileRef;
 import dev.weft.store.OpenLease;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.job.TrainingService;
+import dev.weft.training.job.publish.VersionCommands;
 import dev.weft.training.job.records.ModelChanges;
 import dev.weft.training.job.records.TrainRequest;
 import dev.weft.training.model.Model;
@@ -18,14 +19,17 @@ import dev.weft.training.simulation.world.Boot;
 import dev.weft.training.simulation.world.ToyFeeds;
 import dev.weft.training.simulation.world.World;
 import dev.weft.training.source.SourceQuery;
+import dev.weft.training.version.VersionSelector;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /** What the SQL layer does for a client, on one gateway. */
 record Statements(World world, Boot gateway) {
     static final String MODEL = "m";
+    static final String CLONE = "trial";
 
     private static final SourceQuery QUERY = new SourceQuery("SELECT * FROM source", "weft", "main", "ada");
 
@@ -46,7 +50,8 @@ record Statements(World world, Boot gateway) {
 
     void createOrReplace(Map<String, Object> options, int features, int classes) {
         try (OpenLease open = gateway.store.openLease("CREATE MODEL")) {
-            var encoding = new Encoding(List.of(), Optional.empty(), Optional.empty(), 1, 0, 0, Optional.empty(), 0);
+            var encoding = new Encoding(
+                    List.of(), Optional.empty(), Optional.empty(), 1, 0, 0, Optional.empty(), 0, List.of());
             FileRef file = gateway.store
                     .write(open.lease(), CopyPlacement.table(), ByteBuffer.wrap(Json.toBytes(encoding)))
                     .ref();
@@ -70,11 +75,27 @@ record Statements(World world, Boot gateway) {
     }
 
     TrainingService.Receipt train(TrainRequest.Extent extent, int commitEvery, int nodes) {
+        return train(extent, commitEvery, nodes, true);
+    }
+
+    TrainingService.Receipt train(TrainRequest.Extent extent, int commitEvery, int nodes, boolean publish) {
         return gateway.training.submit(
-                ModelRef.toAnyNamed(MODEL), new TrainRequest(extent, commitEvery, nodes, "ada", "query", Jdk.now()));
+                ModelRef.toAnyNamed(MODEL),
+                new TrainRequest(extent, commitEvery, nodes, !publish, "ada", "query", Jdk.now()));
     }
 
     void stop() {
         gateway.training.stop(ModelRef.toAnyNamed(MODEL));
+    }
+
+    VersionCommands versions() {
+        return new VersionCommands(gateway, gateway.store);
+    }
+
+    void cloneOrReplace(String name, String original, VersionSelector version) {
+        Model model = Models.get(gateway.catalog().snapshot(), original);
+        Model clone = new Model(
+                name, Long.toHexString(world.random.nextLong()), Jdk.now(), model.definition(), model.inputs());
+        versions().clone(model, version, clone, UnaryOperator.identity());
     }
 }

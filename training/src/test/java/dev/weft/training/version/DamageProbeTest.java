@@ -25,7 +25,7 @@ final class DamageProbeTest {
             VersionManifest versionManifest = VersionManifest.of(List.of(), LossHistory.EMPTY);
             FileRef manifest = store.writeManifest(open.lease(), CopyPlacement.table(), versionManifest.toManifest())
                     .ref();
-            var version = new Version(1, Instant.EPOCH, "bits", 1, 0, Optional.empty(), 1, manifest, Optional.empty());
+            var version = new Version(1, Instant.EPOCH, "bits", 1, 0, Optional.empty(), 1, manifest);
             assertThat(DamageProbe.whatIsLost(version, store)).isEmpty();
 
             store.discard(manifest);

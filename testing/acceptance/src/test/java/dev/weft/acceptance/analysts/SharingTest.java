@@ -44,7 +44,7 @@ final class SharingTest {
         sql = cluster.connect();
         sql.execute("CREATE TABLE numbers AS SELECT n, n % 2 AS odd FROM UNNEST(sequence(1, 1000)) t(n)");
         sql.execute("""
-                CREATE MODEL parity WITH (label = 'odd', hidden = ARRAY[8], keep_versions = 1)
+                CREATE MODEL parity WITH (label = 'odd', hidden = ARRAY[8], keep_versions = 1, keep_jobs = 0)
                 AS SELECT * FROM numbers WHERE odd IN (0, 1)""");
         sql.execute("TRAIN MODEL parity FOR 1 ITERATIONS");
     }

@@ -95,7 +95,7 @@ final class ClientsTest {
             insert.setString(2, "right");
             insert.addBatch();
             assertThat(insert.executeBatch()).containsExactly(1);
-            assertThat(create.executeUpdate()).isZero();
+            assertThat(values(create.executeQuery(), "column_name")).containsExactly("x", "side");
             assertThat(train.getMetaData().getColumnName(2)).isEqualTo("version");
             assertThat(values(train.executeQuery(), "version")).containsExactly("40");
             assertThat(values(train.executeQuery(), "version")).containsExactly("80");
@@ -110,7 +110,7 @@ final class ClientsTest {
             assertThat(values(score.executeQuery(), "prediction")).containsExactly("left");
             score.setInt(1, 70);
             assertThat(values(score.executeQuery(), "prediction")).containsExactly("right");
-            assertThatThrownBy(create::executeUpdate).hasMessageContaining("Model 'sides' already exists");
+            assertThatThrownBy(create::executeQuery).hasMessageContaining("Model 'sides' already exists");
         }
 
         DatabaseMetaData metadata = connection.getMetaData();

@@ -76,7 +76,7 @@ final class FeedFaultsTest {
         sql.execute(
                 "CREATE TABLE points AS SELECT sin(n) AS x, cos(7 * n) AS y, sin(n) * cos(7 * n) AS z FROM TABLE(sequence(1, 40)) AS numbers(n)");
         sql.execute("""
-                CREATE MODEL wide WITH (label = 'z', task = 'regression', hidden = ARRAY[4201, 4099], optimizer = 'sgd', batch_size = 16,
+                CREATE MODEL wide WITH (label = 'z', task = 'regression', standardize_label = false, hidden = ARRAY[4201, 4099], optimizer = 'sgd', batch_size = 16,
                     learning_rate = 0.00001, geometry = 'layout=grid') AS SELECT * FROM points
                 """);
         sql.execute("TRAIN MODEL wide FOR 1 ITERATIONS WITH (nodes = 4)");

@@ -31,7 +31,7 @@ final class ScoringTest {
         sql.execute(
                 "CREATE MODEL sc_high WITH (label = 'high', %s) AS SELECT x, y, high FROM points".formatted(options));
         sql.execute(
-                "CREATE MODEL sc_height WITH (label = 'height', task = 'regression', %s) AS SELECT x, y, height FROM points"
+                "CREATE MODEL sc_height WITH (label = 'height', task = 'regression', standardize_label = false, %s) AS SELECT x, y, height FROM points"
                         .formatted(options));
         for (String model : List.of("sc_band", "sc_high", "sc_height")) {
             sql.execute("TRAIN MODEL %s TO VERSION 60 WITH (commit_every = 30)".formatted(model));

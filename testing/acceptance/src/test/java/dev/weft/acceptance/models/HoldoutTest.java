@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -59,19 +61,29 @@ final class HoldoutTest {
     void trainingStopsWhereTheHistorySaysHoweverItIsDividedIntoRuns() {
         for (String model : List.of("whole", "divided")) {
             sql.execute(
-                    "CREATE MODEL %s WITH (%s, validate_every = 40, patience = 4, keep_versions = 1) AS SELECT * FROM examples"
+                    "CREATE MODEL %s WITH (%s, validate_every = 40, patience = 4, keep_versions = 1, keep_jobs = 0) AS SELECT * FROM examples"
                             .formatted(model, OPTIONS));
         }
         Map<String, Object> whole = row(sql, "TRAIN MODEL whole TO VERSION 100000");
         long best = sql.longValue("SELECT min_by(iteration, holdout_loss) FROM whole.history");
         long last = best + 4 * 40;
-        assertThat(whole).containsEntry("version", last);
-        assertThat(sql.rows("SELECT version, best_version, stopped_early FROM whole.versions ORDER BY 1"))
-                .containsExactly(List.of(best, best, false), List.of(last, best, true));
+        long restored = last + 1;
+        assertThat(whole)
+                .containsEntry("version", restored)
+                .containsEntry("published", true)
+                .containsEntry(
+                        "fingerprint", sql.value("SELECT fingerprint FROM whole.versions WHERE version = " + best))
+                .containsEntry("holdout_loss", sql.value("SELECT min(holdout_loss) FROM whole.history"));
+        assertThat(sql.rows(
+                        "SELECT version, best_version, stopped_early, restored_from FROM whole.versions ORDER BY 1"))
+                .containsExactly(Arrays.asList(best, best, false, null), List.of(restored, best, true, best));
 
         sql.execute("TRAIN MODEL divided TO VERSION %d WITH (nodes = 3)".formatted(last - 50));
+        assertThat(row(sql, "TRAIN MODEL divided TO VERSION " + last))
+                .as("a restore never passes the target")
+                .containsEntry("version", last);
         assertThat(row(sql, "TRAIN MODEL divided TO VERSION 100000"))
-                .containsEntry("version", last)
+                .containsEntry("version", restored)
                 .containsEntry("fingerprint", whole.get("fingerprint"));
         String checks = "SELECT iteration, holdout_loss FROM %s.history WHERE holdout_loss IS NOT NULL ORDER BY 1";
         assertThat(sql.rows(checks.formatted("divided")))
@@ -80,10 +92,55 @@ final class HoldoutTest {
 
         assertThat(row(sql, "TRAIN MODEL whole TO VERSION 100000"))
                 .as("sent again")
-                .containsEntry("version", last);
+                .containsEntry("version", restored);
         sql.execute("ALTER MODEL whole SET (learning_rate = 0.001)");
-        assertThat(row(sql, "TRAIN MODEL whole FOR 5 ITERATIONS")).containsEntry("version", last + 5);
+        assertThat(row(sql, "TRAIN MODEL whole FOR 5 ITERATIONS")).containsEntry("version", restored + 5);
         sql.execute("UPDATE examples SET label = label WHERE id = 1");
-        assertThat(row(sql, "TRAIN MODEL divided FOR 5 ITERATIONS")).containsEntry("version", last + 5);
+        assertThat(row(sql, "TRAIN MODEL divided FOR 5 ITERATIONS")).containsEntry("version", restored + 5);
+    }
+
+    @Test
+    void aBoundedSampleIsTheSameHoweverItsRowsAreStored() {
+        // Each row occurs three times, and in the second table its copies are in different files.
+        String rows =
+                "SELECT id % 300 AS x, id % 300 % 7 < 3 AS y, id / 300 AS copy FROM UNNEST(sequence(0, 899)) t(id)";
+        sql.execute("CREATE TABLE together AS " + rows);
+        sql.execute("CREATE TABLE apart WITH (bucketed_by = ARRAY['copy'], bucket_count = 8) AS " + rows);
+        List<Object> losses = Stream.of("together", "apart")
+                .flatMap(table -> Stream.of(20, 500, 0).map(size -> {
+                    sql.execute(
+                            "CREATE OR REPLACE MODEL sampled WITH (label = 'y', holdout = 0.5, holdout_rows = %d, validate_every = 2) AS SELECT x, y FROM %s"
+                                    .formatted(size, table));
+                    return row(sql, "TRAIN MODEL sampled TO VERSION 4").get("holdout_loss");
+                }))
+                .toList();
+
+        assertThat(losses.subList(3, 6)).isEqualTo(losses.subList(0, 3));
+        assertThat(losses.get(1))
+                .as("a sample of all the rows, against a scan of them")
+                .isEqualTo(losses.get(2));
+        assertThat(losses.get(0)).as("a sample of 20").isNotEqualTo(losses.get(1));
+    }
+
+    @Test
+    void theDrawnRowsScoreAsTheSourcesDoWhateverTheirColumnsAre() {
+        sql.execute("""
+   CREATE TABLE mixed AS SELECT id, id % 13 AS shop, 'c' || CAST(id % 5 AS varchar) AS kind, ARRAY[id % 3, id % 11] AS parts,
+       split('a b c', ' ', id % 3 + 1) AS words, MAP(ARRAY['k' || CAST(id % 4 AS varchar)], ARRAY[id / 7e0]) AS weighed,
+       ARRAY[CAST(id AS real), NULL] AS pair, DATE '2026-01-01' + id * INTERVAL '1' DAY AS day, nullif(id % 9, 0) / 4.0 AS amount, 100 + id % 17 AS y
+   FROM UNNEST(sequence(1, 400)) t(id)""");
+        sql.execute("""
+   CREATE MODEL mixed WITH (label = 'y', task = 'regression', id = 'id', embed = ARRAY['shop', 'parts', 'words'], holdout = 'id > 300', validate_every = 10)
+   AS TABLE mixed""");
+        Object drawn = row(sql, "TRAIN MODEL mixed TO VERSION 20").get("holdout_loss");
+        sql.execute("TRAIN MODEL mixed TO VERSION 25");
+        sql.execute("ALTER MODEL mixed RESTORE VERSION 20");
+
+        assertThat(
+                        sql.value(
+                                "SELECT CAST(CAST(mse AS real) AS double) FROM TABLE(evaluate('mixed', TABLE(SELECT * FROM mixed WHERE id > 300)))"))
+                .isEqualTo(drawn);
+        sql.execute("TRAIN MODEL mixed FOR 5 ITERATIONS");
+        sql.execute("DROP MODEL mixed");
     }
 }

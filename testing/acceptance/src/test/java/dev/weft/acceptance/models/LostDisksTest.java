@@ -109,9 +109,26 @@ final class LostDisksTest {
         cluster.weft("backup", backup.toString()).orThrow();
     }
 
+    @Test
+    void taggedVersionsAndTheEndsOfJobsGetTheThirdCopyToo() {
+        sql.execute("CREATE MODEL lasting WITH (label = 'odd', hidden = ARRAY[8], keep_versions = 4) AS TABLE numbers");
+        sql.execute("TRAIN MODEL lasting TO VERSION 3 WITH (commit_every = 1)");
+        sql.execute("ALTER MODEL lasting SET TAG early TO VERSION 1");
+        sql.execute("TRAIN MODEL lasting TO VERSION 4");
+        sql.execute("TRAIN MODEL lasting TO VERSION 5");
+        Await.until(
+                "they have three copies",
+                () -> sql.column("SELECT version FROM lasting.versions WHERE min_copies = 3")
+                        .containsAll(List.of(1L, 3L, 4L, 5L)));
+        for (String file : files("lasting", "version IN (1, 3)")) {
+            assertThat(Copies.of(cluster, file)).hasSize(3);
+        }
+    }
+
     private static void create(String model) {
-        sql.execute("CREATE MODEL %s WITH (label = 'odd', hidden = ARRAY[8], keep_versions = 2) AS TABLE numbers"
-                .formatted(model));
+        sql.execute(
+                "CREATE MODEL %s WITH (label = 'odd', hidden = ARRAY[8], keep_versions = 2, keep_jobs = 0) AS TABLE numbers"
+                        .formatted(model));
     }
 
     private static void awaitSafe(String model) {

@@ -157,7 +157,7 @@ final class ModelStatementsTest {
 
     @Test
     void theFilesOfVersionsThatAreNotKeptAreDeleted() {
-        create("pruned", "hidden = ARRAY[8], keep_versions = 1");
+        create("pruned", "hidden = ARRAY[8], keep_versions = 1, keep_jobs = 0");
         String fileOfTheVersion = "SELECT min(file) FROM system.placement WHERE model = 'pruned'";
         sql.run("TRAIN MODEL pruned TO VERSION 1");
         String first = (String) sql.value(fileOfTheVersion);

@@ -248,7 +248,7 @@ final class TrainingPromisesTest {
 
     @Test
     void aVersionThatIsLostForGoodIsAnErrorThatNamesIt() throws IOException {
-        create(sql, "ruined", "keep_versions = 1");
+        create(sql, "ruined", "keep_versions = 1, keep_jobs = 0");
         sql.run("TRAIN MODEL ruined TO VERSION 2");
         sql.run("TRAIN MODEL ruined TO VERSION 4");
         for (Path copy : copiesOfOneFile("ruined", 4)) {

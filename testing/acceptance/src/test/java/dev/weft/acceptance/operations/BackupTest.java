@@ -24,6 +24,8 @@ final class BackupTest {
             "SELECT to_hex(checksum((id, signal))) FROM in_several_pieces",
             "SELECT * FROM saved.versions ORDER BY 1",
             "SELECT * FROM saved.history ORDER BY 1",
+            "SELECT * FROM saved_trial.versions ORDER BY 1",
+            "SELECT to_hex(checksum(to_array(block))) FROM saved_trial.weights FOR VERSION AS OF 'published'",
             "SELECT to_hex(checksum((layer, row_offset, col_offset, to_array(block)))) FROM saved.weights",
             "SELECT id FROM TABLE(training_batch(model => 'saved', iteration => 200)) ORDER BY position",
             "SELECT log_loss FROM TABLE(evaluate(model => 'saved', input => TABLE(examples)))");
@@ -75,12 +77,13 @@ final class BackupTest {
 
                 String training = "TRAIN MODEL saved FOR 100 ITERATIONS";
                 String outcome =
-                        "SELECT version, fingerprint, best_version FROM saved.versions ORDER BY 1 DESC LIMIT 1";
+                        "SELECT version, fingerprint, best_version, holdout_loss, tags FROM saved.versions ORDER BY 1 DESC LIMIT 1";
                 before.execute(training);
                 after.execute(training);
                 assertThat(after.rows(outcome)).isEqualTo(before.rows(outcome));
             }
             before.execute("DROP MODEL saved");
+            before.execute("DROP MODEL saved_trial");
         }
     }
 
@@ -101,6 +104,9 @@ final class BackupTest {
         sql.execute(
                 "CREATE MODEL saved WITH (label = 'label', id = 'id', batch_size = 32, holdout = 0.2) AS SELECT * FROM examples");
         sql.execute("TRAIN MODEL saved TO VERSION 200 WITH (nodes = 3)");
+        sql.execute("ALTER MODEL saved SET TAG audit TO VERSION 200");
+        sql.execute("CREATE MODEL saved_trial CLONE saved");
+        sql.execute("ALTER MODEL saved_trial RESTORE VERSION 200");
         sql.execute("ALTER MODEL saved SET SCHEDULE '0 0 29 2 *' FOR 1 ITERATIONS");
     }
 

@@ -111,7 +111,9 @@ final class UnattendedTest {
         Await.until("it has stopped", () -> jobs("shaken", "state").getLast().equals("finished"));
 
         assertThat((Long) jobs("shaken", "attempt").getLast()).isGreaterThan(1);
-        assertThat(committed("shaken")).isEqualTo(best + 6 * 50);
+        assertThat(committed("shaken"))
+                .as("the stop, and the restore of the best")
+                .isEqualTo(best + 6 * 50 + 1);
         assertSameBits("shaken", "calm");
     }
 

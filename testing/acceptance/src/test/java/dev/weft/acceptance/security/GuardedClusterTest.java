@@ -476,6 +476,8 @@ final class GuardedClusterTest {
                 "TRAIN", "TRAIN MODEL risk FOR 1 ITERATIONS");
         String[] aboutTheSource = {
             "SELECT * FROM risk.inputs",
+            "SELECT * FROM risk.input_columns",
+            "CREATE MODEL stolen CLONE risk",
             "SELECT * FROM TABLE(training_batch('risk', 1))",
             "SHOW CREATE MODEL risk",
             "EXPLAIN (TYPE LOGICAL) TRAIN MODEL risk FOR 1 ITERATIONS"
@@ -487,6 +489,8 @@ final class GuardedClusterTest {
                 "EXPLAIN ANALYZE TRAIN MODEL risk FOR 1 ITERATIONS",
                 "SELECT * FROM risk.history");
         assertThat(nora.rows("SHOW MODELS")).isEmpty();
+        assertThat(nora.rows("SELECT * FROM weft.system.models")).isEmpty();
+        denied(nora, "SELECT * FROM risk.weights FOR VERSION AS OF 'published'");
         assertThat(nora.rows("SELECT * FROM weft.system.jobs")).isEmpty();
         assertThat(nora.rows("SELECT * FROM weft.system.placement")).isEmpty();
 
@@ -509,6 +513,10 @@ final class GuardedClusterTest {
                 nora,
                 "DROP MODEL risk",
                 "ALTER MODEL risk SET (learning_rate = 1)",
+                "ALTER MODEL risk PUBLISH",
+                "ALTER MODEL risk RESTORE VERSION 2",
+                "ALTER MODEL risk SET TAG mine TO VERSION 2",
+                "ALTER MODEL risk DROP TAG IF EXISTS mine",
                 "GRANT SCORE ON MODEL risk TO public",
                 model("risk", "SELECT 1 id, 1 x, true late").replace("CREATE", "CREATE OR REPLACE"),
                 model("copy", "SELECT id, note, late FROM bank.pay"));
@@ -573,6 +581,30 @@ final class GuardedClusterTest {
                 .hasSize(2)
                 .asString()
                 .doesNotContain(CANARY);
+    }
+
+    @Test
+    void aCloneNeedsTheWeightsAndTheSourceAndReadsWithItsOwnOwnersRights() {
+        Sql owner = ownerOf("lab");
+        Sql carl = user("carl", 1);
+        owner.execute(model("assay", "SELECT id, note, amount, late FROM lab.pay"));
+        owner.run("TRAIN MODEL assay FOR 2 ITERATIONS");
+        admin.execute("GRANT CREATE ON CATALOG weft TO carl");
+        owner.execute("GRANT SELECT ON TABLE lab.pay TO carl");
+        owner.execute("GRANT SCORE ON MODEL assay TO carl");
+        denied(carl, "CREATE MODEL retrial CLONE assay");
+
+        owner.execute("GRANT SELECT ON MODEL assay TO carl");
+        carl.execute("CREATE MODEL retrial CLONE assay");
+        carl.run("TRAIN MODEL retrial FOR 1 ITERATIONS");
+        denied(owner, "SELECT * FROM retrial.weights");
+        denied(carl, "CREATE OR REPLACE MODEL assay CLONE retrial");
+
+        owner.execute("REVOKE SELECT ON TABLE lab.pay FROM carl");
+        denied(carl, "TRAIN MODEL retrial FOR 1 ITERATIONS");
+        assertThat(carl.value("SELECT options FROM weft.system.models WHERE model = 'assay'"))
+                .isNull();
+        carl.execute("DROP MODEL retrial");
     }
 
     @Test

@@ -60,6 +60,10 @@ final class UpgradeTest {
             try (Sql admin = Sql.connect(cluster.jdbcUrl(0), "admin")) {
                 assertThat(admin.rows("SHOW GRANTS ON TABLE shop.takings").toString())
                         .contains("analysts");
+                assertThat(admin.column(
+                                "SELECT DISTINCT published_version IS NOT DISTINCT FROM version FROM system.models"))
+                        .as("the latest version of an old model is its first published one")
+                        .containsExactly(true);
                 showCreateReproduces(admin, "classifier", 30);
                 printsWhatTheOldBuildPrinted(admin);
             }

@@ -58,7 +58,7 @@ final class ContentRules {
         }
         // A version that is committed twice has the same bits both times, but not the same time.
         Map<Commit, Long> times = history.commitTimes();
-        for (Call call : history.answers(Ask.VERSIONS)) {
+        for (Call call : history.answers(Ask.VERSIONS, Ask.RELEASES)) {
             for (List<String> row : call.rows()) {
                 var commit = new Commit(call.subject(), number(row, 0));
                 if (times.get(commit) != number(row, 3)) {

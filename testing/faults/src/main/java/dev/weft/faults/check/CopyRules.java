@@ -23,7 +23,7 @@ final class CopyRules {
     private CopyRules() {}
 
     static void twoCopies(History history, Consumer<String> violation) {
-        for (Call call : history.answers(Ask.VERSIONS)) {
+        for (Call call : history.answers(Ask.VERSIONS, Ask.RELEASES)) {
             call.rows().stream()
                     .filter(row -> number(row, 2) < COPIES)
                     .forEach(row -> violation.accept("version %s of %s was committed with %s copy"

@@ -76,7 +76,7 @@ public record History(Setup setup, List<Call> calls, List<Fault> faults, List<Tr
     /** When each version that anyone listed was committed, by the cluster's clock. */
     Map<Commit, Long> commitTimes() {
         Map<Commit, Long> times = new HashMap<>();
-        for (Call call : answers(Ask.VERSIONS)) {
+        for (Call call : answers(Ask.VERSIONS, Ask.RELEASES)) {
             call.rows().forEach(row -> times.put(new Commit(call.subject(), number(row, 0)), number(row, 3)));
         }
         return times;
@@ -91,7 +91,7 @@ public record History(Setup setup, List<Call> calls, List<Fault> faults, List<Tr
             return commitTimes();
         }
         Map<Commit, Long> times = new HashMap<>();
-        for (Call call : answers(Ask.VERSIONS)) {
+        for (Call call : answers(Ask.VERSIONS, Ask.RELEASES)) {
             call.rows().forEach(row -> times.merge(new Commit(call.subject(), number(row, 0)), call.end(), Math::min));
         }
         return times;

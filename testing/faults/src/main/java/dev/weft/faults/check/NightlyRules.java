@@ -34,7 +34,8 @@ final class NightlyRules {
         for (Call call : listings) {
             List<String> latest = call.rows().getLast();
             long version = number(latest, 0);
-            if (version > course.stop() || Boolean.parseBoolean(latest.get(5)) != (version == course.stop())) {
+            // The version after the stop restores the best one.
+            if (version > course.stop() + 1 || Boolean.parseBoolean(latest.get(5)) != (version >= course.stop())) {
                 violation.accept("%s shows %s, but training should stop at %d"
                         .formatted(call.describe(), latest, course.stop()));
             }
@@ -44,6 +45,12 @@ final class NightlyRules {
                 violation.accept("%s shows %s, but the best version is %s".formatted(call.describe(), latest, best));
             } else if (best != null && call.rows().stream().noneMatch(row -> best.equals(row.getFirst()))) {
                 violation.accept(call.describe() + " has not kept its best version, " + best);
+            } else if (version > course.stop()
+                    && call.rows().stream()
+                            .noneMatch(row ->
+                                    row.getFirst().equals(best) && row.get(1).equals(latest.get(1)))) {
+                violation.accept(
+                        "%s shows %s, which is not the content of version %s".formatted(call.describe(), latest, best));
             }
         }
     }
@@ -130,7 +137,8 @@ final class NightlyRules {
                 violation.accept("%s: job %s does not begin at version %s".formatted(call.subject(), job, reached));
             }
             reached = job.get(4);
-            if (job.get(1).equals("finished") && number(job, 4) != Math.min(stop, number(job, 3) + Nights.ITERATIONS)) {
+            if (job.get(1).equals("finished")
+                    && number(job, 4) != Math.min(stop + 1, number(job, 3) + Nights.ITERATIONS)) {
                 violation.accept("%s: job %s did not train what its schedule says".formatted(call.subject(), job));
             }
         }

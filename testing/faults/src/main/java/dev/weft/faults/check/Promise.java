@@ -23,6 +23,11 @@ public enum Promise {
     GRANTS_HOLD("a change of rights holds on every gateway from the next statement on", GrantRules::holdEverywhere),
     STOPS_ALIKE("early stopping ends where the held-out losses say", NightlyRules::stopsAlike),
     FIRES_ONCE("each time of a schedule starts one job, or says why not", NightlyRules::firesOnce),
+    PUBLISHED_HOLDS(
+            "the published version only moves forward, and is never a checkpoint or a bad night's",
+            ReleaseRules::publishedHolds),
+    COPIES_ALIKE(
+            "tagged versions stay, and restored and cloned ones have their originals' bits", ReleaseRules::copiesAlike),
     NOTHING_LOST("no file is reported lost", CopyRules::nothingLost),
     SPACE_RETURNS("files that nothing needs are deleted", CopyRules::spaceReturns),
     STALLS_EXPLAINED("a stalled job says why", ProgressRules::stallsExplained),

@@ -32,6 +32,20 @@ public enum Ask {
     RUNS,
     /** {@code model, schedule, time_zone, trains, next_run, last_run, last_job_id, skipped_because}. */
     SCHEDULES,
+    /** {@code version, checksum} of the weights and the optimizer state of a released model, at the tag {@code published}. */
+    PUBLISHED,
+    /** {@code version, fingerprint, min_copies, committed_at, restored_from, cloned, tags} of a released model's kept versions. */
+    RELEASES,
+    /** A job of a released model, to the version that is the argument, whose result may be published. Its answer is that of {@link #TRAIN}. */
+    GOOD_NIGHT,
+    /** The same, on corrupt labels or with {@code publish = false}, so that its result must not be. */
+    BAD_NIGHT,
+    /** Gives the version that is the argument a tag of its own, which is never moved. */
+    TAG,
+    /** Drops that tag. */
+    UNTAG,
+    /** Restores the version that is the argument. It is sent once only. */
+    RESTORE,
     /** Writes the batch of rows that the argument numbers. It is sent once only. */
     APPEND,
     /** Deletes the batch that the argument numbers, once it has been confirmed. */
@@ -74,9 +88,28 @@ public enum Ask {
                     SIGNATURES,
                     BATCHES,
                     LOOKUP,
-                    MARKS -> true;
-            case EXPORT, DISKS, START, TRAIN, STOP, APPEND, DELETE, MARK, BACKUP, ADMIT, EXPEL, VISIT, DROP, OTHER ->
-                false;
+                    MARKS,
+                    PUBLISHED,
+                    RELEASES -> true;
+            case EXPORT,
+                    DISKS,
+                    START,
+                    TRAIN,
+                    STOP,
+                    APPEND,
+                    DELETE,
+                    MARK,
+                    BACKUP,
+                    ADMIT,
+                    EXPEL,
+                    VISIT,
+                    DROP,
+                    GOOD_NIGHT,
+                    BAD_NIGHT,
+                    TAG,
+                    UNTAG,
+                    RESTORE,
+                    OTHER -> false;
         };
     }
 }

@@ -49,6 +49,7 @@ public final class Workload {
     private long filesBefore;
     private Optional<Backups> backups = Optional.empty();
     private Optional<Guests> guests = Optional.empty();
+    private Optional<Releases> releases = Optional.empty();
     private Optional<Auditor> auditor = Optional.empty();
 
     public Workload(List<Gateway> gateways, int nodes, Recorder recorder, long seed, Shape shape, Path folder) {
@@ -131,6 +132,12 @@ public final class Workload {
         hotKeys.startUpdates();
     }
 
+    /** Adds a model that is published, tagged, restored and cloned, and clients that read its published version. */
+    public void addReleases(long seed) {
+        releases = Optional.of(new Releases(crew, source.name(), seed));
+        releases.get().start();
+    }
+
     /** Adds users who gain and lose the right to a table. The cluster must ask for passwords. */
     public void addGuests() {
         guests = Optional.of(new Guests(crew, new Table(source.name() + "_book")));
@@ -164,6 +171,7 @@ public final class Workload {
         }
         auditor.ifPresent(own -> models.forEach(own::auditRepair));
         guests.ifPresent(Guests::finish);
+        releases.ifPresent(Releases::finish);
         Client cleaner = crew.client("cleaner");
         models.stream().map(Model::drop).forEach(cleaner::insist);
         tables.stream().map(Table::drop).forEach(cleaner::insist);

@@ -30,6 +30,7 @@ final class PromiseTest {
     private static final List<String> GATEWAYS = List.of("node-0", "node-1", "node-2");
 
     private static final String NIGHTLY = "t_nightly1";
+    private static final String RELEASED = "t_released";
 
     private final List<Event> events = new ArrayList<>();
 
@@ -374,6 +375,21 @@ final class PromiseTest {
     }
 
     @Test
+    void rejectsARestoreOfAnythingButTheBestVersion() {
+        nightly(50, Ask.VERSIONS, "20 n20 2 39000 20 false", "61 n20 2 49000 20 true");
+        assertBroken();
+        answer(
+                "night-shift",
+                51,
+                Ask.VERSIONS,
+                "t_nightly2",
+                NO_ARGUMENT,
+                "20 n20 2 39000 20 false",
+                "61 n60 2 49000 20 true");
+        assertBroken(Promise.STOPS_ALIKE);
+    }
+
+    @Test
     void rejectsABestVersionThatIsNotKept() {
         nightly(50, Ask.VERSIONS, "20 n20 2 39000 20 false", "60 n60 2 49000 20 true");
         assertBroken();
@@ -384,7 +400,7 @@ final class PromiseTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "9 finished 45 33 60,10 finished 45 60 60",
+                "9 finished 45 33 60,10 finished 45 60 61",
                 "10 finished 49 33 60",
                 "7 finished 39 0 27,10 finished 48 0 27",
                 "10 finished 48 0 54"
@@ -469,6 +485,40 @@ final class PromiseTest {
 
     private void read(long second, Ask ask, String... rows) {
         answer("analyst", second, ask, "m", NO_ARGUMENT, rows);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {60, 67, 120})
+    void rejectsAPublishedVersionThatGoesBackOrEndsNoGoodNight(long version) {
+        answer("releaser", 50, Ask.GOOD_NIGHT, RELEASED, 60, "m 60 60 1 1 1 f60 1 1 1 true NULL");
+        answer("releaser", 51, Ask.BAD_NIGHT, RELEASED, 120, "m 120 60 1 1 1 f120 2 1 1 false worse");
+        answer("production", 52, Ask.PUBLISHED, RELEASED, NO_ARGUMENT, "60 c60");
+        assertBroken();
+        if (version == 60) {
+            answer("releaser", 53, Ask.RESTORE, RELEASED, 60);
+        }
+        answer("production", 55, Ask.PUBLISHED, RELEASED, NO_ARGUMENT, version + " c" + version);
+        assertBroken(Promise.PUBLISHED_HOLDS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"other, c60, v60", "f60, other, v60", "f60, c60, none"})
+    void rejectsARestoreOfOtherBitsAndATagThatVanishes(String fingerprint, String checksum, String tag) {
+        answer("releaser", 50, Ask.GOOD_NIGHT, RELEASED, 60, "m 60 60 1 1 1 f60 1 1 1 true NULL");
+        answer("releaser", 51, Ask.TAG, RELEASED, 60);
+        answer("production", 52, Ask.PUBLISHED, RELEASED, NO_ARGUMENT, "60 c60");
+        answer("production", 53, Ask.RELEASES, RELEASED, NO_ARGUMENT, "60 f60 2 50000 NULL false published+v60");
+        assertBroken();
+        answer(
+                "production",
+                55,
+                Ask.RELEASES,
+                RELEASED,
+                NO_ARGUMENT,
+                "60 f60 2 50000 NULL false " + tag,
+                "61 %s 2 54000 60 false published".formatted(fingerprint));
+        answer("production", 56, Ask.PUBLISHED, RELEASED, NO_ARGUMENT, "61 " + checksum);
+        assertBroken(Promise.COPIES_ALIKE);
     }
 
     private void nightly(long second, Ask ask, String... rows) {

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -41,6 +42,8 @@ public final class EncodingFitter {
     private final SourceProfile profile;
     private final EncodingOptions options;
     private final CommonValues commonValues;
+    /** For each column that has a vocabulary, how often its known values occur. */
+    private final Map<Integer, Long> knownCounts = new HashMap<>();
 
     public EncodingFitter(SourceProfile profile, EncodingOptions options, CommonValues commonValues) {
         this.profile = profile;
@@ -86,7 +89,8 @@ public final class EncodingFitter {
                 profile.skippedRows(),
                 storedRows,
                 Optional.empty(),
-                exampleBytes);
+                exampleBytes,
+                new ColumnReporter(profile, knownCounts).reports(features, target));
     }
 
     private SourceColumn column(int position) {
@@ -121,10 +125,9 @@ public final class EncodingFitter {
         // Days since 1970 would swamp any network, so the time line is standardised whatever the option says.
         return switch (column(position).kind()) {
             case NUMBER -> new Feature.Numeric(name, scaling(name, only, standardize));
-            case DATE ->
-                new Feature.Moment(name, scaling(name, only, true), List.of(CalendarCycle.WEEK, CalendarCycle.YEAR));
-            case TIMESTAMP -> new Feature.Moment(name, scaling(name, only, true), List.of(CalendarCycle.values()));
-            case TIME -> new Feature.Moment(name, scaling(name, only, true), List.of(CalendarCycle.DAY));
+            case DATE -> date(position, scaling(name, only, true), List.of(CalendarCycle.WEEK));
+            case TIMESTAMP -> date(position, scaling(name, only, true), List.of(CalendarCycle.DAY, CalendarCycle.WEEK));
+            case TIME -> new Feature.Moment(name, scaling(name, only, true), List.of(CalendarCycle.DAY), false);
             case CATEGORY ->
                 new Feature.Category(
                         name,
@@ -146,6 +149,15 @@ public final class EncodingFitter {
         };
     }
 
+    /** The time line, and the wave of a year that the source has only a part of, would put later dates where nothing was learned. */
+    private Feature date(int position, Scaling scaling, List<CalendarCycle> shortCycles) {
+        List<CalendarCycle> cycles = new ArrayList<>(shortCycles);
+        if (options.extrapolateDates() || profile.summary(position).coverage().spansTheYear()) {
+            cycles.add(CalendarCycle.YEAR);
+        }
+        return new Feature.Moment(column(position).name(), scaling, cycles, !options.extrapolateDates());
+    }
+
     private static Scaling scaling(String column, Moments moments, boolean standardize) {
         double mean = moments.mean();
         if (!standardize || moments.count() == 0) {
@@ -161,7 +173,7 @@ public final class EncodingFitter {
     private List<String> vocabulary(int position, int limit) {
         Map<String, Long> counts =
                 profile.summary(position).values().counts().orElseGet(() -> commonValues.of(column(position), limit));
-        return counts.entrySet().stream()
+        List<String> known = counts.entrySet().stream()
                 .filter(entry -> entry.getValue() >= Math.ceilDiv(profile.rows(), RARITY))
                 .sorted(Map.Entry.<String, Long>comparingByValue()
                         .reversed()
@@ -170,12 +182,18 @@ public final class EncodingFitter {
                 .map(Map.Entry::getKey)
                 .sorted(TEXT_ORDER)
                 .toList();
+        knownCounts.put(position, known.stream().mapToLong(counts::get).sum());
+        return known;
     }
 
     private PredictionTarget target(int position) {
         SourceColumn label = column(position);
         if (options.regression()) {
-            return new PredictionTarget.Quantity(label.name(), label.type());
+            Moments moments = profile.summary(position).moments().getFirst();
+            return new PredictionTarget.Quantity(
+                    label.name(),
+                    label.type(),
+                    options.standardizeLabel() ? Optional.of(scaling(label.name(), moments, true)) : Optional.empty());
         }
         Map<String, Long> counts = profile.summary(position)
                 .values()

@@ -20,7 +20,7 @@ public final class SourceProfile {
     private static final int VECTOR_LENGTH_MAX = 1 << 16;
 
     /** @param moments one for a number, one for each element of a vector, or none before the first value */
-    record Summary(List<Moments> moments, ValueCounts values, DistinctCount keys) {}
+    record Summary(List<Moments> moments, ValueCounts values, DistinctCount keys, ColumnCoverage coverage) {}
 
     @JsonProperty
     private final ColumnRoles roles;
@@ -45,7 +45,8 @@ public final class SourceProfile {
         List<Summary> summaries = new ArrayList<>();
         for (int column = 0; column < roles.columns().size(); column++) {
             int limit = column == roles.label() ? CLASSES_MAX : TALLIED_VALUES_MAX;
-            summaries.add(new Summary(new ArrayList<>(), new ValueCounts(limit), new DistinctCount()));
+            summaries.add(
+                    new Summary(new ArrayList<>(), new ValueCounts(limit), new DistinctCount(), new ColumnCoverage()));
         }
         return new SourceProfile(roles, summaries);
     }
@@ -54,6 +55,12 @@ public final class SourceProfile {
         int[] labelled = labelledRows(page);
         rows += labelled.length;
         skippedRows += page.size() - labelled.length;
+        for (int column = 0; column < summaries.size(); column++) {
+            summaries.get(column).coverage().add(roles.columns().get(column).kind(), page.column(column), labelled);
+        }
+        if (roles.hasLabel() && roles.regression()) {
+            addFeature(roles.label(), page.column(roles.label()), labelled);
+        }
         for (int column : roles.features()) {
             if (roles.embedded().contains(column) || roles.columns().get(column).kind() == SourceColumn.Kind.CATEGORY) {
                 addKeys(column, page.column(column), labelled);
@@ -77,6 +84,7 @@ public final class SourceProfile {
             Summary theirs = other.summaries.get(column);
             summaries.get(column).values().add(theirs.values());
             summaries.get(column).keys().add(theirs.keys());
+            summaries.get(column).coverage().add(theirs.coverage());
             if (!theirs.moments().isEmpty()) {
                 List<Moments> ours = momentsOfLength(column, theirs.moments().size());
                 for (int element = 0; element < ours.size(); element++) {

@@ -31,8 +31,9 @@ public final class ExampleReader {
         return Double.isFinite(label(rowPage, row)) && !fallsInHoldout(rowPage, row);
     }
 
+    /** A holdout that is given as a condition is a part of the query, which then returns no other rows. */
     boolean isHeldOut(RowPage rowPage, int row) {
-        return Double.isFinite(label(rowPage, row)) && fallsInHoldout(rowPage, row);
+        return Double.isFinite(label(rowPage, row)) && (holdout.isEmpty() || fallsInHoldout(rowPage, row));
     }
 
     /** A row with an id goes by that alone, so that it stays on its side when it is updated. */

@@ -1,5 +1,6 @@
 package dev.weft.training.input.scan;
 
+import com.google.common.collect.Iterables;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.FanOut;
@@ -7,10 +8,12 @@ import dev.weft.cluster.base.Json;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.rpc.RpcException;
 import dev.weft.cluster.rpc.RpcMessage;
+import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
 import dev.weft.training.source.FrozenQuery;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +28,7 @@ import java.util.function.Consumer;
 public final class ScanResult implements AutoCloseable {
     private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration SEAL_TIMEOUT = Duration.ofMinutes(10);
+    private static final int NODES_ASKED_AT_ONCE = 8;
 
     private final ClusterNode node;
     private final String scan;
@@ -68,6 +72,36 @@ public final class ScanResult implements AutoCloseable {
         var request = new SourceScanner.SealRequest(scan, lease);
         onEach(nodes, member -> pieces.add(node.rpc().call(member, SourceScanner.SEAL, request, SEAL_TIMEOUT)));
         return List.copyOf(pieces);
+    }
+
+    /**
+     * Has the nodes of a {@link SourceScan.Hold} put the rows of the lowest ranks among them all in the store. They are asked
+     * a few at a time, and each only for the ranks that can still be among the lowest, so little travels however many there are.
+     */
+    public List<FileRef> sealLowest(int count, Lease lease) {
+        // A report also shows that its node has neither lost rows nor seen any twice.
+        forEachReport(Boolean.class, (_, _) -> {});
+        long[] lowest = {};
+        long rankMax = Long.MAX_VALUE;
+        for (List<String> nodes : Iterables.partition(rowsByNode.keySet(), NODES_ASKED_AT_ONCE)) {
+            List<long[]> ranks = new CopyOnWriteArrayList<>(List.of(lowest));
+            var request = new SourceScanner.HoldRequest(scan, rankMax, lease);
+            onEach(nodes, member -> ranks.add(node.rpc().call(member, SourceScanner.RANKS, request, REPORT_TIMEOUT)));
+            lowest = ranks.stream()
+                    .flatMapToLong(Arrays::stream)
+                    .sorted()
+                    .distinct()
+                    .limit(count)
+                    .toArray();
+            rankMax = lowest.length == count ? lowest[count - 1] : rankMax;
+        }
+        List<FileRef> files = new CopyOnWriteArrayList<>();
+        var request = new SourceScanner.HoldRequest(scan, rankMax, lease);
+        onEach(
+                rowsByNode.keySet(),
+                member -> files.addAll(
+                        List.of(node.rpc().call(member, SourceScanner.SEAL_HELD_OUT, request, SEAL_TIMEOUT))));
+        return List.copyOf(files);
     }
 
     /** A node that falls silent would otherwise hold the scan up until its call timed out. */

@@ -19,7 +19,13 @@ import java.util.List;
  */
 public record SourceScan(String id, Task task) {
     @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "kind")
-    @JsonSubTypes({@Type(Survey.class), @Type(Count.class), @Type(Draw.class), @Type(Validate.class)})
+    @JsonSubTypes({
+        @Type(Survey.class),
+        @Type(Count.class),
+        @Type(Draw.class),
+        @Type(Validate.class),
+        @Type(SourceScan.Hold.class)
+    })
     public sealed interface Task {
         /** The names of the columns to read, in the order in which the rows must have them. */
         List<String> columns();
@@ -72,6 +78,19 @@ public record SourceScan(String id, Task task) {
         @Override
         public boolean encodesFewRows() {
             return payload == Payload.ID || window.size() <= shuffle.segments() / FEW_IS_ONE_IN;
+        }
+
+        @Override
+        public List<String> columns() {
+            return encoding.columns();
+        }
+    }
+
+    /** Keeps a sample of at most so many different held-out rows. */
+    public record Hold(Encoding encoding, long seed, int rows) implements Task {
+        @Override
+        public boolean encodesFewRows() {
+            return true;
         }
 
         @Override

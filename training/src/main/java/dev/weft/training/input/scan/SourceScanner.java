@@ -8,6 +8,7 @@ import dev.weft.cluster.rpc.Endpoint;
 import dev.weft.cluster.rpc.Rpc;
 import dev.weft.cluster.rpc.RpcMessage;
 import dev.weft.store.CopyPlacement;
+import dev.weft.store.FileRef;
 import dev.weft.store.FileWriter;
 import dev.weft.store.Lease;
 import dev.weft.store.Store;
@@ -20,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** A node's part in scans. */
@@ -27,6 +29,9 @@ public final class SourceScanner {
     static final Endpoint<ReportRequest, Void> REPORT = new Endpoint<>("feed.report", ReportRequest.class, Void.class);
     static final Endpoint<SealRequest, SpoolPiece> SEAL =
             new Endpoint<>("feed.seal", SealRequest.class, SpoolPiece.class);
+    static final Endpoint<HoldRequest, long[]> RANKS = new Endpoint<>("holdout.ranks", HoldRequest.class, long[].class);
+    static final Endpoint<HoldRequest, FileRef[]> SEAL_HELD_OUT =
+            new Endpoint<>("holdout.seal", HoldRequest.class, FileRef[].class);
     static final Endpoint<String, Void> DROP = new Endpoint<>("feed.drop", String.class, Void.class);
 
     /** A gateway that dies cannot drop its scans. A live one may wait this long for its slowest node. */
@@ -41,6 +46,8 @@ public final class SourceScanner {
     record ReportRequest(String scan, long rows) {}
 
     record SealRequest(String scan, Lease lease) {}
+
+    record HoldRequest(String scan, long rankMax, Lease lease) {}
 
     private record Share(ScanCollector collector, AtomicLong rows) {}
 
@@ -61,6 +68,20 @@ public final class SourceScanner {
         this.scratch = scratch;
         rpc.handleWithBytes(REPORT, request -> new RpcMessage<>(null, ByteBuffer.wrap(report(request.value()))));
         rpc.handle(SEAL, this::seal);
+        rpc.handle(RANKS, request -> heldOut(request).ranksUpTo(request.rankMax()));
+        rpc.handle(
+                SEAL_HELD_OUT,
+                request -> heldOut(request)
+                        .seal(
+                                request.rankMax(),
+                                bytes -> store.write(
+                                                request.lease(),
+                                                CopyPlacement.table()
+                                                        .byKey(ThreadLocalRandom.current()
+                                                                .nextLong()),
+                                                bytes)
+                                        .ref())
+                        .toArray(FileRef[]::new));
         rpc.handle(DROP, scan -> {
             shares.invalidate(scan);
             return null;
@@ -88,6 +109,7 @@ public final class SourceScanner {
         return switch (scan.task()) {
             case SourceScan.Survey survey -> new SurveyCollector(survey);
             case SourceScan.Validate validate -> new ValidateCollector(validate, scorers);
+            case SourceScan.Hold hold -> new HoldoutCollector(hold, scratch.resolve("holdout-" + UUID.randomUUID()));
             case SourceScan.Count count -> new CountCollector(count);
             case SourceScan.Draw draw -> new DrawCollector(draw, scratch.resolve("piece-" + UUID.randomUUID()));
         };
@@ -106,6 +128,10 @@ public final class SourceScanner {
         try (FileWriter file = store.create(request.lease(), PLACEMENT)) {
             return ((DrawCollector) share(request.scan()).collector()).seal(file);
         }
+    }
+
+    private HoldoutCollector heldOut(HoldRequest request) {
+        return (HoldoutCollector) share(request.scan()).collector();
     }
 
     private Share share(String scan) {

@@ -3,6 +3,7 @@ package dev.weft.training.input.scan;
 import com.google.common.base.Throwables;
 import dev.weft.cluster.base.Json;
 import dev.weft.training.encoding.FeatureEncoder;
+import dev.weft.training.encoding.LabelEncoder;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.scoring.Scorer;
 import dev.weft.training.scoring.Scorers;
@@ -30,15 +31,13 @@ final class ValidateCollector implements ScanCollector {
     public ScanLane open(List<SourceColumn> columns) {
         var exampleReader = new ExampleReader(scorer.encoding(), columns);
         var features = new FeatureEncoder(scorer.encoding(), columns);
+        var labels = new LabelEncoder(scorer.target().orElseThrow(), columns);
         return rows -> {
             int[] held = IntStream.range(0, rows.size())
                     .filter(row -> exampleReader.isHeldOut(rows, row))
                     .toArray();
             await(threads.submit(() -> scorer.score(
-                    features,
-                    rows,
-                    held,
-                    (index, prediction) -> add(exampleReader.label(rows, held[index]), prediction))));
+                    features, rows, held, (index, prediction) -> add(labels.actual(rows, held[index]), prediction))));
         };
     }
 

@@ -21,13 +21,9 @@ import dev.weft.training.input.scan.SourceEngine;
 import dev.weft.training.input.scan.SourceScan;
 import dev.weft.training.input.scan.SourceScanner;
 import dev.weft.training.scoring.Scorers;
-import dev.weft.training.scoring.Validator;
-import dev.weft.training.scoring.metrics.Metrics;
 import dev.weft.training.source.FeedSpec;
 import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.SourceQuery;
-import dev.weft.training.version.TrainingRecipe;
-import dev.weft.training.version.Version;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.ValueLayout;
@@ -41,7 +37,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 
 /** The feed on one node of a cluster. */
-public final class ClusterFeeds implements Feeds, Validator {
+public final class ClusterFeeds implements Feeds {
     /** A statement that waits for a scan should outlast the loss of a node. */
     private static final int ATTEMPTS = 3;
 
@@ -121,21 +117,6 @@ public final class ClusterFeeds implements Feeds, Validator {
     @Override
     public BatchReader reader() {
         return new SpoolReader(store, scratch);
-    }
-
-    @Override
-    public float heldOutLoss(TrainingRecipe recipe, Version version) {
-        Encoding encoding = recipe.model().encoding(store);
-        var task = new SourceScan.Validate(new Scorers.Subject(recipe.model(), version), encoding.columns());
-        Metrics total = Metrics.empty(encoding.target().orElseThrow());
-        try (ScanResult scanResult = ScanResult.of(node, sourceEngine, recipe.source(), task)) {
-            scanResult.forEachReport(Metrics.class, (_, part) -> total.add(part));
-        }
-        if (total.rows() == 0) {
-            throw new FeedException(
-                    "No row of the model's source is held out; it needs more rows, or a larger holdout");
-        }
-        return (float) total.loss();
     }
 
     /** On a gateway: the id's column in one run, whose tables may have been replaced since the model was created. */

@@ -2,6 +2,7 @@ package dev.weft.training.job.driver;
 
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.rpc.Peer;
 import dev.weft.language.ProgramException;
@@ -26,6 +27,7 @@ import dev.weft.training.job.protocol.AttemptAssignment;
 import dev.weft.training.job.protocol.JobCalls;
 import dev.weft.training.job.protocol.ProgressReport;
 import dev.weft.training.job.protocol.RunId;
+import dev.weft.training.job.publish.JobFinisher;
 import dev.weft.training.job.records.FencedException;
 import dev.weft.training.job.records.Job;
 import dev.weft.training.job.records.Jobs;
@@ -55,6 +57,11 @@ final class Driver implements AutoCloseable {
     private static final Logger LOG = Logger.get(Driver.class);
     private static final Duration COMMIT_OVERDUE = Duration.ofSeconds(90);
 
+    /** For how long a result that cannot be judged is tried again, before the job ends without publishing it. */
+    private static final Duration JUDGING_PATIENCE = Duration.ofMinutes(10);
+
+    private static final Duration JUDGING_PATIENCE_IF_STOPPED = Duration.ofSeconds(5);
+
     /** An attempt's means of acting. */
     private record RunningAttempt(
             RunId run,
@@ -82,6 +89,8 @@ final class Driver implements AutoCloseable {
     private RunningAttempt running;
     private volatile long attempt;
     private volatile boolean sampledEarly;
+    private volatile boolean stopRequested;
+    private volatile Optional<String> endingSetback = Optional.empty();
     private volatile boolean closed;
 
     Driver(ClusterNode cluster, Store store, Feeds feeds, Validator validator, ClusterPlanner clusterPlanner, Job job) {
@@ -126,6 +135,7 @@ final class Driver implements AutoCloseable {
     }
 
     synchronized void handle(DriverEvent event) {
+        stopRequested |= event instanceof DriverEvent.StopRequested;
         if (!closed) {
             jobStateMachine.handle(event, now()).forEach(this::carryOut);
         }
@@ -150,7 +160,7 @@ final class Driver implements AutoCloseable {
     }
 
     private synchronized JobStatus statusOfAttempts() {
-        return jobStateMachine.status(now());
+        return endingSetback.map(JobStatus::stalled).orElseGet(() -> jobStateMachine.status(now()));
     }
 
     List<NodeProfile> profiles() {
@@ -333,22 +343,37 @@ final class Driver implements AutoCloseable {
                         "Job %d of model '%s' ends", job.id(), job.terms().model()));
         latest.ifPresent(layoutController::calibrate);
         try {
-            while (!closed && !recordEnd(error)) {
-                cluster.clock().sleep(JobCalls.RETRY_DELAY);
-            }
+            recordEnd(error);
         } catch (FencedException | InterruptedException _) {
             // The job has ended or moved on. If it is still to be driven from here, a new driver will do it.
         }
         close();
     }
 
-    private boolean recordEnd(Optional<String> error) {
-        try {
-            var transaction =
-                    Jobs.end(cluster.catalog().snapshot(), new RunId(job.id(), attempt), error, Instant.now());
-            return cluster.catalog().commit(transaction).committed();
-        } catch (ClusterException _) {
-            return false;
+    private void recordEnd(Optional<String> error) throws InterruptedException {
+        JobFinisher finisher = new JobFinisher(cluster, store, validator);
+        RunId run = new RunId(job.id(), attempt);
+        long failingSince = Long.MAX_VALUE;
+        while (!closed) {
+            Duration patience = stopRequested ? JUDGING_PATIENCE_IF_STOPPED : JUDGING_PATIENCE;
+            try {
+                if (now() - patience.toMillis() > failingSince
+                        ? finisher.finishUnjudged(run, error)
+                        : finisher.finish(run, error)) {
+                    return;
+                }
+            } catch (FencedException e) {
+                throw e;
+            } catch (RuntimeException e) {
+                Optional<String> setback = Optional.of("Cannot end the job yet: " + e.getMessage());
+                if (!closed && !setback.equals(endingSetback)) {
+                    LOG.warn("Job %d cannot end yet: %s", job.id(), e);
+                }
+                endingSetback = setback;
+                // Time without a catalog does not count: the job could not have ended in it either way.
+                failingSince = e instanceof CatalogUnavailable ? Long.MAX_VALUE : Math.min(failingSince, now());
+            }
+            cluster.clock().sleep(JobCalls.RETRY_DELAY);
         }
     }
 

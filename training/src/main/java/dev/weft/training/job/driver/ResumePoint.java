@@ -18,8 +18,9 @@ import java.util.Optional;
  * oldest of the lost versions again, by the recipe that made it, and the next attempt goes on from there.
  *
  * @param from empty to start from nothing
+ * @param loss what is lost of the latest version
  */
-record ResumePoint(TrainingRecipe recipe, Optional<Version> from, Optional<Version> restoring) {
+record ResumePoint(TrainingRecipe recipe, Optional<Version> from, Optional<Version> restoring, Optional<String> loss) {
     /**
      * @throws ClusterException if some file cannot be reached, but may yet be
      * @throws ModelException if the latest version is lost for good
@@ -45,31 +46,34 @@ record ResumePoint(TrainingRecipe recipe, Optional<Version> from, Optional<Versi
         for (Version version : Versions.all(snapshot, model).reversed()) {
             Optional<String> loss = DamageProbe.whatIsLost(version, store);
             if (loss.isEmpty()) {
-                TrainingRecipe recipe =
-                        lost.map(next -> recipeOf(snapshot, model, next)).orElse(ofTheJob);
-                return new ResumePoint(recipe, Optional.of(version), lost);
+                TrainingRecipe recipe = lost.map(next -> Versions.recipeOf(snapshot, model, next))
+                        .orElse(ofTheJob);
+                return new ResumePoint(recipe, Optional.of(version), lost, firstLoss);
             }
             lost = Optional.of(version);
             firstLoss = firstLoss.or(() -> loss);
+            if (version.origin().isPresent()) {
+                throw new ModelException(
+                        ModelException.Reason.LOST,
+                        "%s, and no iteration made version %d, so it cannot be computed again; RESTORE VERSION can go back to one that is whole"
+                                .formatted(firstLoss.orElseThrow(), version.number()));
+            }
         }
         TrainingRecipe recipe =
-                lost.map(oldest -> recipeOf(snapshot, model, oldest)).orElse(ofTheJob);
+                lost.map(oldest -> Versions.recipeOf(snapshot, model, oldest)).orElse(ofTheJob);
         if (recipe.after() >= 0) {
             throw new ModelException(
                     ModelException.Reason.LOST,
                     "%s, and no earlier version is left to compute it from".formatted(firstLoss.orElseThrow()));
         }
-        return new ResumePoint(recipe, Optional.empty(), lost);
+        return new ResumePoint(recipe, Optional.empty(), lost, firstLoss);
     }
 
     /** Held-out losses so far. They count on from run to run, until the tables or the options change. */
     Optional<HoldoutTrend> trend(Snapshot snapshot) {
         return from.filter(version -> version.trend().isPresent() && restoring.isEmpty())
-                .filter(version -> recipeOf(snapshot, recipe.model(), version).isSameCourseAs(recipe))
+                .filter(version ->
+                        Versions.recipeOf(snapshot, recipe.model(), version).isSameCourseAs(recipe))
                 .flatMap(Version::trend);
-    }
-
-    private static TrainingRecipe recipeOf(Snapshot snapshot, Model model, Version version) {
-        return Versions.recipe(snapshot, model, version.number()).orElseThrow();
     }
 }

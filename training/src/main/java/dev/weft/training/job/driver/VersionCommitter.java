@@ -5,6 +5,7 @@ import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.store.CopyPlacement;
+import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
 import dev.weft.store.Store;
 import dev.weft.store.StoredFile;
@@ -19,6 +20,7 @@ import dev.weft.training.version.HoldoutTrend;
 import dev.weft.training.version.IterationLoss;
 import dev.weft.training.version.LossHistory;
 import dev.weft.training.version.StoredTile;
+import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.Version;
 import dev.weft.training.version.VersionManifest;
 import dev.weft.training.version.VersionPart;
@@ -44,6 +46,9 @@ final class VersionCommitter {
     private final ResumePoint resumePoint;
     private volatile LossHistory history;
     private volatile Optional<HoldoutTrend> trend;
+    private volatile Optional<Double> smoothedLoss;
+    /** The rows that this job has drawn, with the loss of the version that is being committed. */
+    private volatile Optional<Version.HeldOut> heldOut;
 
     VersionCommitter(
             ClusterNode cluster,
@@ -58,6 +63,9 @@ final class VersionCommitter {
         this.store = store;
         this.run = run;
         this.resumePoint = resumePoint;
+        this.smoothedLoss = resumePoint.from().flatMap(Version::smoothedLoss);
+        this.heldOut =
+                resumePoint.from().filter(version -> version.job() == run.job()).flatMap(Version::heldOut);
         this.history = resumePoint
                 .from()
                 .map(version -> VersionManifest.read(store, version.manifest())
@@ -80,11 +88,19 @@ final class VersionCommitter {
         CoverageCheck.checkKeyed(
                 resumePoint.recipe().model().program().keyedTables(),
                 VersionManifest.of(tiles, VersionPart.shardsOf(commit.parts()), history));
-        Optional<Float> heldOut = resumePoint.restoring().isPresent()
-                ? resumePoint.restoring().get().heldOutLoss()
+
+        Optional<Float> heldOutLoss = resumePoint.restoring().isPresent()
+                ? resumePoint
+                        .restoring()
+                        .get()
+                        .trend()
+                        .filter(known -> known.checkedVersion() == commit.version())
+                        .map(HoldoutTrend::loss)
                 : validate(commit, tiles, lease);
+        heldOut = heldOut.map(drawn -> new Version.HeldOut(drawn.rows(), heldOutLoss));
+        smoothedLoss = IterationLoss.smoothed(smoothedLoss, commit.losses());
         List<IterationLoss> losses = commit.losses().stream()
-                .map(loss -> loss.iteration() == commit.version() ? loss.withHeldOut(heldOut) : loss)
+                .map(loss -> loss.iteration() == commit.version() ? loss.withHeldOut(heldOutLoss) : loss)
                 .toList();
         history = history.append(losses, store, lease, SMALL_FILES);
         StoredFile manifest = store.writeManifest(
@@ -97,9 +113,9 @@ final class VersionCommitter {
         Snapshot snapshot = cluster.catalog().latest();
         for (int round = 1; round <= ROUNDS_MAX; round++) {
             cluster.membership().probeMajority(snapshot);
-            Version version = record(commit, manifest).withTrend(trend);
+            Version version = record(commit, manifest).measured(smoothedLoss, trend, heldOut);
             Transaction transaction = resumePoint.restoring().isPresent()
-                    ? Jobs.restore(snapshot, run, version, lease)
+                    ? replaceLost(snapshot, version, lease)
                     : Jobs.commit(snapshot, run, commit.parent(), version, lease);
             if (cluster.catalog().commit(transaction).committed()) {
                 return;
@@ -108,6 +124,15 @@ final class VersionCommitter {
         }
         throw new ClusterException(
                 "The catalog kept changing while version %d was committed".formatted(commit.version()));
+    }
+
+    private Transaction replaceLost(Snapshot snapshot, Version recomputed, Lease lease) {
+        try {
+            return Jobs.replaceLost(snapshot, run, recomputed, lease);
+        } catch (ModelException e) {
+            throw new ModelException(
+                    e.reason(), "%s. %s".formatted(resumePoint.loss().orElseThrow(), e.getMessage()));
+        }
     }
 
     /** Whether the last commit was the one at which training stops early. */
@@ -130,7 +155,7 @@ final class VersionCommitter {
                 SMALL_FILES,
                 VersionManifest.of(tiles, VersionPart.shardsOf(commit.parts()), LossHistory.EMPTY)
                         .toManifest());
-        float loss = validator.heldOutLoss(resumePoint.recipe(), record(commit, draft));
+        float loss = score(record(commit, draft), rules.get(), lease);
         if (!Float.isFinite(loss)) {
             throw ModelException.invalid(
                     "Training diverged: the held-out loss is NaN or infinite at iteration %d", commit.version());
@@ -138,6 +163,17 @@ final class VersionCommitter {
         trend = Optional.of(HoldoutTrend.after(trend, commit.version(), loss, rules.get()));
         LOG.info("Job %d has a held-out loss of %s at version %d", run.job(), loss, commit.version());
         return Optional.of(loss);
+    }
+
+    /** The first check draws the rows under its own version's lease, and from then on each version hands them to the next. */
+    private float score(Version draft, ValidationOptions rules, Lease lease) {
+        TrainingRecipe recipe = resumePoint.recipe();
+        if (rules.scansForEachCheck()) {
+            return validator.lossOfAllHeldOutRows(recipe, draft);
+        }
+        FileRef rows = validator.heldOutRows(recipe, heldOut, lease);
+        heldOut = Optional.of(new Version.HeldOut(rows, Optional.empty()));
+        return validator.loss(recipe.model(), draft, rows);
     }
 
     private Version record(Commit commit, StoredFile manifest) {

@@ -36,12 +36,22 @@ public record Job(
             Optional<Instant> deadline,
             int commitEvery,
             int nodes,
+            boolean unpublished,
             String user,
             String queryId,
             Instant startedAt) {}
 
-    /** @param version the model's latest then; the files that it names may since have been collected */
-    public record Ending(Instant at, Optional<Version> version, Optional<String> error) {}
+    /**
+     * @param version the model's latest then; the files that it names may since have been collected
+     * @param published whether the job moved the tag {@code published} to that version
+     * @param unpublishedBecause if it did not. Both are unset for a job that ended before there were tags
+     */
+    public record Ending(
+            Instant at,
+            Optional<Version> version,
+            Optional<String> error,
+            boolean published,
+            Optional<String> unpublishedBecause) {}
 
     public boolean isActive() {
         return ending.isEmpty();

@@ -14,6 +14,7 @@ import dev.weft.training.model.Models;
 import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.Version;
+import dev.weft.training.version.VersionEdit;
 import dev.weft.training.version.Versions;
 import java.time.Instant;
 import java.util.Comparator;
@@ -65,6 +66,7 @@ public final class Jobs {
                 deadline,
                 trainRequest.commitEvery(),
                 trainRequest.nodes(),
+                trainRequest.unpublished(),
                 trainRequest.user(),
                 trainRequest.queryId(),
                 trainRequest.receivedAt());
@@ -126,13 +128,14 @@ public final class Jobs {
         if (latest != parent || version.number() <= parent) {
             throw new FencedException("Version %d does not follow version %d".formatted(version.number(), latest));
         }
-        Transaction.Builder transaction = guarded(snapshot, run, version, lease);
-        Versions.append(transaction, recipe, version);
-        return transaction.build();
+        return new VersionEdit(guarded(snapshot, run, version, lease), recipe.model())
+                .append(recipe, version)
+                .apply()
+                .build();
     }
 
     /** Gives a version that lost its files new ones, which must hold the same bits. */
-    public static Transaction restore(Snapshot snapshot, RunId run, Version recomputed, Lease lease) {
+    public static Transaction replaceLost(Snapshot snapshot, RunId run, Version recomputed, Lease lease) {
         Model model = current(snapshot, run).recipe().orElseThrow().model();
         Version original = Versions.find(snapshot, model, recomputed.number())
                 .orElseThrow(() -> new FencedException("Version %d is no longer kept".formatted(recomputed.number())));
@@ -154,12 +157,43 @@ public final class Jobs {
                 .requireUnchangedUnder(Member.PREFIX);
     }
 
+    /** Ends a job that has failed, or whose model has no holdout to judge its result by. */
     public static Transaction end(Snapshot snapshot, RunId run, Optional<String> error, Instant now) {
+        return end(Transaction.on(snapshot), run, error, Verdict.NONE, now);
+    }
+
+    /**
+     * One record ends the job, restores its best version and moves the tag {@code published}, so that no fault can come
+     * between them.
+     *
+     * @param transaction guards the files that the verdict names, and the majority that a restored version needs
+     */
+    public static Transaction end(
+            Transaction.Builder transaction, RunId run, Optional<String> error, Verdict verdict, Instant now) {
+        Snapshot snapshot = transaction.snapshot();
         Job job = current(snapshot, run);
-        Model model = job.recipe().orElseThrow().model();
-        Transaction.Builder transaction = Transaction.on(snapshot).requireUnchanged(key(job.id()));
-        Versions.requireUnchanged(transaction, model);
-        put(transaction, job.ended(new Job.Ending(now, Versions.latest(snapshot, model), error)));
+        TrainingRecipe recipe = job.recipe().orElseThrow();
+        VersionEdit edit = new VersionEdit(transaction.requireUnchanged(key(job.id())), recipe.model());
+        Optional<Version> latest = Versions.latest(snapshot, recipe.model());
+        Optional<Version> result = verdict.result()
+                .or(() -> latest)
+                .filter(version -> version.job() == job.id())
+                .map(Version::endingJob);
+        result.ifPresent(version -> {
+            long parent = latest.orElseThrow().number();
+            if (version.number() > parent) {
+                edit.append(recipe.following(parent), version);
+            } else {
+                edit.replace(version);
+            }
+        });
+        Optional<String> objection = objectionTo(job, error, result).or(verdict::objection);
+        if (objection.isEmpty()) {
+            edit.publish(result.orElseThrow().number());
+        }
+        put(
+                edit.apply(),
+                job.ended(new Job.Ending(now, result.or(() -> latest), error, objection.isEmpty(), objection)));
 
         List<Job> ended =
                 all(snapshot).stream().filter(other -> !other.isActive()).toList();
@@ -171,11 +205,23 @@ public final class Jobs {
         return transaction.build();
     }
 
+    private static Optional<String> objectionTo(Job job, Optional<String> error, Optional<Version> result) {
+        if (error.isPresent()) {
+            return Optional.of("The job failed");
+        }
+        if (result.isEmpty()) {
+            return Optional.of("The job made no version");
+        }
+        return Optional.of("The job was started with publish = false")
+                .filter(_ -> job.terms().unpublished());
+    }
+
     static long nextId(Snapshot snapshot) {
         return snapshot.revision() + 1;
     }
 
-    private static Job current(Snapshot snapshot, RunId run) {
+    /** @throws FencedException unless this is the attempt of the job that may still act */
+    public static Job current(Snapshot snapshot, RunId run) {
         return find(snapshot, run.job())
                 .filter(job -> job.isActive() && job.attempt() == run.attempt())
                 .orElseThrow(

@@ -10,7 +10,9 @@ import dev.weft.training.model.ModelException;
 import dev.weft.training.model.Models;
 import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.Version;
+import dev.weft.training.version.VersionEdit;
 import dev.weft.training.version.Versions;
+import java.util.function.UnaryOperator;
 
 /** How models are created, altered and dropped. None of it may happen to a model that is being trained. */
 public final class ModelChanges {
@@ -26,8 +28,7 @@ public final class ModelChanges {
 
     public static Transaction.Builder alter(Snapshot snapshot, Model altered) {
         Transaction.Builder transaction = Jobs.requireIdle(Transaction.on(snapshot), altered);
-        Versions.trim(transaction, altered);
-        return Models.put(transaction, altered);
+        return Models.put(new VersionEdit(transaction, altered).apply(), altered);
     }
 
     /**
@@ -45,8 +46,49 @@ public final class ModelChanges {
         requireUntrained(snapshot, seen);
         Transaction.Builder transaction =
                 Jobs.requireIdle(Transaction.on(snapshot), seen).requireUnchangedUnder(Member.PREFIX);
-        Versions.append(transaction, recipe, version);
+        new VersionEdit(transaction, recipe.model())
+                .append(recipe, version.endingJob())
+                .publish(version.number())
+                .apply();
         return Models.put(transaction, recipe.model());
+    }
+
+    /**
+     * Commits and publishes a version that has the content of an older one. Like {@link #startFrom}, it rewrites the model's
+     * record, so that a job which has been drafted to start from the version before conflicts with it. The caller must have
+     * heard from a majority of this snapshot's members since the version's manifest was synced.
+     */
+    public static Transaction.Builder restore(
+            Snapshot snapshot, Model model, TrainingRecipe ofTheContent, Version version) {
+        Transaction.Builder transaction =
+                Jobs.requireIdle(Transaction.on(snapshot), model).requireUnchangedUnder(Member.PREFIX);
+        long latest = Versions.latestNumber(snapshot, model);
+        if (version.number() != latest + 1) {
+            throw new ModelException(
+                    ModelException.Reason.BUSY,
+                    "Model '%s' got another version meanwhile; nothing was restored".formatted(model.name()));
+        }
+        new VersionEdit(transaction, model)
+                .append(ofTheContent.following(latest), version)
+                .publish(version.number())
+                .apply();
+        return Models.put(transaction, model);
+    }
+
+    /** Creates a model whose first version, which is published, has the files of another model's. */
+    public static Transaction.Builder createClone(
+            Snapshot snapshot, Model clone, TrainingRecipe ofTheContent, Version version) {
+        return new VersionEdit(create(snapshot, clone).requireUnchangedUnder(Member.PREFIX), clone)
+                .append(ofTheContent.following(version.number() - 1), version)
+                .publish(version.number())
+                .apply();
+    }
+
+    /** Tags can be changed while the model trains. */
+    public static Transaction retag(Snapshot snapshot, Model model, UnaryOperator<VersionEdit> change) {
+        return change.apply(new VersionEdit(Transaction.on(snapshot).requireUnchanged(Models.key(model.name())), model))
+                .apply()
+                .build();
     }
 
     public static void requireUntrained(Snapshot snapshot, Model model) {

@@ -7,10 +7,12 @@ import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
 import dev.weft.store.StoreStatus;
 import dev.weft.training.model.Model;
+import dev.weft.training.model.ModelRef;
 import dev.weft.training.model.Models;
 import dev.weft.training.version.Version;
+import dev.weft.training.version.VersionEdit;
 import dev.weft.training.version.Versions;
-import java.util.Optional;
+import java.util.OptionalLong;
 
 /** How a version's third copy is recorded. */
 public final class ThirdCopyRecord {
@@ -19,12 +21,12 @@ public final class ThirdCopyRecord {
 
     private ThirdCopyRecord() {}
 
-    /** Keeps the latest version for as long as the lease lasts, however many follow it while it is copied. */
-    public static Transaction begin(Snapshot snapshot, Model model, Lease lease) {
+    /** Keeps a version for as long as the lease lasts, however many follow it while it is copied. */
+    public static Transaction begin(Snapshot snapshot, Model model, OptionalLong numberUnlessLatest, Lease lease) {
         Transaction.Builder transaction = lease.guard(Transaction.on(snapshot));
-        Versions.latest(snapshot, model)
-                .filter(latest -> !latest.isSafe())
-                .ifPresent(latest -> Versions.hold(transaction, model, latest, lease));
+        Versions.find(snapshot, model, numberUnlessLatest.orElseGet(() -> Versions.latestNumber(snapshot, model)))
+                .filter(version -> !version.isSafe())
+                .ifPresent(version -> Versions.hold(transaction, model, version, lease));
         return transaction.build();
     }
 
@@ -38,18 +40,19 @@ public final class ThirdCopyRecord {
 
     /** @param manifest names the same bits as the version's own, in files that have three copies */
     public static Transaction record(Snapshot snapshot, Model model, Version version, FileRef manifest, Lease lease) {
-        if (!Versions.find(snapshot, model, version.number()).equals(Optional.of(version))) {
-            throw new ClusterException("Version %d was dropped or changed meanwhile".formatted(version.number()));
-        }
+        Version current = Versions.find(snapshot, model, version.number())
+                .filter(found -> found.manifest().equals(version.manifest()))
+                .orElseThrow(() -> new ClusterException(
+                        "Version %d was dropped or changed meanwhile".formatted(version.number())));
         Transaction.Builder transaction = lease.guardAndEnd(Transaction.on(snapshot));
-        Versions.put(transaction, model, version.withFiles(manifest, Version.SAFE_COPIES));
+        Versions.put(transaction, model, current.withFiles(manifest, Version.SAFE_COPIES));
         return transaction.build();
     }
 
     /** Lets go of the version that was kept only because it was the last safe one. */
     public static Transaction dropOlder(Snapshot snapshot, Model model) {
         Transaction.Builder transaction = Transaction.on(snapshot).requireUnchanged(Models.key(model.name()));
-        Models.find(snapshot, model.name()).ifPresent(current -> Versions.trim(transaction, current));
+        ModelRef.to(model).find(snapshot).ifPresent(current -> new VersionEdit(transaction, current).apply());
         return transaction.build();
     }
 }

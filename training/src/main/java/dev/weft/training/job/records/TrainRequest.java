@@ -13,8 +13,16 @@ import java.time.Instant;
  *
  * @param commitEvery 0 to commit as often as is cheap
  * @param nodes 0 to leave it to the geometry
+ * @param unpublished whether a person is to decide if the result is published
  */
-public record TrainRequest(Extent extent, int commitEvery, int nodes, String user, String queryId, Instant receivedAt) {
+public record TrainRequest(
+        Extent extent,
+        int commitEvery,
+        int nodes,
+        boolean unpublished,
+        String user,
+        String queryId,
+        Instant receivedAt) {
     @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "kind")
     @JsonSubTypes({@Type(Iterations.class), @Type(ToVersion.class), @Type(For.class), @Type(Epochs.class)})
     public sealed interface Extent {}
@@ -37,6 +45,6 @@ public record TrainRequest(Extent extent, int commitEvery, int nodes, String use
     }
 
     public TrainRequest withExtent(Extent other) {
-        return new TrainRequest(other, commitEvery, nodes, user, queryId, receivedAt);
+        return new TrainRequest(other, commitEvery, nodes, unpublished, user, queryId, receivedAt);
     }
 }

@@ -57,8 +57,8 @@ public record TrainingSchedule(
             }
             extent = new TrainRequest.For(left);
         }
-        return Optional.of(
-                new TrainRequest(extent, order.commitEvery(), order.nodes(), order.user(), "schedule " + due, now));
+        return Optional.of(new TrainRequest(
+                extent, order.commitEvery(), order.nodes(), order.unpublished(), order.user(), "schedule " + due, now));
     }
 
     /** Whether this is still the model's schedule, and its time has not been dealt with. */

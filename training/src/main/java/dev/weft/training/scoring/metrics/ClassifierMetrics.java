@@ -87,7 +87,7 @@ public final class ClassifierMetrics implements Metrics {
         int truth = (int) label;
         actual[truth]++;
         correct[truth] += guess == truth ? 1 : 0;
-        losses.add(-StrictMath.log(Math.max(probabilities[truth], PROBABILITY_MIN)));
+        losses.add(logLoss(probabilities[truth]));
         if (guess == NO_GUESS) {
             return;
         }
@@ -136,6 +136,10 @@ public final class ClassifierMetrics implements Metrics {
     @Override
     public double loss() {
         return logLoss();
+    }
+
+    static double logLoss(double probability) {
+        return -StrictMath.log(Math.max(probability, PROBABILITY_MIN));
     }
 
     public double logLoss() {

@@ -17,6 +17,14 @@ public sealed interface Metrics permits ClassifierMetrics, RegressionMetrics {
         };
     }
 
+    /** One row's share of {@link #loss}, for a row whose label is known. */
+    static double lossOf(PredictionTarget target, double label, double[] prediction) {
+        return switch (target) {
+            case PredictionTarget.Classes _ -> ClassifierMetrics.logLoss(prediction[(int) label]);
+            case PredictionTarget.Quantity _ -> (prediction[0] - label) * (prediction[0] - label);
+        };
+    }
+
     /** @param label as a {@link LabelEncoder} gives it */
     void add(double label, double[] prediction);
 

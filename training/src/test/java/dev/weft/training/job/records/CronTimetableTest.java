@@ -26,7 +26,7 @@ final class CronTimetableTest {
     void aLateStartEndsOnTime() {
         Instant due = Instant.parse("2027-01-01T01:30:00Z");
         var trainRequest =
-                new TrainRequest(new TrainRequest.For(Duration.ofHours(8)), 0, 0, "ann", "query", Instant.EPOCH);
+                new TrainRequest(new TrainRequest.For(Duration.ofHours(8)), 0, 0, false, "ann", "query", Instant.EPOCH);
         var schedule = new TrainingSchedule("late", SMALL_HOURS, trainRequest, due, Optional.empty());
         assertThat(schedule.orderAt(due.plus(Duration.ofHours(3))).map(TrainRequest::extent))
                 .contains(new TrainRequest.For(Duration.ofHours(5)));

@@ -23,6 +23,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -34,7 +35,7 @@ final class JobsTest {
             "m",
             "id",
             Instant.EPOCH,
-            ModelDefinition.of(Map.of("label", "y", "keep_versions", 2L), QUERY, Optional.empty()),
+            ModelDefinition.of(Map.of("label", "y", "keep_versions", 2L, "keep_jobs", 0L), QUERY, Optional.empty()),
             new Model.Inputs(file(0), 1, 2, 10, 0));
 
     private final MemoryCatalog catalog = new MemoryCatalog();
@@ -117,9 +118,9 @@ final class JobsTest {
         RunId run = startJob();
         commit(run, -1, 0);
         Version other = new Version(0, Instant.EPOCH, "other bits", 2, 4, Optional.empty(), 1, file(9));
-        assertThatThrownBy(() -> Jobs.restore(now(), run, other, LEASE)).hasMessageContaining("other weights");
+        assertThatThrownBy(() -> Jobs.replaceLost(now(), run, other, LEASE)).hasMessageContaining("other weights");
 
-        apply(Jobs.restore(now(), run, version(0).withFiles(file(9), 2), LEASE));
+        apply(Jobs.replaceLost(now(), run, version(0).withFiles(file(9), 2), LEASE));
         assertThat(Versions.all(now(), MODEL)).extracting(Version::manifest).containsExactly(file(9));
     }
 
@@ -188,7 +189,7 @@ final class JobsTest {
     private Lease beginCopy() {
         Lease lease = new Lease("lease/" + now().revision() + "/copy", 1);
         apply(Transaction.on(now()).put(lease.key(), "held").build());
-        apply(ThirdCopyRecord.begin(now(), MODEL, lease));
+        apply(ThirdCopyRecord.begin(now(), MODEL, OptionalLong.empty(), lease));
         return lease;
     }
 
@@ -199,7 +200,7 @@ final class JobsTest {
 
     private Transaction submission() {
         TrainRequest trainRequest =
-                new TrainRequest(new TrainRequest.Iterations(100), 0, 0, "test", "query", Instant.EPOCH);
+                new TrainRequest(new TrainRequest.Iterations(100), 0, 0, true, "test", "query", Instant.EPOCH);
         FrozenQuery source = new FrozenQuery(QUERY, "", List.of(file(2).toString()), List.of(), 0);
         return Jobs.submit(now(), Jobs.draft(now(), MODEL, trainRequest, source))
                 .build();

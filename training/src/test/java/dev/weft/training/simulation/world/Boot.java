@@ -74,7 +74,7 @@ public final class Boot implements ClusterNode {
                 this,
                 store,
                 new ToyFeeds(world, store),
-                (_, _) -> 0,
+                new ToyValidator(store),
                 () -> new ToyEngine(world, this),
                 1,
                 TRAINING_BYTES);

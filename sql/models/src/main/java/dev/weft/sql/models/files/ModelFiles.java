@@ -17,20 +17,20 @@ import dev.weft.training.input.Feeds;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.Models;
 import dev.weft.training.version.Version;
+import dev.weft.training.version.VersionSelector;
 import dev.weft.training.version.Versions;
 import io.airlift.http.client.Request;
 import jakarta.ws.rs.core.Response;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 
 /**
  * The cluster's half of {@code weft export} and {@code weft import}, version 1 of their protocol.
  *
  * <pre>
- * GET /weft/models/v1/safetensors?model=NAME[&version=N]
- * GET /weft/models/v1/onnx?model=NAME[&version=N]
+ * GET /weft/models/v1/safetensors?model=NAME[&version=N|&tag=TAG]
+ * GET /weft/models/v1/onnx?model=NAME[&version=N|&tag=TAG]
  * PUT /weft/models/v1/safetensors?model=NAME
  * </pre>
  */
@@ -81,11 +81,12 @@ public record ModelFiles(ClusterNode cluster, Store store, Feeds feeds, Access a
         Model model = modelOf(request, permissions);
         Securable object = new Securable.Model(model.name());
         Permissions.require(permissions.may(Privilege.SELECT, object), "select from " + object);
-        String number = request.parameters().get("version");
         Version version = Versions.get(
                 permissions.snapshot(),
                 model,
-                number == null ? OptionalLong.empty() : OptionalLong.of(Long.parseLong(number)));
+                VersionSelector.of(
+                        Optional.ofNullable(request.parameters().get("version")).map(Long::parseLong),
+                        Optional.ofNullable(request.parameters().get("tag"))));
         Optional<Encoding> encoding =
                 permissions.seesSourceOf(model) ? Optional.of(model.encoding(store)) : Optional.empty();
         Permissions.require(

@@ -32,7 +32,7 @@ record ModelImport(ClusterNode cluster, Store store, Feeds feeds) {
     Version run(PinnedSnapshot pin, Model before, InputStream file) throws IOException {
         ModelChanges.requireUntrained(pin.snapshot(), before);
         Safetensors head = Safetensors.read(file);
-        FrozenQuery source = feeds.freeze(before.definition().source(), pin.snapshot());
+        FrozenQuery source = feeds.freeze(before.definition().trainingSource(), pin.snapshot());
         try (OpenLease open = store.openLease("import into " + before.name())) {
             Lease lease = open.lease();
             Model model = encodingIn(head)

@@ -10,6 +10,7 @@ import dev.weft.sql.spi.function.TableFunction;
 import dev.weft.sql.spi.query.InternalQueries;
 import dev.weft.store.Store;
 import dev.weft.training.input.Feeds;
+import dev.weft.training.input.holdout.ClusterValidator;
 import dev.weft.training.input.spool.ClusterFeeds;
 import dev.weft.training.scoring.Scorers;
 import dev.weft.training.scoring.Validator;
@@ -22,10 +23,12 @@ import java.util.Set;
 public final class FeedExtension implements Extension {
     private final SourceDatabase database = new SourceDatabase();
     private final ClusterFeeds feeds;
+    private final Validator validator;
     private final List<TableFunction> functions;
 
     public FeedExtension(ClusterNode node, Store store, Scorers scorers, Path nodeDirectory) {
         feeds = new ClusterFeeds(node, store, scorers, nodeDirectory.resolve("feed"), database);
+        validator = new ClusterValidator(node, store, scorers, database);
         functions = List.of(
                 new ScanFunction(node.self().id(), store, feeds.scanner(), database::runningScan),
                 new TrainingBatchFunction(
@@ -37,7 +40,7 @@ public final class FeedExtension implements Extension {
     }
 
     public Validator validator() {
-        return feeds;
+        return validator;
     }
 
     @Override

@@ -112,7 +112,7 @@ public final class EvaluateFunction extends ScoringFunction<EvaluateFunction.Han
             var rows = handle.input().rows(page);
             var labels = new LabelEncoder(target(), handle.input().columns());
             var features = new FeatureEncoder(scorer.encoding(), handle.input().columns());
-            scorer.score(features, rows, (row, prediction) -> metrics().add(labels.encode(rows, row), prediction));
+            scorer.score(features, rows, (row, prediction) -> metrics().add(labels.actual(rows, row), prediction));
         }
 
         @Override

@@ -2,6 +2,7 @@ package dev.weft.sql.models.scoring;
 
 import static io.trino.spi.function.table.ReturnTypeSpecification.GenericTable.GENERIC_TABLE;
 import static io.trino.spi.type.BigintType.BIGINT;
+import static io.trino.spi.type.VarcharType.VARCHAR;
 
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Snapshot;
@@ -15,6 +16,7 @@ import dev.weft.sql.tables.access.TableGuard;
 import dev.weft.training.model.Model;
 import dev.weft.training.scoring.Scorers;
 import dev.weft.training.scoring.Scorers.Subject;
+import dev.weft.training.version.VersionSelector;
 import dev.weft.training.version.Versions;
 import io.trino.spi.connector.ConnectorAccessControl;
 import io.trino.spi.connector.ConnectorSession;
@@ -30,17 +32,15 @@ import io.trino.spi.function.table.TableFunctionProcessorProvider;
 import io.trino.spi.type.Type;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/**
- * A table function of {@code (model, input, version)}. The version is fixed here, from the statement's one snapshot.
- */
+/** A table function of {@code (model, input, version, tag)}. The version is fixed here, from the statement's one snapshot. */
 abstract class ScoringFunction<H extends ScoringFunction.ScoringHandle> extends AbstractConnectorTableFunction
         implements TableFunction {
     static final String INPUT = "INPUT";
     private static final String VERSION = "VERSION";
+    private static final String TAG = "TAG";
 
     interface ScoringHandle extends ConnectorTableFunctionHandle {
         /** The model and its version, as JSON. */
@@ -98,7 +98,9 @@ abstract class ScoringFunction<H extends ScoringFunction.ScoringHandle> extends 
 
     /** A function's own arguments, followed by those that choose a version. */
     static List<ArgumentSpecification> withVersion(ArgumentSpecification... own) {
-        return Stream.concat(Stream.of(own), Stream.of(Arguments.optional(VERSION, BIGINT, null)))
+        return Stream.concat(
+                        Stream.of(own),
+                        Stream.of(Arguments.optional(VERSION, BIGINT, null), Arguments.optional(TAG, VARCHAR, null)))
                 .toList();
     }
 
@@ -110,9 +112,8 @@ abstract class ScoringFunction<H extends ScoringFunction.ScoringHandle> extends 
             String use) {
         Snapshot snapshot = StatementScope.of(transaction).snapshot();
         Model model = ModelArgument.resolve(arguments, snapshot, accessControl, use);
-        OptionalLong version = Arguments.value(arguments, VERSION, Long.class)
-                .map(OptionalLong::of)
-                .orElse(OptionalLong.empty());
+        var version =
+                VersionSelector.of(Arguments.value(arguments, VERSION, Long.class), Arguments.text(arguments, TAG));
         return new Subject(model, Versions.get(snapshot, model, version));
     }
 }

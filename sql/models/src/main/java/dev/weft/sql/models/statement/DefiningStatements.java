@@ -1,11 +1,9 @@
 package dev.weft.sql.models.statement;
 
 import static io.trino.spi.StandardErrorCode.GENERIC_USER_ERROR;
-import static io.trino.spi.type.BigintType.BIGINT;
-import static io.trino.spi.type.DoubleType.DOUBLE;
-import static io.trino.spi.type.TimestampWithTimeZoneType.TIMESTAMP_TZ_MILLIS;
 import static io.trino.spi.type.VarcharType.VARCHAR;
 
+import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
@@ -15,18 +13,22 @@ import dev.weft.language.Step;
 import dev.weft.sql.models.syntax.ModelPrinter;
 import dev.weft.sql.models.syntax.ModelStatement;
 import dev.weft.sql.models.syntax.ModelStatement.IfExists;
+import dev.weft.sql.models.tables.InputColumnRow;
+import dev.weft.sql.models.tables.ModelRow;
 import dev.weft.sql.models.tables.ModelTables;
 import dev.weft.sql.spi.function.TableFunction;
 import dev.weft.sql.spi.statement.Command.Context;
 import dev.weft.sql.spi.syntax.Excerpt;
 import dev.weft.sql.tables.access.Access;
-import dev.weft.sql.tables.access.Permissions;
 import dev.weft.sql.tables.accounts.Rights;
 import dev.weft.sql.tables.catalog.Tables;
 import dev.weft.store.OpenLease;
 import dev.weft.store.Store;
+import dev.weft.training.encoding.ColumnReport;
 import dev.weft.training.encoding.Encoding;
+import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.input.Feeds;
+import dev.weft.training.job.publish.VersionCommands;
 import dev.weft.training.job.records.Jobs;
 import dev.weft.training.job.records.ModelChanges;
 import dev.weft.training.model.Model;
@@ -36,14 +38,12 @@ import dev.weft.training.model.ModelRef;
 import dev.weft.training.model.Models;
 import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.SourceQuery;
-import dev.weft.training.version.Version;
-import dev.weft.training.version.Versions;
 import io.trino.spi.Location;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ColumnMetadata;
 import java.time.Instant;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -51,30 +51,22 @@ import java.util.UUID;
 /** Runs {@code CREATE MODEL}, {@code ALTER MODEL}, {@code DROP MODEL} and the {@code SHOW} statements. */
 final class DefiningStatements {
     static final List<ColumnMetadata> TEXT = List.of(new ColumnMetadata("create model", VARCHAR));
-    static final List<ColumnMetadata> MODELS = List.of(
-            new ColumnMetadata("model", VARCHAR),
-            new ColumnMetadata("state", VARCHAR),
-            new ColumnMetadata("version", BIGINT),
-            new ColumnMetadata("loss", DOUBLE),
-            new ColumnMetadata("label", VARCHAR),
-            new ColumnMetadata("inputs", BIGINT),
-            new ColumnMetadata("outputs", BIGINT),
-            new ColumnMetadata("rows_fitted", BIGINT),
-            new ColumnMetadata("rows_skipped", BIGINT),
-            new ColumnMetadata("created_at", TIMESTAMP_TZ_MILLIS));
 
+    private static final int NUMERIC_CLASSES_MAX = 100;
     private static final Set<String> BUILT_IN_SCHEMAS = Set.of(TableFunction.SCHEMA, "information_schema");
 
     private final Catalog catalog;
     private final Store store;
+    private final VersionCommands versions;
     private final Feeds feeds;
     private final Access access;
     private final PlanningLimits limits;
 
-    DefiningStatements(Catalog catalog, Store store, Feeds feeds, Access access, PlanningLimits limits) {
+    DefiningStatements(ClusterNode cluster, Store store, Feeds feeds, Access access, PlanningLimits limits) {
         this.limits = limits;
         this.access = access;
-        this.catalog = catalog;
+        this.catalog = cluster.catalog();
+        this.versions = new VersionCommands(cluster, store);
         this.store = store;
         this.feeds = feeds;
     }
@@ -89,24 +81,92 @@ final class DefiningStatements {
                 ModelDefinition.of(create.options(), source, create.program().map(Excerpt::text));
         // Fitting reads the whole source, so first refuse what would be refused afterwards.
         Snapshot before = context.scope().snapshot();
-        if (!isWanted(create, before)) {
+        if (!isWanted(create.model(), create.ifExists(), before)) {
             return List.of();
         }
         Encoding encoding = feeds.fit(
-                        freeze(source, before, create.query()),
+                        freeze(definition, before, create.query()),
                         definition.options().encoding())
                 .holdingOut(definition.options().holdout());
+        if (!create.options().containsKey("task")) {
+            requireFewNumericClasses(encoding);
+        }
         try (OpenLease open = store.openLease("CREATE MODEL " + create.model())) {
             Model.Inputs inputs = Model.Inputs.write(encoding, definition.options(), store, open.lease());
             Model model = new Model(
-                    create.model(), UUID.randomUUID().toString(), Instant.now(), definition.fittedTo(encoding), inputs);
+                    create.model(),
+                    UUID.randomUUID().toString(),
+                    Instant.now(),
+                    withAffordableChecks(definition.fittedTo(encoding), create, encoding),
+                    inputs);
             limits.plan(source.user(), () -> check(model, create.program()));
-            catalog.update(snapshot -> isWanted(create, snapshot)
+            catalog.update(snapshot -> isWanted(create.model(), create.ifExists(), snapshot)
                     ? open.lease()
                             .guardAndEnd(owned(ModelChanges.create(snapshot, model), model, before))
                             .requireAbsent(Tables.schemaKey(model.name()))
                             .build()
                     : Transaction.on(snapshot).build());
+        }
+        return InputColumnRow.rows(encoding);
+    }
+
+    /** A number with many values is far more often an amount than a class, so the user has to say which. */
+    private static void requireFewNumericClasses(Encoding encoding) {
+        for (ColumnReport report : encoding.reports()) {
+            if (report.role().equals("label")
+                    && report.column().kind() == SourceColumn.Kind.NUMBER
+                    && encoding.labelWidth() > NUMERIC_CLASSES_MAX) {
+                throw ModelException.invalid(
+                        "Label '%s' is a number with %d different values; add task = 'regression' to predict the amount, or task = 'classification' if each value is a class",
+                        report.column().name(), encoding.labelWidth());
+            }
+        }
+    }
+
+    /** How often a model can afford to score its held-out rows depends on how many there are. */
+    private static ModelDefinition withAffordableChecks(
+            ModelDefinition definition, ModelStatement.CreateModel create, Encoding encoding) {
+        return definition
+                .options()
+                .validation()
+                .filter(_ -> !create.options().containsKey("validate_every"))
+                .map(checks -> checks.affordableInterval(definition.options().batchSize(), encoding.trainingRows()))
+                .map(interval -> definition.altered(Map.of("validate_every", interval)))
+                .orElse(definition);
+    }
+
+    List<List<Object>> clone(ModelStatement.CloneModel clone, Context context) {
+        Snapshot before = context.scope().snapshot();
+        if (!isWanted(clone.model(), clone.ifExists(), before)) {
+            return List.of();
+        }
+        if (clone.model().equals(clone.original())) {
+            throw ModelException.invalid(
+                    "A model cannot be replaced by its own clone; RESTORE VERSION goes back to an older version");
+        }
+        Model original = Models.get(before, clone.original());
+        ModelDefinition definition =
+                original.definition().ownedBy(context.session().getUser()).altered(clone.options());
+        Model model =
+                new Model(clone.model(), UUID.randomUUID().toString(), Instant.now(), definition, original.inputs());
+        limits.plan(context.session().getUser(), () -> check(model, Optional.empty()));
+        versions.clone(
+                original,
+                clone.version(),
+                model,
+                change -> isWanted(clone.model(), clone.ifExists(), change.snapshot())
+                        ? owned(change, model, before).requireAbsent(Tables.schemaKey(model.name()))
+                        : Transaction.on(change.snapshot()));
+        return List.of();
+    }
+
+    List<List<Object>> alterVersions(ModelStatement.AlterVersions alter, Context context) {
+        ModelRef model = ModelGuard.checked(alter.model(), context);
+        switch (alter) {
+            case ModelStatement.SetTag set -> versions.tag(model, set.tag(), set.version());
+            case ModelStatement.DropTag drop -> versions.untag(model, drop.tag(), drop.ifExists());
+            case ModelStatement.Publish publish -> versions.publish(model, publish.version());
+            case ModelStatement.RestoreVersion restore -> versions.restore(model, restore.version());
         }
         return List.of();
     }
@@ -117,21 +177,35 @@ final class DefiningStatements {
         return change;
     }
 
-    private static boolean isWanted(ModelStatement.CreateModel create, Snapshot snapshot) {
-        String name = create.model();
+    private static boolean isWanted(String name, IfExists ifExists, Snapshot snapshot) {
         if (BUILT_IN_SCHEMAS.contains(name) || Tables.schemaExists(snapshot, name)) {
             throw new ModelException(
                     ModelException.Reason.ALREADY_EXISTS,
                     "A model is a schema of its own, and schema '%s' already exists".formatted(name));
         }
         Optional<Model> existing = Models.find(snapshot, name);
-        if (existing.isPresent() && create.ifExists() == IfExists.FAIL) {
+        if (existing.isPresent() && ifExists == IfExists.FAIL) {
             throw new ModelException(ModelException.Reason.ALREADY_EXISTS, "Model '%s' already exists".formatted(name));
         }
-        if (existing.isPresent() && create.ifExists() == IfExists.REPLACE) {
+        if (existing.isPresent() && ifExists == IfExists.REPLACE) {
             Jobs.requireIdle(Transaction.on(snapshot), existing.get());
         }
-        return existing.isEmpty() || create.ifExists() == IfExists.REPLACE;
+        return existing.isEmpty() || ifExists == IfExists.REPLACE;
+    }
+
+    /** The query is checked by itself first, so that a mistake in it is not blamed on the options that wrap it. */
+    private FrozenQuery freeze(ModelDefinition definition, Snapshot snapshot, Excerpt written) {
+        FrozenQuery plain = freeze(definition.source(), snapshot, written);
+        if (definition.trainingSource().equals(definition.source())) {
+            return plain;
+        }
+        try {
+            feeds.freeze(definition.heldOutSource(), snapshot);
+            return feeds.freeze(definition.trainingSource(), snapshot);
+        } catch (TrinoException e) {
+            throw new TrinoException(
+                    e::getErrorCode, Optional.empty(), "In the condition of option 'holdout': " + e.getRawMessage(), e);
+        }
     }
 
     /**
@@ -216,27 +290,6 @@ final class DefiningStatements {
     }
 
     List<List<Object>> showModels(Context context) {
-        Snapshot snapshot = context.scope().snapshot();
-        Permissions permissions = access.permissions(context.scope());
-        return Models.all(snapshot).stream()
-                .filter(permissions::sees)
-                .map(model -> describe(snapshot, model, permissions.seesSourceOf(model)))
-                .toList();
-    }
-
-    private static List<Object> describe(Snapshot snapshot, Model model, boolean withSource) {
-        Optional<Version> latest = Versions.latest(snapshot, model);
-        String idle = latest.isPresent() ? "trained" : "untrained";
-        return Arrays.asList(
-                model.name(),
-                Jobs.activeOn(snapshot, model).isPresent() ? "training" : idle,
-                latest.map(Version::number).orElse(null),
-                latest.flatMap(Version::loss).map(Float::doubleValue).orElse(null),
-                model.options().label().filter(_ -> withSource).orElse(null),
-                (long) model.inputs().featureWidth(),
-                (long) model.inputs().labelWidth(),
-                withSource ? model.inputs().rows() : null,
-                withSource ? model.inputs().skippedRows() : null,
-                model.createdAt());
+        return ModelRow.rows(access.permissions(context.scope()), ModelRow.SUMMARY);
     }
 }

@@ -5,7 +5,9 @@ import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.sql.models.input.UserErrors;
 import dev.weft.sql.models.syntax.ModelParser;
 import dev.weft.sql.models.syntax.ModelStatement;
+import dev.weft.sql.models.tables.InputColumnRow;
 import dev.weft.sql.models.tables.JobTables;
+import dev.weft.sql.models.tables.ModelRow;
 import dev.weft.sql.models.tables.ModelTables;
 import dev.weft.sql.spi.Extension;
 import dev.weft.sql.spi.statement.Command;
@@ -49,7 +51,7 @@ public final class ModelExtension implements Extension {
             ClusterNode cluster, Store store, Feeds feeds, TrainingService trainingService, Access access) {
         this.guard = new ModelGuard(access);
         PlanningLimits limits = new PlanningLimits();
-        this.defining = new DefiningStatements(cluster.catalog(), store, feeds, access, limits);
+        this.defining = new DefiningStatements(cluster, store, feeds, access, limits);
         this.trainingService = new TrainingStatements(trainingService, limits);
         this.schedules = new ScheduleStatements(cluster.catalog(), access);
         this.explanations = new Explanations(trainingService, this.trainingService, limits);
@@ -76,7 +78,11 @@ public final class ModelExtension implements Extension {
     private ModelCommand commandFor(ModelStatement statement) {
         return switch (statement) {
             case ModelStatement.CreateModel create ->
-                new ModelCommand(List.of(), context -> defining.create(create, context));
+                new ModelCommand(InputColumnRow.COLUMNS, context -> defining.create(create, context));
+            case ModelStatement.CloneModel clone ->
+                new ModelCommand(List.of(), context -> defining.clone(clone, context));
+            case ModelStatement.AlterVersions alter ->
+                new ModelCommand(List.of(), context -> defining.alterVersions(alter, context));
             case ModelStatement.AlterModel alter ->
                 new ModelCommand(List.of(), context -> defining.alter(alter, context));
             case ModelStatement.DropModel drop -> new ModelCommand(List.of(), context -> defining.drop(drop, context));
@@ -84,7 +90,7 @@ public final class ModelExtension implements Extension {
             case ModelStatement.DropSchedule drop ->
                 new ModelCommand(List.of(), context -> schedules.drop(drop, context));
             case ModelStatement.ShowSchedules _ -> new ModelCommand(ScheduleStatements.SCHEDULES, schedules::show);
-            case ModelStatement.ShowModels _ -> new ModelCommand(DefiningStatements.MODELS, defining::showModels);
+            case ModelStatement.ShowModels _ -> new ModelCommand(ModelRow.SUMMARY, defining::showModels);
             case ModelStatement.ShowCreateModel show ->
                 new ModelCommand(DefiningStatements.TEXT, context -> defining.showCreate(show, context));
             case ModelStatement.Train train ->

@@ -30,12 +30,18 @@ record ModelGuard(Access access) {
         }
         Permissions permissions = access.permissions(scope);
         switch (statement) {
-            case ModelStatement.CreateModel create -> {
-                require(permissions.may(Privilege.CREATE, new Securable.Catalog()), "create models");
-                if (create.ifExists() == ModelStatement.IfExists.REPLACE) {
-                    check(permissions, create.model(), "replace", permissions::manages);
-                }
+            case ModelStatement.CreateModel create -> checkCreator(permissions, create.model(), create.ifExists());
+            case ModelStatement.CloneModel clone -> {
+                checkCreator(permissions, clone.model(), clone.ifExists());
+                // The clone's owner can read its weights, its encoding and its definition.
+                check(
+                        permissions,
+                        clone.original(),
+                        "clone",
+                        object -> permissions.may(Privilege.SELECT, object)
+                                && permissions.seesSourceOf(Models.get(permissions.snapshot(), clone.original())));
             }
+            case ModelStatement.AlterVersions alter -> check(permissions, alter.model(), "alter", permissions::manages);
             case ModelStatement.AlterModel alter -> check(permissions, alter.model(), "alter", permissions::manages);
             case ModelStatement.DropModel drop -> check(permissions, drop.model(), "drop", permissions::manages);
             case ModelStatement.Train train -> checkTrainer(permissions, train.model());
@@ -81,6 +87,13 @@ record ModelGuard(Access access) {
                         StandardErrorCode.GENERIC_USER_ERROR,
                         "Training model '%s' failed; only those who may read its source are told why"
                                 .formatted(trained));
+    }
+
+    private static void checkCreator(Permissions permissions, String model, ModelStatement.IfExists ifExists) {
+        require(permissions.may(Privilege.CREATE, new Securable.Catalog()), "create models");
+        if (ifExists == ModelStatement.IfExists.REPLACE) {
+            check(permissions, model, "replace", permissions::manages);
+        }
     }
 
     private static void checkTrainer(Permissions permissions, String model) {

@@ -2,6 +2,7 @@ package dev.weft.sql.models.statement;
 
 import static io.trino.spi.StandardErrorCode.GENERIC_USER_ERROR;
 import static io.trino.spi.type.BigintType.BIGINT;
+import static io.trino.spi.type.BooleanType.BOOLEAN;
 import static io.trino.spi.type.DoubleType.DOUBLE;
 import static io.trino.spi.type.VarcharType.VARCHAR;
 
@@ -33,9 +34,13 @@ final class TrainingStatements {
             new ColumnMetadata("seconds", DOUBLE),
             new ColumnMetadata("samples_per_second", DOUBLE),
             new ColumnMetadata("fingerprint", VARCHAR),
-            new ColumnMetadata("job_id", BIGINT));
+            new ColumnMetadata("job_id", BIGINT),
+            new ColumnMetadata("smoothed_loss", DOUBLE),
+            new ColumnMetadata("holdout_loss", DOUBLE),
+            new ColumnMetadata("published", BOOLEAN),
+            new ColumnMetadata("not_published_because", VARCHAR));
 
-    static final List<String> OPTIONS = List.of("commit_every", "nodes", "wait");
+    static final List<String> OPTIONS = List.of("commit_every", "nodes", "publish", "wait");
     private static final int NODES_MAX = 10_000;
 
     private final TrainingService trainingService;
@@ -83,6 +88,7 @@ final class TrainingStatements {
                 train.extent(),
                 options.count("commit_every", Integer.MAX_VALUE).orElse(0),
                 options.count("nodes", NODES_MAX).orElse(0),
+                !options.flag("publish").orElse(true),
                 context.session().getUser(),
                 context.session().getQueryId(),
                 context.session().getStart());
@@ -112,19 +118,20 @@ final class TrainingStatements {
                         Duration.between(job.terms().startedAt(), ending.at()).toMillis())
                 / 1e3;
         double rate = iterations * job.terms().batchSize() / seconds;
-        return row(job.terms().model(), ending.version(), iterations, seconds, rate, job.id());
+        return row(job.terms().model(), ending.version(), iterations, seconds, rate, Optional.of(job));
     }
 
     private static List<Object> underWay(Job job) {
-        return row(job.terms().model(), Optional.empty(), null, null, null, job.id());
+        return row(job.terms().model(), Optional.empty(), null, null, null, Optional.of(job));
     }
 
     private static List<Object> nothingDone(String model, Optional<Version> latest) {
-        return row(model, latest, 0L, 0.0, null, null);
+        return row(model, latest, 0L, 0.0, null, Optional.empty());
     }
 
     private static List<Object> row(
-            String model, Optional<Version> version, Long iterations, Double seconds, Double rate, Long job) {
+            String model, Optional<Version> version, Long iterations, Double seconds, Double rate, Optional<Job> job) {
+        Optional<Job.Ending> ending = job.flatMap(Job::ending);
         return Arrays.asList(
                 model,
                 version.map(Version::number).orElse(null),
@@ -133,6 +140,10 @@ final class TrainingStatements {
                 seconds,
                 rate,
                 version.map(Version::fingerprint).orElse(null),
-                job);
+                job.map(Job::id).orElse(null),
+                version.flatMap(Version::smoothedLoss).orElse(null),
+                version.flatMap(Version::heldOutLoss).orElse(null),
+                ending.map(Job.Ending::published).orElse(null),
+                ending.flatMap(Job.Ending::unpublishedBecause).orElse(null));
     }
 }

@@ -7,6 +7,7 @@ import dev.weft.sql.spi.syntax.Tokens.Kind;
 import dev.weft.sql.spi.syntax.Tokens.Token;
 import dev.weft.training.job.records.CronTimetable;
 import dev.weft.training.job.records.TrainRequest;
+import dev.weft.training.version.VersionSelector;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
@@ -81,6 +82,12 @@ public final class ModelParser {
     private ModelStatement create(IfExists ifExists) {
         String model = model();
         Map<String, Object> options = tokens.accept("WITH") ? options() : Map.of();
+        if (tokens.accept("CLONE")) {
+            String original = model();
+            VersionSelector version = tokens.accept("FOR", "VERSION", "AS", "OF") ? version() : VersionSelector.LATEST;
+            options = options.isEmpty() && tokens.accept("WITH") ? options() : options;
+            return new ModelStatement.CloneModel(model, ifExists, options, original, version);
+        }
         tokens.expect("AS");
         Excerpt query = tokens.excerpt("a query", "USING", "RECURSIVE");
         Optional<Excerpt> program =
@@ -92,7 +99,26 @@ public final class ModelParser {
         if (tokens.accept("DROP", "SCHEDULE")) {
             return new ModelStatement.DropSchedule(model);
         }
-        tokens.expect("SET");
+        if (tokens.accept("DROP", "TAG")) {
+            boolean ifExists = tokens.accept("IF", "EXISTS");
+            return new ModelStatement.DropTag(model, tokens.name("the name of a tag"), ifExists);
+        }
+        if (tokens.accept("SET", "TAG")) {
+            String tag = tokens.name("the name of a tag");
+            tokens.expect("TO");
+            tokens.expect("VERSION");
+            return new ModelStatement.SetTag(model, tag, version());
+        }
+        if (tokens.accept("PUBLISH")) {
+            return new ModelStatement.Publish(model, tokens.accept("VERSION") ? version() : VersionSelector.LATEST);
+        }
+        if (tokens.accept("RESTORE")) {
+            tokens.expect("VERSION");
+            return new ModelStatement.RestoreVersion(model, version());
+        }
+        if (!tokens.accept("SET")) {
+            throw tokens.expected("SET, PUBLISH, RESTORE VERSION, DROP TAG or DROP SCHEDULE");
+        }
         if (!tokens.accept("SCHEDULE")) {
             return new ModelStatement.AlterModel(model, tokens.peek().is("(") ? options() : properties());
         }
@@ -102,6 +128,12 @@ public final class ModelParser {
                 ? tokens.expect(Kind.STRING, "a time zone in quotes").text()
                 : "UTC";
         return new ModelStatement.SetSchedule(new CronTimetable(cron, zone), run(model, true));
+    }
+
+    private VersionSelector version() {
+        return tokens.peek().kind() == Kind.STRING
+                ? new VersionSelector.Tagged(tokens.next().text())
+                : new VersionSelector.Numbered(count("a version, or a tag in quotes"));
     }
 
     private Optional<ModelStatement> explain() {

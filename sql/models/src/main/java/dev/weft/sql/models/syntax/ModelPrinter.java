@@ -26,7 +26,7 @@ public final class ModelPrinter {
         return name.matches("[a-z_][a-z0-9_]*") ? name : '"' + name.replace("\"", "\"\"") + '"';
     }
 
-    private static String literal(Object value) {
+    public static String literal(Object value) {
         return switch (value) {
             case String text -> "'" + text.replace("'", "''") + "'";
             case Double number ->

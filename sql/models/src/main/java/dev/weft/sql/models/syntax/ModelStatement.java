@@ -3,6 +3,7 @@ package dev.weft.sql.models.syntax;
 import dev.weft.sql.spi.syntax.Excerpt;
 import dev.weft.training.job.records.CronTimetable;
 import dev.weft.training.job.records.TrainRequest.Extent;
+import dev.weft.training.version.VersionSelector;
 import java.util.Map;
 import java.util.Optional;
 
@@ -11,6 +12,24 @@ public sealed interface ModelStatement {
     record CreateModel(
             String model, IfExists ifExists, Map<String, Object> options, Excerpt query, Optional<Excerpt> program)
             implements ModelStatement {}
+
+    /** @param options those that differ from the original's */
+    record CloneModel(
+            String model, IfExists ifExists, Map<String, Object> options, String original, VersionSelector version)
+            implements ModelStatement {}
+
+    /** The forms of {@code ALTER MODEL} that act on its versions. */
+    sealed interface AlterVersions extends ModelStatement {
+        String model();
+    }
+
+    record SetTag(String model, String tag, VersionSelector version) implements AlterVersions {}
+
+    record DropTag(String model, String tag, boolean ifExists) implements AlterVersions {}
+
+    record Publish(String model, VersionSelector version) implements AlterVersions {}
+
+    record RestoreVersion(String model, VersionSelector version) implements AlterVersions {}
 
     record AlterModel(String model, Map<String, Object> options) implements ModelStatement {}
 

@@ -1,6 +1,7 @@
 package dev.weft.sql.models.tables;
 
 import static io.trino.spi.type.BigintType.BIGINT;
+import static io.trino.spi.type.BooleanType.BOOLEAN;
 import static io.trino.spi.type.DoubleType.DOUBLE;
 import static io.trino.spi.type.TimestampWithTimeZoneType.TIMESTAMP_TZ_MILLIS;
 import static io.trino.spi.type.VarcharType.VARCHAR;
@@ -8,6 +9,7 @@ import static io.trino.spi.type.VarcharType.VARCHAR;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.training.job.control.JobStatus;
 import dev.weft.training.job.records.Job;
+import dev.weft.training.version.HoldoutTrend;
 import dev.weft.training.version.Version;
 import dev.weft.training.version.Versions;
 import io.trino.spi.connector.ColumnMetadata;
@@ -43,7 +45,11 @@ final class JobRow {
             new ColumnMetadata("user", VARCHAR),
             new ColumnMetadata("query_id", VARCHAR),
             new ColumnMetadata("started_at", TIMESTAMP_TZ_MILLIS),
-            new ColumnMetadata("ended_at", TIMESTAMP_TZ_MILLIS));
+            new ColumnMetadata("ended_at", TIMESTAMP_TZ_MILLIS),
+            new ColumnMetadata("smoothed_loss", DOUBLE),
+            new ColumnMetadata("holdout_loss", DOUBLE),
+            new ColumnMetadata("published", BOOLEAN),
+            new ColumnMetadata("not_published_because", VARCHAR));
 
     /** The columns whose text can quote the source's rows and query. */
     private static final Set<String> REASONS = Set.of("stalled_because", "error");
@@ -66,6 +72,12 @@ final class JobRow {
             values.put("committed_version", version.number());
             values.put("iteration", version.number());
             version.loss().ifPresent(loss -> values.put("loss", loss.doubleValue()));
+            values.put("smoothed_loss", version.smoothedLoss().orElse(null));
+            values.put(
+                    "holdout_loss",
+                    version.heldOutLoss()
+                            .or(() -> version.trend().map(HoldoutTrend::loss))
+                            .orElse(null));
         });
     }
 
@@ -94,6 +106,8 @@ final class JobRow {
         String state = ending.error().isPresent() ? "failed" : unharmed;
         values.put("state", state);
         values.put("ended_at", ending.at());
+        values.put("published", ending.published());
+        values.put("not_published_because", ending.unpublishedBecause().orElse(null));
         ending.error().ifPresent(error -> values.put("error", error));
         values.put("progress", state.equals("finished") ? 1.0 : row.progress(ending.at()));
         values.put(

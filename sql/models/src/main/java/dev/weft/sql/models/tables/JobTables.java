@@ -42,7 +42,7 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
 
-/** The tables about training in the schema {@code system}: {@code jobs}, {@code placement}, {@code iterations}, {@code traffic} and {@code trace}. */
+/** The tables about training in the schema {@code system}: {@code models}, {@code jobs}, {@code placement}, {@code iterations}, {@code traffic} and {@code trace}. */
 public final class JobTables implements TableProvider {
     private static final List<ColumnMetadata> PLACEMENT = List.of(
             new ColumnMetadata("model", VARCHAR),
@@ -82,12 +82,15 @@ public final class JobTables implements TableProvider {
 
     @Override
     public List<String> tables(StatementScope scope, String schema) {
-        return List.of("jobs", "placement", "iterations", "traffic", "trace");
+        return List.of("models", "jobs", "placement", "iterations", "traffic", "trace");
     }
 
     @Override
     public Optional<ProvidedTable> table(StatementScope scope, SchemaTableName name, OptionalLong version) {
         return switch (name.getTableName()) {
+            case "models" ->
+                Optional.of(new ProvidedTable.Computed(
+                        ModelRow.COLUMNS, _ -> ModelRow.rows(access.permissions(scope), ModelRow.COLUMNS)));
             case "jobs" -> Optional.of(new ProvidedTable.Computed(JobRow.COLUMNS, _ -> jobs(scope)));
             case "placement" ->
                 Optional.of(new ProvidedTable.Computed(

@@ -22,9 +22,11 @@ import dev.weft.training.model.ModelException;
 import dev.weft.training.model.Models;
 import dev.weft.training.version.HoldoutTrend;
 import dev.weft.training.version.LossHistory;
+import dev.weft.training.version.Tags;
 import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.Version;
 import dev.weft.training.version.VersionManifest;
+import dev.weft.training.version.VersionSelector;
 import dev.weft.training.version.Versions;
 import io.trino.spi.connector.ColumnMetadata;
 import io.trino.spi.connector.ConnectorPageSource;
@@ -45,7 +47,7 @@ import java.util.stream.Stream;
  */
 public final class ModelTables implements TableProvider {
     private static final String OPTIMIZER_STATE = "optimizer_state";
-    private static final List<String> OF_EVERY_MODEL = List.of("versions", "history", "inputs");
+    private static final List<String> OF_EVERY_MODEL = List.of("versions", "history", "inputs", "input_columns");
 
     private static final List<ColumnMetadata> VERSIONS = List.of(
             new ColumnMetadata("version", BIGINT),
@@ -60,7 +62,12 @@ public final class ModelTables implements TableProvider {
             new ColumnMetadata("job_id", BIGINT),
             new ColumnMetadata("holdout_loss", DOUBLE),
             new ColumnMetadata("best_version", BIGINT),
-            new ColumnMetadata("stopped_early", BOOLEAN));
+            new ColumnMetadata("stopped_early", BOOLEAN),
+            new ColumnMetadata("smoothed_loss", DOUBLE),
+            new ColumnMetadata("tags", new ArrayType(VARCHAR)),
+            new ColumnMetadata("ends_job", BOOLEAN),
+            new ColumnMetadata("restored_from", BIGINT),
+            new ColumnMetadata("cloned_from", VARCHAR));
 
     private static final List<ColumnMetadata> INPUTS = List.of(
             new ColumnMetadata("position", BIGINT),
@@ -160,7 +167,7 @@ public final class ModelTables implements TableProvider {
         Optional<Version> version;
         try {
             version = asOf.isPresent()
-                    ? Optional.of(Versions.get(snapshot, model, asOf))
+                    ? Optional.of(Versions.get(snapshot, model, new VersionSelector.Numbered(asOf.getAsLong())))
                     : Versions.latest(snapshot, model);
         } catch (ModelException e) {
             throw UserErrors.forClient(e);
@@ -171,6 +178,9 @@ public final class ModelTables implements TableProvider {
                 switch (name.getTableName()) {
                     case "versions" -> new ProvidedTable.Computed(VERSIONS, _ -> versions(snapshot, model, number));
                     case "inputs" -> new ProvidedTable.Computed(INPUTS, _ -> inputs(model));
+                    case "input_columns" ->
+                        new ProvidedTable.Computed(
+                                InputColumnRow.COLUMNS, _ -> InputColumnRow.rows(model.encoding(store)));
                     case "history" ->
                         HistoryTable.of(
                                 store,
@@ -179,6 +189,14 @@ public final class ModelTables implements TableProvider {
                                 model.options().batchSize());
                     default -> blocks(model, name.getTableName(), number, contentsOf(version));
                 });
+    }
+
+    @Override
+    public OptionalLong versionTagged(StatementScope scope, String schema, String tag) {
+        Model model = Models.get(scope.snapshot(), schema);
+        return UserErrors.reported(
+                () -> OptionalLong.of(Versions.get(scope.snapshot(), model, new VersionSelector.Tagged(tag))
+                        .number()));
     }
 
     private VersionManifest contentsOf(Optional<Version> version) {
@@ -208,11 +226,11 @@ public final class ModelTables implements TableProvider {
     }
 
     private static List<List<Object>> versions(Snapshot snapshot, Model model, long upTo) {
+        Tags tags = Tags.of(snapshot, model);
         return Versions.all(snapshot, model).stream()
                 .filter(version -> version.number() <= upTo)
                 .map(version -> {
-                    TrainingRecipe recipe =
-                            Versions.recipe(snapshot, model, version.number()).orElseThrow();
+                    TrainingRecipe recipe = Versions.recipeOf(snapshot, model, version);
                     return Arrays.<Object>asList(
                             version.number(),
                             version.committedAt(),
@@ -226,7 +244,18 @@ public final class ModelTables implements TableProvider {
                             version.job() == Version.NO_JOB ? null : version.job(),
                             version.heldOutLoss().map(Float::doubleValue).orElse(null),
                             version.trend().map(HoldoutTrend::bestVersion).orElse(null),
-                            version.trend().filter(HoldoutTrend::stopped).isPresent());
+                            version.trend().filter(HoldoutTrend::stopped).isPresent(),
+                            version.smoothedLoss().orElse(null),
+                            tags.on(version.number()),
+                            version.endsJob(),
+                            version.origin()
+                                    .filter(origin -> origin.model().equals(model.name()))
+                                    .map(Version.Origin::version)
+                                    .orElse(null),
+                            version.origin()
+                                    .map(Version.Origin::model)
+                                    .filter(name -> !name.equals(model.name()))
+                                    .orElse(null));
                 })
                 .toList();
     }

@@ -39,6 +39,11 @@ public interface TableProvider {
      */
     Optional<ProvidedTable> table(StatementScope scope, SchemaTableName name, OptionalLong version);
 
+    /** The version that {@code FOR VERSION AS OF 'tag'} means in a schema that this provider lists, or empty if it has no tags. */
+    default OptionalLong versionTagged(StatementScope scope, String schema, String tag) {
+        return OptionalLong.empty();
+    }
+
     /**
      * Reads one part of a {@link ProvidedTable.Distributed} table, on any node.
      *

@@ -136,7 +136,7 @@ public final class Permissions {
             return false;
         }
         Rights rights = Rights.of(snapshot, Models.key(model.name()));
-        SourceQuery source = model.definition().source();
+        SourceQuery source = model.definition().trainingSource();
         InternalQuery query = InternalQuery.of(source.sql(), user)
                 .in(source.catalog(), source.schema())
                 .at(snapshot);

@@ -47,7 +47,7 @@ public record TableGuard(Access access) implements ConnectorAccessControl {
     /** The column of a model's tables of vectors that has the source's own keys. */
     public static final String KEY_COLUMN = "key_id";
 
-    private static final Set<String> ABOUT_THE_SOURCE = Set.of("inputs", BATCHES);
+    private static final Set<String> ABOUT_THE_SOURCE = Set.of("inputs", "input_columns", BATCHES);
     /** The schemas that anyone may read, because their tables show each user only their own rows. */
     private static final Set<String> OPEN_SCHEMAS = Set.of(TableFunction.SCHEMA, "information_schema");
 

@@ -11,6 +11,7 @@ import dev.weft.language.Step;
 import dev.weft.sql.spi.web.WebService.Body;
 import dev.weft.tensor.Fold;
 import dev.weft.training.encoding.Encoding;
+import dev.weft.training.encoding.Feature;
 import dev.weft.training.encoding.PredictionTarget;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.ModelException;
@@ -149,6 +150,13 @@ public final class Onnx {
             graph.output("prediction", graph.apply("Gather", graph.strings(classes.values()), likeliest), STRING, ROWS);
             graph.output("probabilities", probabilities, FLOAT, ROWS, width);
         } else if (width == 1) {
+            if (encoding.target().orElse(null) instanceof PredictionTarget.Quantity quantity
+                    && quantity.scaling().isPresent()) {
+                Feature.Scaling scaling = quantity.scaling().get();
+                result = graph.apply(
+                        "Add", graph.apply("Mul", result, graph.scalar((float) scaling.scale())), graph.scalar((float)
+                                scaling.mean()));
+            }
             graph.output("prediction", graph.apply("Squeeze", result, graph.longs(1)), FLOAT, ROWS);
         } else {
             graph.output("prediction", result, FLOAT, ROWS, width);

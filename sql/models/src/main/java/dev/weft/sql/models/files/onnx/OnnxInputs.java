@@ -65,7 +65,10 @@ record OnnxInputs(OnnxGraph graph, Map<Integer, Keys> sparseInputs) {
     private String moment(Feature.Moment moment) {
         String days = column(moment, DOUBLE);
         String known = isFinite(days);
-        List<String> parts = new ArrayList<>(List.of(scaled(days, List.of(moment.scaling()))));
+        List<String> parts = new ArrayList<>();
+        if (!moment.cyclesOnly()) {
+            parts.add(scaled(days, List.of(moment.scaling())));
+        }
         for (CalendarCycle cycle : moment.cycles()) {
             String into = graph.apply("Mod", Map.of("fmod", 1), days, graph.doubles(cycle.days()));
             String angle = graph.cast(graph.apply("Mul", into, graph.doubles(2 * Math.PI / cycle.days())), FLOAT);

@@ -19,6 +19,7 @@ import dev.weft.sql.tables.connector.read.SmallScan;
 import dev.weft.sql.tables.connector.scope.ConnectorScope;
 import dev.weft.sql.tables.connector.scope.NameResolver;
 import dev.weft.sql.tables.connector.scope.ResolvedTable;
+import io.airlift.slice.Slice;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.Assignment;
 import io.trino.spi.connector.ColumnHandle;
@@ -41,6 +42,7 @@ import io.trino.spi.predicate.TupleDomain;
 import io.trino.spi.statistics.ColumnStatistics;
 import io.trino.spi.statistics.Estimate;
 import io.trino.spi.statistics.TableStatistics;
+import io.trino.spi.type.VarcharType;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -118,7 +120,7 @@ abstract class ReadMetadata implements ConnectorMetadata {
             Optional<ConnectorTableVersion> start,
             Optional<ConnectorTableVersion> end) {
         OptionalLong version =
-                end.map(asOf -> OptionalLong.of(versionNumber(asOf))).orElse(OptionalLong.empty());
+                end.map(asOf -> OptionalLong.of(versionNumber(name, asOf))).orElse(OptionalLong.empty());
         return nameResolver
                 .find(name, version)
                 .map(source -> new ScanHandle(
@@ -272,7 +274,14 @@ abstract class ReadMetadata implements ConnectorMetadata {
         return schema.map(Stream::of).orElseGet(() -> nameResolver.schemas().stream());
     }
 
-    private static long versionNumber(ConnectorTableVersion version) {
+    private long versionNumber(SchemaTableName name, ConnectorTableVersion version) {
+        if (version.getPointerType() == PointerType.TARGET_ID && version.getVersionType() instanceof VarcharType) {
+            OptionalLong tagged =
+                    nameResolver.versionTagged(name.getSchemaName(), ((Slice) version.getVersion()).toStringUtf8());
+            if (tagged.isPresent()) {
+                return tagged.getAsLong();
+            }
+        }
         if (version.getPointerType() != PointerType.TARGET_ID
                 || !List.of(BIGINT, INTEGER, SMALLINT, TINYINT).contains(version.getVersionType())) {
             throw new TrinoException(NOT_SUPPORTED, "Name a version by its number, as in FOR VERSION AS OF 3");

@@ -67,6 +67,13 @@ public final class NameResolver {
                         .or(() -> findListing(name, version)));
     }
 
+    /** Empty unless the tables of the schema are versioned together, as those of a model are. */
+    public OptionalLong versionTagged(String schema, String tag) {
+        return providersOf(schema).stream()
+                .flatMapToLong(provider -> provider.versionTagged(scope, schema, tag).stream())
+                .findFirst();
+    }
+
     public ResolvedTable source(ConnectorTableHandle handle) {
         ScanHandle scan = (ScanHandle) handle;
         return find(scan.name(), scan.version()).orElseThrow(() -> new TableNotFoundException(scan.name()));

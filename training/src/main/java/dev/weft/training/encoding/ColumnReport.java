@@ -1,0 +1,21 @@
+package dev.weft.training.encoding;
+
+import java.util.Optional;
+
+/**
+ * What {@code CREATE MODEL} found in one column of its source, and what it made of it.
+ *
+ * @param role {@code feature}, {@code label}, {@code id} or {@code weight}
+ * @param encoding in words
+ * @param inputs how many of the network's inputs it becomes
+ * @param nullShare of the rows that have a label; for the label itself, of all rows
+ * @param otherShare of the rows, or of a bag's terms, whose value has no input of its own
+ */
+public record ColumnReport(
+        SourceColumn column,
+        String role,
+        String encoding,
+        int inputs,
+        double nullShare,
+        Optional<Double> otherShare,
+        Optional<String> warning) {}

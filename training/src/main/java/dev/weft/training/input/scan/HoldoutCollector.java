@@ -1,0 +1,141 @@
+package dev.weft.training.input.scan;
+
+import com.google.common.primitives.Longs;
+import dev.weft.cluster.base.Json;
+import dev.weft.store.FileRef;
+import dev.weft.training.encoding.RowHashes;
+import dev.weft.training.encoding.RowPage;
+import dev.weft.training.encoding.SourceColumn;
+import dev.weft.training.encoding.StoredRows;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/**
+ * Keeps the held-out rows of lowest rank that this node sees. A row's rank is a seeded hash of its values, so the lowest
+ * of all nodes are a uniform sample that does not depend on where or in what order the rows were read. Identical rows are
+ * kept once, with a count. The values wait in a temporary file.
+ */
+final class HoldoutCollector implements ScanCollector {
+    /** Keeps the ranks unrelated to the split and to the order of the examples, which come from the same hashes. */
+    private static final long SALT = 0x7261_6E6BL;
+    /** A file is scored in one call, on one thread. */
+    private static final int FILE_ROWS_MAX = 1024;
+
+    private static final int FILE_BYTES_MAX = 4 << 20;
+
+    private static final class Kept {
+        long position;
+        int length;
+        long copies;
+    }
+
+    private final SourceScan.Hold hold;
+    private final NavigableMap<Long, Kept> kept = new TreeMap<>();
+    private final FileChannel values;
+    private volatile long rankMax = Long.MAX_VALUE;
+
+    HoldoutCollector(SourceScan.Hold hold, Path temporary) {
+        this.hold = hold;
+        try {
+            values = FileChannel.open(
+                    temporary,
+                    StandardOpenOption.CREATE_NEW,
+                    StandardOpenOption.READ,
+                    StandardOpenOption.WRITE,
+                    StandardOpenOption.DELETE_ON_CLOSE);
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot write held-out rows to disk: " + e.getMessage(), e);
+        }
+    }
+
+    @Override
+    public ScanLane open(List<SourceColumn> columns) {
+        ExampleReader examples = new ExampleReader(hold.encoding(), columns);
+        long salt = RowHashes.combine(SALT, hold.seed());
+        return page -> {
+            long[] contents = examples.contents(page);
+            for (int row = 0; row < page.size(); row++) {
+                long rank = RowHashes.combine(salt, contents[row]);
+                if (rank <= rankMax && examples.isHeldOut(page, row)) {
+                    keep(rank, columns, page, row);
+                }
+            }
+        };
+    }
+
+    private synchronized void keep(long rank, List<SourceColumn> columns, RowPage page, int row) {
+        kept.computeIfAbsent(rank, _ -> append(StoredRows.write(columns, page, row))).copies++;
+        if (kept.size() > hold.rows()) {
+            kept.pollLastEntry();
+            rankMax = kept.lastKey();
+        }
+    }
+
+    private Kept append(byte[] row) {
+        try {
+            Kept place = new Kept();
+            place.position = values.position();
+            place.length = row.length;
+            for (ByteBuffer bytes = ByteBuffer.wrap(row); bytes.hasRemaining(); ) {
+                values.write(bytes);
+            }
+            return place;
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot write held-out rows to disk: " + e.getMessage(), e);
+        }
+    }
+
+    /** The ranks are asked for afterwards, when it is known which can still matter. */
+    @Override
+    public byte[] report() {
+        return Json.toBytes(true);
+    }
+
+    synchronized long[] ranksUpTo(long bound) {
+        return Longs.toArray(kept.headMap(bound, true).keySet());
+    }
+
+    synchronized List<FileRef> seal(long bound, Function<ByteBuffer, FileRef> writeFile) throws IOException {
+        List<FileRef> files = new ArrayList<>();
+        List<Kept> rows = new ArrayList<>(kept.headMap(bound, true).values());
+        for (int first = 0, next = 0; first < rows.size(); first = next) {
+            int bytes = 0;
+            while (next < rows.size() && next - first < FILE_ROWS_MAX && bytes < FILE_BYTES_MAX) {
+                bytes += Long.BYTES + rows.get(next++).length;
+            }
+            files.add(writeFile.apply(read(rows.subList(first, next), ByteBuffer.allocate(bytes))));
+        }
+        return files;
+    }
+
+    private ByteBuffer read(List<Kept> rows, ByteBuffer into) throws IOException {
+        for (Kept row : rows) {
+            into.limit(into.position() + Long.BYTES + row.length).putLong(row.copies);
+            while (into.hasRemaining()) {
+                if (values.read(into, row.position + row.length - into.remaining()) < 0) {
+                    throw new EOFException("The temporary file of held-out rows was cut short");
+                }
+            }
+        }
+        return into.flip();
+    }
+
+    @Override
+    public void close() {
+        try {
+            values.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

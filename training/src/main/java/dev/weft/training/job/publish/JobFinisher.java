@@ -1,0 +1,200 @@
+package dev.weft.training.job.publish;
+
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.catalog.Transaction;
+import dev.weft.cluster.membership.Member;
+import dev.weft.store.FileRef;
+import dev.weft.store.Lease;
+import dev.weft.store.OpenLease;
+import dev.weft.store.PinnedSnapshot;
+import dev.weft.store.Store;
+import dev.weft.training.encoding.EncodingException;
+import dev.weft.training.input.FeedException;
+import dev.weft.training.job.protocol.RunId;
+import dev.weft.training.job.records.Job;
+import dev.weft.training.job.records.Jobs;
+import dev.weft.training.job.records.Verdict;
+import dev.weft.training.model.Model;
+import dev.weft.training.model.ModelException;
+import dev.weft.training.scoring.Validator;
+import dev.weft.training.version.DamageProbe;
+import dev.weft.training.version.Tags;
+import dev.weft.training.version.TrainingRecipe;
+import dev.weft.training.version.Version;
+import dev.weft.training.version.Versions;
+import io.airlift.log.Logger;
+import java.time.Instant;
+import java.util.Locale;
+import java.util.Optional;
+
+/**
+ * Records the end of a job. If the model has a holdout, it first restores the best version after an early stop, and
+ * compares the result with the published version. It remembers nothing, so a new leader comes to the same verdict.
+ */
+public record JobFinisher(ClusterNode cluster, Store store, Validator validator) {
+    private static final Logger LOG = Logger.get(JobFinisher.class);
+    private static final String NOT_SCORED = "The held-out rows could not be scored; the gateway's log says why";
+
+    /**
+     * Returns whether the job has ended; if not, the catalog changed meanwhile.
+     *
+     * @throws ClusterException if the cluster is in no state to judge the result, or to commit
+     * @throws FencedException if the job has moved on
+     */
+    public boolean finish(RunId run, Optional<String> error) {
+        Snapshot snapshot = cluster.catalog().snapshot();
+        Model model = Jobs.current(snapshot, run).recipe().orElseThrow().model();
+        if (error.isPresent()
+                || model.options().validation().isEmpty()
+                || Versions.latest(snapshot, model).isEmpty()) {
+            return commit(Jobs.end(snapshot, run, error, Instant.now()));
+        }
+        try (PinnedSnapshot pin = store.pin();
+                OpenLease open = store.openLease("the result of model " + model.name())) {
+            Verdict verdict = new Review(pin.snapshot(), Jobs.current(pin.snapshot(), run), open.lease()).verdict();
+            Snapshot now = cluster.catalog().snapshot();
+            if (!Versions.latest(now, model).equals(Versions.latest(pin.snapshot(), model))
+                    || !Tags.of(now, model)
+                            .published()
+                            .equals(Tags.of(pin.snapshot(), model).published())) {
+                return false;
+            }
+            Transaction.Builder transaction = open.lease().guardAndEnd(pin.guard(Transaction.on(now)));
+            if (verdict.result().flatMap(Version::origin).isPresent()) {
+                cluster.membership().probeMajority(now);
+                transaction.requireUnchangedUnder(Member.PREFIX);
+            }
+            return commit(Jobs.end(transaction, run, error, verdict, Instant.now()));
+        }
+    }
+
+    /** Ends the job where it is, for when there is no more time to wait for {@link #finish}. */
+    public boolean finishUnjudged(RunId run, Optional<String> error) {
+        Snapshot snapshot = cluster.catalog().snapshot();
+        boolean needsJudging = Jobs.current(snapshot, run)
+                .recipe()
+                .orElseThrow()
+                .model()
+                .options()
+                .validation()
+                .isPresent();
+        var objection = Optional.of(NOT_SCORED).filter(_ -> needsJudging);
+        return commit(Jobs.end(
+                Transaction.on(snapshot), run, error, new Verdict(Optional.empty(), objection), Instant.now()));
+    }
+
+    private boolean commit(Transaction transaction) {
+        return cluster.catalog().commit(transaction).committed();
+    }
+
+    /** The judging of one job, at a pinned snapshot. */
+    private final class Review {
+        private final Snapshot snapshot;
+        private final Job job;
+        private final TrainingRecipe recipe;
+        private final Model model;
+        private final Version latest;
+        private final Lease lease;
+
+        Review(Snapshot snapshot, Job job, Lease lease) {
+            this.snapshot = snapshot;
+            this.job = job;
+            this.recipe = job.recipe().orElseThrow();
+            this.model = recipe.model();
+            this.latest = Versions.latest(snapshot, model).orElseThrow();
+            this.lease = lease;
+        }
+
+        Verdict verdict() {
+            Version result = restoredBest().orElse(latest);
+            if (result.job() != job.id()) {
+                return Verdict.NONE;
+            }
+            try {
+                Optional<Version.HeldOut> drawn = latest.heldOut().filter(_ -> latest.job() == job.id());
+                FileRef tonight = validator.heldOutRows(recipe, drawn, lease);
+                float loss = loss(result, tonight);
+                result = result.measured(
+                        result.smoothedLoss(),
+                        result.trend(),
+                        Optional.of(new Version.HeldOut(tonight, Optional.of(loss))));
+                return new Verdict(Optional.of(result), objectionTo(result, tonight, loss));
+            } catch (FeedException | EncodingException | ModelException e) {
+                // The message can quote the source, which not everyone who sees the job may read.
+                LOG.warn("Job %d cannot score its held-out rows: %s", job.id(), e.getMessage());
+                String reason = Validator.NO_ROWS.equals(e.getMessage()) ? Validator.NO_ROWS : NOT_SCORED;
+                return new Verdict(Optional.of(result), Optional.of(reason));
+            }
+        }
+
+        /** The restored version keeps the trend, which says that training has stopped, so sending TRAIN again does nothing. */
+        private Optional<Version> restoredBest() {
+            boolean allowed = model.options().validation().orElseThrow().restoreBest()
+                    && latest.number() < job.terms().target().orElse(Long.MAX_VALUE)
+                    && Versions.recipeOf(snapshot, model, latest).isSameCourseAs(recipe);
+            Optional<Version> best = latest.trend()
+                    .filter(trend -> allowed && trend.stopped() && trend.checkedVersion() == latest.number())
+                    .flatMap(trend -> Versions.find(snapshot, model, trend.bestVersion()));
+            try {
+                return best.map(version -> new SharedContent(store).restored(snapshot, model, version, job.id(), lease))
+                        .map(version -> version.measured(version.smoothedLoss(), latest.trend(), version.heldOut()));
+            } catch (ModelException e) {
+                LOG.warn("Job %d cannot restore its best version: %s", job.id(), e.getMessage());
+                return Optional.empty();
+            }
+        }
+
+        private Optional<String> objectionTo(Version result, FileRef tonight, float loss) {
+            if (!Float.isFinite(loss)) {
+                return Optional.of("The held-out loss of version %d is NaN or infinite".formatted(result.number()));
+            }
+            Optional<Version> incumbent =
+                    Versions.published(snapshot, model).filter(version -> version.number() < result.number());
+            if (incumbent.isEmpty() || job.terms().unpublished()) {
+                return Optional.empty();
+            }
+            Version published = incumbent.get();
+            if (DamageProbe.whatIsLost(published, store).isPresent()) {
+                return Optional.of("The published version, %d, is lost, so there is nothing to compare with"
+                        .formatted(published.number()));
+            }
+            // Tonight's rows may be as corrupt as those that it was trained on, and then it would look the better one.
+            return compare(result, loss, published, loss(published, tonight), "tonight's held-out rows")
+                    .or(() -> {
+                        FileRef earlier = validator.heldOutRows(
+                                Versions.recipeOf(snapshot, model, published), published.heldOut(), lease);
+                        return compare(
+                                result,
+                                loss(result, earlier),
+                                published,
+                                loss(published, earlier),
+                                "the held-out rows kept with the published version");
+                    });
+        }
+
+        private Optional<String> compare(
+                Version result, float loss, Version published, float publishedLoss, String rows) {
+            double margin = model.options().publishing().margin();
+            if (loss <= publishedLoss * (1 + margin) || (Float.isFinite(loss) && !Float.isFinite(publishedLoss))) {
+                return Optional.empty();
+            }
+            return Optional.of(String.format(
+                    Locale.ROOT,
+                    "On %s, version %d has a loss of %.4g against %.4g for version %d, which is more than publish_margin = %s allows",
+                    rows,
+                    result.number(),
+                    loss,
+                    publishedLoss,
+                    published.number(),
+                    margin));
+        }
+
+        private float loss(Version version, FileRef rows) {
+            return version.heldOut()
+                    .filter(known -> known.rows().equals(rows))
+                    .flatMap(Version.HeldOut::loss)
+                    .orElseGet(() -> validator.loss(model, version, rows));
+        }
+    }
+}

@@ -1,0 +1,81 @@
+package dev.weft.training.job.publish;
+
+import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.membership.Member;
+import dev.weft.store.CopyPlacement;
+import dev.weft.store.FileRef;
+import dev.weft.store.Lease;
+import dev.weft.store.Store;
+import dev.weft.store.StoredFile;
+import dev.weft.store.UnreadableFileException;
+import dev.weft.training.job.records.Jobs;
+import dev.weft.training.model.Model;
+import dev.weft.training.model.ModelException;
+import dev.weft.training.version.CoverageCheck;
+import dev.weft.training.version.DamageProbe;
+import dev.weft.training.version.LossHistory;
+import dev.weft.training.version.Version;
+import dev.weft.training.version.VersionManifest;
+import dev.weft.training.version.Versions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+
+/** Makes the records of new versions that share their blocks with old ones. The caller keeps the old ones pinned. */
+record SharedContent(Store store) {
+    private static final CopyPlacement MANIFEST =
+            new CopyPlacement(Version.SAFE_COPIES, Jobs.MACHINES_PER_BLOCK_MIN, OptionalLong.empty());
+
+    /** The next version of a model, with an older one's content. Only a manifest is written, since the history goes on. */
+    Version restored(Snapshot snapshot, Model model, Version original, long job, Lease lease) {
+        requireTwoCopies(original);
+        long number = Versions.latestNumber(snapshot, model) + 1;
+        VersionManifest content = VersionManifest.read(store, original.manifest());
+        try {
+            CoverageCheck.check(model.program().step(number), content.tiles());
+        } catch (IllegalStateException _) {
+            throw ModelException.invalid(
+                    "Version %d cannot be restored: the program's state has other tables by now", original.number());
+        }
+        StoredFile manifest = store.writeManifest(
+                lease,
+                MANIFEST,
+                content.withHistory(latestHistory(snapshot, model)).toManifest());
+        int copies =
+                Math.min(original.minCopies(), Set.copyOf(manifest.machines()).size());
+        return original.copiedAs(number, job, model.name()).withFiles(manifest.ref(), copies);
+    }
+
+    /** A new version must be on two machines when it is committed, and a disk may have been lost since the old one was. */
+    void requireTwoCopies(Version original) {
+        DamageProbe.whatIsLost(original, store).ifPresent(loss -> {
+            throw new ModelException(ModelException.Reason.LOST, loss);
+        });
+        List<FileRef> files =
+                new ArrayList<>(VersionManifest.read(store, original.manifest()).stateFiles());
+        files.add(original.manifest());
+        for (List<Member> holders : store.locate(files).values()) {
+            if (holders.stream().map(Member::machine).distinct().count() < Jobs.MACHINES_PER_BLOCK_MIN) {
+                throw new ClusterException(
+                        "A part of version %d is on only one machine that is up; try again once it is repaired, or its other holder is back"
+                                .formatted(original.number()));
+            }
+        }
+    }
+
+    /** Restoring is also the way out when the latest versions are lost, and their histories with them. */
+    private LossHistory latestHistory(Snapshot snapshot, Model model) {
+        for (Version version : Versions.all(snapshot, model).reversed()) {
+            try {
+                return VersionManifest.read(store, version.manifest()).history().markingLost(store);
+            } catch (UnreadableFileException e) {
+                if (!e.lost()) {
+                    throw e;
+                }
+            }
+        }
+        throw new IllegalStateException("the version to restore has a manifest");
+    }
+}

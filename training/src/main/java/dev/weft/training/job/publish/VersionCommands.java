@@ -1,0 +1,107 @@
+package dev.weft.training.job.publish;
+
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.catalog.Transaction;
+import dev.weft.store.OpenLease;
+import dev.weft.store.PinnedSnapshot;
+import dev.weft.store.Store;
+import dev.weft.training.job.records.Jobs;
+import dev.weft.training.job.records.ModelChanges;
+import dev.weft.training.model.Model;
+import dev.weft.training.model.ModelException;
+import dev.weft.training.model.ModelRef;
+import dev.weft.training.version.TrainingRecipe;
+import dev.weft.training.version.Version;
+import dev.weft.training.version.VersionSelector;
+import dev.weft.training.version.Versions;
+import java.util.function.UnaryOperator;
+
+/** What a user can do with a model's versions, on any gateway. None of it copies a block. */
+public record VersionCommands(ClusterNode cluster, Store store) {
+    /** Commits an old version's content as the next version, and publishes that. */
+    public void restore(ModelRef wanted, VersionSelector selector) {
+        try (PinnedSnapshot pin = store.pin()) {
+            Model model = wanted.get(pin.snapshot());
+            Jobs.requireIdle(Transaction.on(pin.snapshot()), model);
+            Version original = Versions.get(pin.snapshot(), model, selector);
+            TrainingRecipe recipe = Versions.recipeOf(pin.snapshot(), model, original);
+            try (OpenLease open = store.openLease("RESTORE VERSION of model " + model.name())) {
+                Version restored = new SharedContent(store)
+                        .restored(pin.snapshot(), model, original, Version.NO_JOB, open.lease());
+                cluster.catalog().update(snapshot -> {
+                    cluster.membership().probeMajority(snapshot);
+                    var change =
+                            ModelChanges.restore(snapshot, ModelRef.to(model).get(snapshot), recipe, restored);
+                    return open.lease().guardAndEnd(pin.guard(change)).build();
+                });
+            }
+        }
+    }
+
+    /**
+     * Creates a model from a version of another. The version keeps its number, so the clone goes on exactly as the original
+     * would have. A model that has no version yet gives only its definition and its encoding.
+     *
+     * @param model the original, as it was when the clone's record was made from it
+     * @param rider adds to the transaction that creates the model, or replaces it with one that does nothing
+     */
+    public void clone(Model model, VersionSelector selector, Model clone, UnaryOperator<Transaction.Builder> rider) {
+        try (PinnedSnapshot pin = store.pin()) {
+            if (!ModelRef.to(model).get(pin.snapshot()).equals(model)) {
+                throw new ModelException(
+                        ModelException.Reason.BUSY,
+                        "Model '%s' was changed just now; try again".formatted(model.name()));
+            }
+            if (selector.equals(VersionSelector.LATEST)
+                    && Versions.latest(pin.snapshot(), model).isEmpty()) {
+                cluster.catalog()
+                        .update(snapshot -> rider.apply(pin.guard(ModelChanges.create(snapshot, clone)))
+                                .build());
+                return;
+            }
+            Version original = Versions.get(pin.snapshot(), model, selector);
+            TrainingRecipe recipe = Versions.recipeOf(pin.snapshot(), model, original);
+            new SharedContent(store).requireTwoCopies(original);
+            Version first = original.copiedAs(original.number(), Version.NO_JOB, model.name());
+            cluster.catalog().update(snapshot -> {
+                cluster.membership().probeMajority(snapshot);
+                return rider.apply(pin.guard(ModelChanges.createClone(snapshot, clone, recipe, first)))
+                        .build();
+            });
+        }
+    }
+
+    public void tag(ModelRef wanted, String tag, VersionSelector selector) {
+        cluster.catalog().update(snapshot -> {
+            Model model = wanted.get(snapshot);
+            long version = Versions.get(snapshot, model, selector).number();
+            return ModelChanges.retag(snapshot, model, edit -> edit.tag(tag, version));
+        });
+    }
+
+    public void untag(ModelRef wanted, String tag, boolean ifExists) {
+        cluster.catalog().update(snapshot -> {
+            Model model = wanted.get(snapshot);
+            if (!ifExists) {
+                Versions.get(snapshot, model, new VersionSelector.Tagged(tag));
+            }
+            return ModelChanges.retag(snapshot, model, edit -> edit.untag(tag));
+        });
+    }
+
+    /** While a job runs, the latest version is a checkpoint, which is published only if it is asked for by its number. */
+    public void publish(ModelRef wanted, VersionSelector selector) {
+        cluster.catalog().update(snapshot -> {
+            Model model = wanted.get(snapshot);
+            if (selector.equals(VersionSelector.LATEST)
+                    && Jobs.activeOn(snapshot, model).isPresent()) {
+                throw new ModelException(
+                        ModelException.Reason.BUSY,
+                        "Model '%1$s' is being trained; name the version, as in ALTER MODEL %1$s PUBLISH VERSION n"
+                                .formatted(model.name()));
+            }
+            long version = Versions.get(snapshot, model, selector).number();
+            return ModelChanges.retag(snapshot, model, edit -> edit.publish(version));
+        });
+    }
+}

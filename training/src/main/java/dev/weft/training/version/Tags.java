@@ -1,0 +1,74 @@
+package dev.weft.training.version;
+
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.training.model.Model;
+import dev.weft.training.model.ModelException;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** The names that a model's versions have been given. A version with a tag is kept. */
+public record Tags(SortedMap<String, Long> versions) {
+    /** The tag that production reads. It never names a lower version than it did before. */
+    public static final String PUBLISHED = "published";
+
+    private static final int TAGS_MAX = 100;
+    private static final int NAME_LENGTH_MAX = 128;
+
+    public Tags {
+        versions = Collections.unmodifiableSortedMap(new TreeMap<>(versions));
+    }
+
+    /**
+     * The record is written with a model's first version. So a model that has versions and no record is older than tags,
+     * and its latest version counts as published. The next change to its versions writes that down.
+     */
+    public static Tags of(Snapshot snapshot, Model model) {
+        return snapshot.get(key(model), Tags.class).orElseGet(() -> {
+            Tags none = new Tags(new TreeMap<>());
+            return Versions.latest(snapshot, model)
+                    .map(latest -> none.with(PUBLISHED, latest.number()))
+                    .orElse(none);
+        });
+    }
+
+    public Optional<Long> find(String tag) {
+        return Optional.ofNullable(versions.get(tag.toLowerCase(Locale.ROOT)));
+    }
+
+    public Optional<Long> published() {
+        return find(PUBLISHED);
+    }
+
+    /** The tags of one version, in the order of their names. */
+    public List<String> on(long version) {
+        return versions.keySet().stream()
+                .filter(tag -> versions.get(tag) == version)
+                .toList();
+    }
+
+    Tags with(String tag, long version) {
+        if (tag.length() > NAME_LENGTH_MAX) {
+            throw ModelException.invalid("A tag has at most %d characters", NAME_LENGTH_MAX);
+        }
+        SortedMap<String, Long> changed = new TreeMap<>(versions);
+        changed.put(tag, version);
+        if (changed.keySet().stream().filter(name -> !name.equals(PUBLISHED)).count() > TAGS_MAX) {
+            throw ModelException.invalid("A model has at most %d tags; drop one first", TAGS_MAX);
+        }
+        return new Tags(changed);
+    }
+
+    Tags without(String tag) {
+        SortedMap<String, Long> changed = new TreeMap<>(versions);
+        changed.remove(tag);
+        return new Tags(changed);
+    }
+
+    static String key(Model model) {
+        return "tags/" + model.id() + "/";
+    }
+}
