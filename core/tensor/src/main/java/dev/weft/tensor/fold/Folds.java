@@ -13,6 +13,8 @@ import jdk.incubator.vector.FloatVector;
 
 /** Sums and maxima along an axis. A sum starts from +0 and a maximum from minus infinity, unless it continues. */
 public final class Folds {
+    private static final int ROWS_AT_ONCE = 4;
+
     private Folds() {}
 
     /** Folds the rows of {@code in}, first to last, into the one row of {@code out}. */
@@ -35,7 +37,11 @@ public final class Folds {
     public static void cols(Fold fold, Matrix in, Matrix out, boolean accumulate) {
         Raw.requireShape(out, in.rows(), 1);
         long from = Raw.address(in);
-        for (int row = 0; row < in.rows(); row++) {
+        int row = 0;
+        for (; fold == Fold.SUM && row + ROWS_AT_ONCE <= in.rows(); row += ROWS_AT_ONCE) {
+            sumFourRows(in, row, out, accumulate);
+        }
+        for (; row < in.rows(); row++) {
             float value = accumulate ? out.get(row, 0) : identity(fold);
             long start = from + row * Raw.strideBytes(in);
             for (int col = 0; col < in.cols(); col++) {
@@ -44,6 +50,27 @@ public final class Folds {
             out.set(row, 0, canonical(value));
         }
         Reference.reachabilityFence(in);
+    }
+
+    /** Each addition must wait for the one before it in its row, so the processor is kept busy with several rows. */
+    private static void sumFourRows(Matrix in, int row, Matrix out, boolean accumulate) {
+        long stride = Raw.strideBytes(in);
+        long start = Raw.address(in) + row * stride;
+        float first = accumulate ? out.get(row, 0) : 0;
+        float second = accumulate ? out.get(row + 1, 0) : 0;
+        float third = accumulate ? out.get(row + 2, 0) : 0;
+        float fourth = accumulate ? out.get(row + 3, 0) : 0;
+        for (int col = 0; col < in.cols(); col++) {
+            long at = start + (long) col * Float.BYTES;
+            first += Raw.getFloat(at);
+            second += Raw.getFloat(at + stride);
+            third += Raw.getFloat(at + 2 * stride);
+            fourth += Raw.getFloat(at + 3 * stride);
+        }
+        out.set(row, 0, canonical(first));
+        out.set(row + 1, 0, canonical(second));
+        out.set(row + 2, 0, canonical(third));
+        out.set(row + 3, 0, canonical(fourth));
     }
 
     /** Whether no element is infinite or NaN. */
