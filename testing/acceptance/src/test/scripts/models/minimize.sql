@@ -36,7 +36,7 @@ EXPLAIN (TYPE LOGICAL) TRAIN MODEL plane;
 >     -- Minimizing cost[i] by MOMENTUM
 >     t1[i:1...] AS (SELECT x1.r, 0 AS c, x1.m - x2.m AS m
 >         FROM z[i] x1 JOIN labels[i] x2 ON x2.r = x1.r),
->     d_z[i:1...] AS (SELECT x1.r, 0 AS c, (2 * pow(x1.m, 1)) / 64 AS m FROM t1[i] x1),
+>     d_z[i:1...] AS (SELECT x1.r, 0 AS c, (2 * x1.m) / 64 AS m FROM t1[i] x1),
 >     w_gradient[i:1...] AS (
 >         SELECT a.c AS r, b.c AS c, sum(matmul(transpose(a.m), b.m)) AS m
 >         FROM features[i] a JOIN d_z[i] b ON a.r = b.r GROUP BY a.c, b.c),
@@ -114,7 +114,7 @@ EXPLAIN (TYPE LOGICAL) TRAIN MODEL ninetieth WITH (derived = false);
 >     weights[0][l:1...4] AS (
 >         SELECT r, c, m FROM TABLE(random_blocks(
 >             ARRAY[feature_width, 16, 32, 16][l], ARRAY[16, 32, 16, label_width][l],
->             stream => l, scale => sqrt(if(l < 4, 2e0, 1e0) / ARRAY[feature_width, 16, 32, 16][l] / if(l = 3, 1, 1))))),
+>             stream => l, scale => sqrt(if(l < 4, 2e0, 1e0) / ARRAY[feature_width, 16, 32, 16][l])))),
 >     biases[0][l:1...4] AS (
 >         SELECT r, c, m FROM TABLE(zero_blocks(1, ARRAY[16, 32, 16, label_width][l]))),
 >     norm_gains[0][l:1...1] AS (constant_blocks(1, 16, 1)),

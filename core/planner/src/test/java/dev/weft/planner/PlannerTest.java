@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.weft.language.Program;
 import dev.weft.language.Signature;
 import dev.weft.language.compile.ProgramCompiler;
+import dev.weft.language.network.NetworkDesign;
+import dev.weft.language.network.Optimization;
 import dev.weft.language.network.StandardNetwork;
 import dev.weft.language.network.StandardNetwork.Activation;
 import dev.weft.language.network.StandardNetwork.Optimizer;
@@ -35,6 +37,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class PlannerTest {
     private static final Machine WORKER = new Machine(185e9, 1, 1_600_000_000L);
@@ -94,6 +97,28 @@ final class PlannerTest {
         assertThat(estimate.nodes())
                 .extracting(NodeLoad::bytesMoved)
                 .allMatch(bytes -> bytes <= 1.5 * 2 * estimate.networkBytes() / 400);
+    }
+
+    /** The nodes where a block's sums end also pass the stream on, in both directions, so they move the most. */
+    @ParameterizedTest(name = "{0} nodes")
+    @ValueSource(ints = {400, 1000})
+    void residualBlocksWithNormalisationAndClippingAddLittleTraffic(int nodes) {
+        Options options = new Options(
+                StandardNetwork.Task.CLASSIFICATION,
+                Collections.nCopies(11, 24_482),
+                Activation.RELU,
+                0,
+                false,
+                new NetworkDesign(2, NetworkDesign.Normalization.LAYER, NetworkDesign.InitialWeights.AUTO, 0),
+                new Optimization(Optimizer.SGD, 0, 1, Optimization.RateSchedule.CONSTANT));
+        Estimate residual = plan(bind(options, 8192), workers(nodes)).estimate();
+        assertThat(residual.reliefs()).as("spilled or recomputed").isEmpty();
+        assertThat((double) residual.networkBytes())
+                .isLessThan(1.2 * plan(FULL, workers(nodes)).estimate().networkBytes());
+        assertThat(residual.maxFanIn()).isLessThanOrEqualTo(50);
+        assertThat(residual.nodes())
+                .extracting(NodeLoad::bytesMoved)
+                .allMatch(bytes -> bytes <= 1.75 * 2 * residual.networkBytes() / nodes);
     }
 
     @Test
@@ -243,6 +268,10 @@ final class PlannerTest {
 
     private static Program network(List<Integer> hidden, int batch, Activation activation, Optimizer optimizer) {
         Options options = new Options(StandardNetwork.Task.CLASSIFICATION, hidden, activation, optimizer, 0, 0, false);
+        return bind(options, batch);
+    }
+
+    private static Program bind(Options options, int batch) {
         return ProgramCompiler.bind(
                 StandardNetwork.text(options), new Signature(batch, 256, 16, 7, Map.of("learning_rate", 0.01)));
     }

@@ -198,7 +198,7 @@ public final class StandardNetwork {
         };
         // Together, all blocks add as much variance to the stream as one would, so that depth needs no lower rate.
         List<Integer> blockEnds = design.blockEnds(options.hidden());
-        String shared = blockEnds.isEmpty()
+        String shared = blockEnds.size() < 2
                 ? ""
                 : blockEnds.stream()
                         .map(layer -> "l = " + layer)

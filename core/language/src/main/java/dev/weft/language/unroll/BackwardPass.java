@@ -80,8 +80,21 @@ final class BackwardPass {
             MatrixNode part = use.rule().backward().apply(gradients.get(use.reader()));
             sum = rules.small(sum == null ? part : algebra.plus(sum, part));
         }
-        // Where the forward pass has an operator, so has the backward pass. The planner fuses those that have one
-        // reader.
-        return node.isPending() || MatrixAlgebra.asNumber(sum).isPresent() ? sum : algebra.lowered(sum);
+        return isWorthKeeping(node) && MatrixAlgebra.asNumber(sum).isEmpty() ? algebra.lowered(sum) : sum;
+    }
+
+    /**
+     * Whether a node's gradient gets an operator, rather than being copied into the formulas that read it. It does if the node
+     * has one, or if it passes to two tables. The planner fuses an operator that has only one reader. A composite's rules decide
+     * for themselves.
+     */
+    private static boolean isWorthKeeping(MatrixNode node) {
+        return switch (node.operation()) {
+            case MatrixOperation.Composite _ -> false;
+            case MatrixOperation.Binary(var _, var left, var right)
+            when MatrixAlgebra.asNumber(left).isEmpty()
+                    && MatrixAlgebra.asNumber(right).isEmpty() -> true;
+            default -> !node.isPending();
+        };
     }
 }

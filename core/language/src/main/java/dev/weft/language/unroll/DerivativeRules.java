@@ -34,7 +34,8 @@ record DerivativeRules(MatrixAlgebra algebra) {
                 n == 0
                         ? List.of()
                         : List.of(new Rule(
-                                x, g -> chain(g, algebra.times(algebra.number(n), algebra.power(x, n - 1)))));
+                                x,
+                                g -> chain(g, algebra.times(algebra.number(n), n == 2 ? x : algebra.power(x, n - 1)))));
             case MatrixOperation.Dropout dropout -> List.of(dropout(dropout, node));
             case MatrixOperation.Product(var x, var y) ->
                 List.of(

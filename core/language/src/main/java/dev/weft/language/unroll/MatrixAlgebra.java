@@ -171,6 +171,11 @@ final class MatrixAlgebra {
         return reduce(Fold.SUM, Axis.ROWS, rowSums(valueOf(operand).transposed() ? transposed(operand) : operand));
     }
 
+    /** The same value, which can be lowered while the node itself stays pending. */
+    MatrixNode copyOf(MatrixNode node) {
+        return node.isPending() ? pending(node.operation()) : node;
+    }
+
     /** The node, which is no longer pending. */
     MatrixNode lowered(MatrixNode node) {
         valueOf(node);

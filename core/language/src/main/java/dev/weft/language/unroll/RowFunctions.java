@@ -75,9 +75,10 @@ final class RowFunctions {
                 algebra.lowered(algebra.over(algebra.number(1), algebra.unary(UnaryFunction.SQRT, variance)));
         MatrixNode result = algebra.times(deviation, scale);
         return algebra.composite(result, new Rule(x, gradient -> {
-            MatrixNode g = algebra.lowered(rules.spread(gradient, result));
+            MatrixNode g = rules.spread(gradient, result);
             MatrixNode along = algebra.times(result, rowMeans(algebra.times(g, result)));
-            return algebra.times(algebra.minus(centred ? algebra.minus(g, rowMeans(g)) : g, along), scale);
+            return algebra.times(
+                    algebra.minus(centred ? algebra.minus(g, rowMeans(algebra.copyOf(g))) : g, along), scale);
         }));
     }
 

@@ -5,6 +5,7 @@ import dev.weft.language.Operator;
 import dev.weft.language.Shape;
 import dev.weft.language.Slot;
 import dev.weft.planner.frame.Frame;
+import dev.weft.planner.frame.ValueProperties;
 import dev.weft.planner.layout.Anchor;
 import dev.weft.planner.layout.Layout;
 import dev.weft.planner.layout.Tile;
@@ -12,6 +13,7 @@ import dev.weft.planner.layout.TilingGroups;
 import dev.weft.tensor.Rect;
 import dev.weft.tensor.Span;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,11 +37,14 @@ public final class OperatorPlacement {
     private final SlotLocations slotLocations;
     private final Map<Slot, List<Tile>> imports;
     private final TilingGroups tilingGroups;
+    private final ValueProperties properties;
     private final boolean[] free;
     private final List<List<Integer>> consumers = new ArrayList<>();
     private final Map<Integer, List<Tile>> groupTiles = new HashMap<>();
     private final Map<Integer, List<WorkBox>> boxes = new HashMap<>();
     private final Map<Integer, List<Tile>> finished = new HashMap<>();
+    /** Where element-wise work has had each batched matrix sent. */
+    private final Map<Integer, List<List<Tile>>> copies = new HashMap<>();
 
     /** @param imports where earlier frames left each slot */
     public OperatorPlacement(Frame frame, Layout layout, SlotLocations slotLocations, Map<Slot, List<Tile>> imports) {
@@ -47,6 +52,7 @@ public final class OperatorPlacement {
         this.layout = layout;
         this.slotLocations = slotLocations;
         this.imports = imports;
+        this.properties = new ValueProperties(operators);
         this.free = new boolean[operators.size()];
         List<Map.Entry<Slot, Integer>> writes = new ArrayList<>(frame.exports().entrySet());
         for (Frame.Result result : frame.results()) {
@@ -153,11 +159,17 @@ public final class OperatorPlacement {
         if (!shape.batched()) {
             return;
         }
-        List<Tile> tiles = apply.inputs().stream()
+        List<Integer> operands = apply.inputs().stream()
                 .filter(input -> !free[input] && shape(input).equals(shape))
-                .max(Integer::compare)
+                .distinct()
+                .sorted(Comparator.reverseOrder())
+                .toList();
+        List<Tile> tiles = operands.stream()
                 .map(this::tiles)
+                .min(Comparator.comparingInt(candidate -> traffic(operands, candidate)))
                 .orElseGet(() -> slotLocations.anywhere(shape));
+        operands.forEach(operand ->
+                copies.computeIfAbsent(operand, _ -> new ArrayList<>()).add(tiles));
         settle(id, wholeBoxes(tiles));
         for (int input : apply.inputs()) {
             Shape row = shape(input);
@@ -169,6 +181,15 @@ public final class OperatorPlacement {
                                 .toList());
             }
         }
+    }
+
+    /** What it takes to bring matrices of one shape to some tiles, counted in halves of one. Zeros do not travel. */
+    private int traffic(List<Integer> operands, List<Tile> destination) {
+        return operands.stream()
+                .filter(operand -> !tiles(operand).equals(destination)
+                        && !copies.getOrDefault(operand, List.of()).contains(destination))
+                .mapToInt(operand -> properties.formOf(operand).sparse() ? 1 : 2)
+                .sum();
     }
 
     private List<WorkBox> productBoxes(int id, Operator.Product product) {
