@@ -18,6 +18,7 @@ import dev.weft.sql.models.statement.ModelExtension;
 import dev.weft.sql.spi.Extension;
 import dev.weft.sql.tables.access.Access;
 import dev.weft.sql.tables.access.AccessExtension;
+import dev.weft.sql.tables.audit.AuditLog;
 import dev.weft.sql.tables.nodes.NodesExtension;
 import dev.weft.sql.trino.EngineSettings;
 import dev.weft.sql.trino.SqlEngine;
@@ -47,11 +48,13 @@ final class Node implements AutoCloseable {
         Store store = own(StoreNode.start(cluster, settings.directory()));
 
         ListenerSettings listenerSettings = securityOptions.at(cluster.bindAddress());
-        var access = new Access(cluster.catalog(), listenerSettings.passwords());
+        var audit = own(new AuditLog(cluster, settings.directory()));
+        var access = new Access(cluster.catalog(), listenerSettings.passwords(), audit);
         List<Extension> extensions = new ArrayList<>();
         extensions.add(new AccessExtension(cluster.catalog(), access));
         extensions.add(new NodesExtension(
                 cluster.membership(), store, access, id -> SqlEngine.isServing(cluster.membership(), id)));
+        extensions.add(audit);
         extensions.add(new Generators());
         extensions.add(own(new LoadExtension(store, access)));
         var scorers = own(new Scorers(cluster, store, resources.threads(), resources.scoringBytes()));

@@ -92,6 +92,7 @@ public final class NodeCommand implements Callable<Integer> {
                 new NodeResources(threads, memory.bytes(), Runtime.getRuntime().maxMemory());
         NodeSettings settings = settings(resources);
         PrintStream terminal = System.err;
+        PrivateFolder.claim(settings.directory());
         Path log = NodeLog.start(settings.directory(), logLevels);
         FullHeapExit.endsTheProcess();
 

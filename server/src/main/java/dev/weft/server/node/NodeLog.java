@@ -1,5 +1,6 @@
 package dev.weft.server.node;
 
+import dev.weft.cluster.base.Clock;
 import io.airlift.log.Level;
 import io.airlift.log.Logging;
 import io.airlift.log.LoggingConfiguration;
@@ -11,6 +12,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.logging.Handler;
+import java.util.logging.Logger;
 
 /** Sends every library's logging, and the standard streams, to one bounded file. */
 final class NodeLog {
@@ -35,6 +38,9 @@ final class NodeLog {
                 .setLogPath(file.toString())
                 .setMaxSize(DataSize.valueOf("20MB"))
                 .setMaxTotalSize(DataSize.valueOf("200MB")));
+        for (Handler handler : Logger.getLogger("").getHandlers()) {
+            handler.setFilter(new LogThrottle(Clock.SYSTEM));
+        }
         return file;
     }
 }

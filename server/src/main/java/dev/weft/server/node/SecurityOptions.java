@@ -4,7 +4,9 @@ import dev.weft.server.cli.CommandException;
 import dev.weft.sql.trino.guard.ListenerSettings;
 import java.net.InetAddress;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 import picocli.CommandLine.Option;
 
 /** The options that say whom a node lets in, and what it encrypts. Give every node the same. */
@@ -26,6 +28,13 @@ final class SecurityOptions {
     @Option(names = "--tls-key", paramLabel = "FILE", description = "Its private key, unless that is in the same file.")
     private Path key;
 
+    @Option(
+            names = "--host-names",
+            split = ",",
+            paramLabel = "NAME",
+            description = "Where no password is asked: other names by which clients reach the node, or * for any.")
+    private Set<String> hostNames = new HashSet<>();
+
     boolean encrypt() {
         return encrypt;
     }
@@ -35,6 +44,7 @@ final class SecurityOptions {
             throw new CommandException("--tls-key needs --tls-certificate");
         }
         boolean passwords = !trustClients && !listeningOn.isLoopbackAddress();
-        return new ListenerSettings(passwords, encrypt, Optional.ofNullable(certificate), Optional.ofNullable(key));
+        return new ListenerSettings(
+                passwords, encrypt, Optional.ofNullable(certificate), Optional.ofNullable(key), hostNames);
     }
 }

@@ -86,13 +86,13 @@ public final class SqlEngine implements AutoCloseable {
         Commands commands = new Commands(
                 Stream.concat(extensions.stream(), Stream.of(catalogStatements)).toList(), store);
         TokenBucketQuota ration = new TokenBucketQuota(node.self().cores(), settings.training(), System::nanoTime);
-        SqlEngine engine = new SqlEngine(
-                new Bootstrap(TrinoModules.of(node, settings.exposure(), commands, scopes, ration, extensions))
-                        .doNotInitializeLogging()
-                        .setRequiredConfigurationProperties(TrinoConfig.of(
-                                node, settings, Runtime.getRuntime().maxMemory()))
-                        .quiet()
-                        .initialize());
+        SqlEngine engine = new SqlEngine(new Bootstrap(TrinoModules.of(
+                        node, settings.exposure(), commands, scopes, ration, access.audit(), extensions))
+                .doNotInitializeLogging()
+                .setRequiredConfigurationProperties(
+                        TrinoConfig.of(node, settings, Runtime.getRuntime().maxMemory()))
+                .quiet()
+                .initialize());
 
         List<TableProvider> providers = extensions.stream()
                 .flatMap(extension -> extension.tableProviders().stream())

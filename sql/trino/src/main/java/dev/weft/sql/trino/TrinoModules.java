@@ -11,6 +11,7 @@ import com.google.inject.multibindings.OptionalBinder;
 import com.google.inject.util.Modules;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.sql.spi.Extension;
+import dev.weft.sql.tables.audit.Audit;
 import dev.weft.sql.tables.connector.scope.OpenScopes;
 import dev.weft.sql.trino.admission.AbandonedQueryReaper;
 import dev.weft.sql.trino.admission.Admission;
@@ -24,10 +25,13 @@ import dev.weft.sql.trino.assignment.AssignmentAnalyzers;
 import dev.weft.sql.trino.attach.AttachedCatalogManager;
 import dev.weft.sql.trino.attach.CredentialFilter;
 import dev.weft.sql.trino.attach.Credentials;
+import dev.weft.sql.trino.audit.AuditedRequests;
+import dev.weft.sql.trino.audit.AuditedStatements;
 import dev.weft.sql.trino.command.Commands;
 import dev.weft.sql.trino.command.Dialect;
 import dev.weft.sql.trino.command.LateColumns;
 import dev.weft.sql.trino.guard.EndpointFilter;
+import dev.weft.sql.trino.guard.HostFilter;
 import dev.weft.sql.trino.guard.ListenerSettings;
 import dev.weft.sql.trino.guard.RestrictedQueries;
 import dev.weft.sql.trino.heap.BodyLimit;
@@ -65,6 +69,7 @@ import io.trino.connector.CatalogManagerModule;
 import io.trino.connector.CoordinatorDynamicCatalogManager;
 import io.trino.cost.ComposableStatsCalculator;
 import io.trino.cost.StatsCalculator;
+import io.trino.event.QueryMonitor;
 import io.trino.eventlistener.EventListenerModule;
 import io.trino.exchange.ExchangeManagerModule;
 import io.trino.execution.QueryPreparer;
@@ -105,6 +110,7 @@ final class TrinoModules {
             Commands commands,
             OpenScopes scopes,
             TokenBucketQuota ration,
+            Audit audit,
             List<Extension> extensions) {
         Module replacements = binder -> {
             binder.bind(SqlParser.class).toInstance(new Dialect(commands, binder.getProvider(HeapGuard.class)));
@@ -115,7 +121,8 @@ final class TrinoModules {
             Multibinder.newSetBinder(binder, SystemSessionPropertiesProvider.class)
                     .addBinding()
                     .to(SmallStatements.Property.class);
-            jaxrsBinder(binder).bindInstance(new Probes(extensions));
+            var probes = new Probes(extensions);
+            jaxrsBinder(binder).bindInstance(probes);
             binder.bind(ClusterNode.class).toInstance(node);
             binder.install(new TaskModule(node.self().gateway()));
             binder.bind(TokenBucketQuota.class).toInstance(ration);
@@ -129,6 +136,9 @@ final class TrinoModules {
                     .addBinding()
                     .to(RequestMeter.class)
                     .in(Singleton.class);
+            Multibinder.newSetBinder(binder, Filter.class)
+                    .addBinding()
+                    .toInstance(new HostFilter(node.membership(), listenerSettings, probes.paths(), audit));
             if (listenerSettings.passwords()) {
                 binder.install(EndpointFilter.at(node));
             }
@@ -139,6 +149,11 @@ final class TrinoModules {
                 jaxrsBinder(binder).bindInstance(new RetryAdvice(scopes.outcomes()));
                 jaxrsBinder(binder).bindInstance(new CredentialFilter(new Credentials(node.secret())));
                 jaxrsBinder(binder).bind(StartupGate.class);
+                binder.bind(Audit.class).toInstance(audit);
+                binder.bind(Commands.class).toInstance(commands);
+                binder.bind(QueryMonitor.class).to(AuditedStatements.class).in(Singleton.class);
+                jaxrsBinder(binder)
+                        .bindInstance(new AuditedRequests(audit, node.catalog(), listenerSettings.passwords()));
             } else {
                 binder.bind(InternalNodeManager.class).toInstance(new WorkerInternalNodeManager());
             }

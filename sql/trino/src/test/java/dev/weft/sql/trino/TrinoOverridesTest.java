@@ -55,7 +55,7 @@ final class TrinoOverridesTest {
         ClusterNode node = new MemoryCluster()
                 .start(new Member("n0", freeAddress(), "m", "r", true, true, 1, 1L << 30, Member.State.ACTIVE));
         store = StoreNode.start(node, directory);
-        var plainHttp = new ListenerSettings(false, false, Optional.empty(), Optional.empty());
+        var plainHttp = new ListenerSettings(false, false, Optional.empty(), Optional.empty(), Set.of());
         engine = SqlEngine.start(
                 node,
                 store,

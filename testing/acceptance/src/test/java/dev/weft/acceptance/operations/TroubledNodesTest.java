@@ -77,9 +77,28 @@ final class TroubledNodesTest {
         }
     }
 
-    /** It comes last, since it leaves threads spinning. */
     @Test
     @Order(2)
+    void theAuditLogOutlivesItsGatewaysProcessAndDisk() {
+        String granted = "SELECT 1 FROM system.audit WHERE event = 'grant' AND statement = 'CREATE ROLE remembered'";
+        try (Sql sql = cluster.connect(0)) {
+            sql.execute("CREATE ROLE remembered");
+        }
+        cluster.node(0).restart();
+        try (Sql other = cluster.connect(1)) {
+            assertThat(other.rows(granted)).hasSize(1);
+        }
+        cluster.node(0).wipe();
+        cluster.startAll();
+        cluster.awaitHealthy();
+        try (Sql sql = cluster.connect(0)) {
+            assertThat(sql.rows(granted)).hasSize(1);
+        }
+    }
+
+    /** It comes last, since it leaves threads spinning. */
+    @Test
+    @Order(3)
     void aJobWhoseSourceStandsStillIsStalledAndANodeWithNoFreeThreadIsNotReady()
             throws IOException, InterruptedException {
         LocalNode leader = leader();

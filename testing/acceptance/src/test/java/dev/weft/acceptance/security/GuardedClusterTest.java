@@ -11,6 +11,7 @@ import com.google.common.base.Throwables;
 import dev.weft.acceptance.console.Browser;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Secret;
+import dev.weft.harness.Await;
 import dev.weft.harness.Command;
 import dev.weft.harness.Distribution;
 import dev.weft.harness.Sql;
@@ -99,6 +100,50 @@ final class GuardedClusterTest {
         assertThat(cluster.http("http", worker.port(), "PUT", "/v1/info/state", "X-Trino-User", "admin")
                         .statusCode())
                 .isEqualTo(403);
+    }
+
+    @Test
+    void theAuditLogIsForAdministratorsAndHoldsNoSecret() {
+        Sql watched = user("watched", 1);
+        denied(watched, "SELECT * FROM system.audit", "SELECT count(*) FROM system.audit", "CREATE ROLE mine");
+        admin.execute("GRANT CREATE ON SCHEMA main TO watched");
+        denied(watched, "CREATE VIEW peek AS SELECT * FROM system.audit");
+        fails(admin, "GRANT SELECT ON system.audit TO watched", "There is no");
+        fails(cluster.connect(2, "watched", "wrong-sesame", ""), "SELECT 1", "Authentication failed");
+        fails(cluster.connect(2, "misplaced-sesame", "watched", ""), "SELECT 1", "Authentication failed");
+        for (String statement : List.of(
+                "EXECUTE IMMEDIATE 'CREATE USER nested PASSWORD ''nested-sesame'''",
+                "PREPARE p FROM CREATE USER prepared PASSWORD 'prepared-sesame'",
+                "CALL system.run_command('CREATE USER called PASSWORD ''called-sesame''', 'weft', 'main')",
+                "CREATE USER short PASSWORD 'sesame'",
+                "CREATE USER bare PASSWORD bare_sesame",
+                "CREATE USER unnamed 'unnamed-sesame'",
+                "CRATE USER mistyped PASWORD 'mistyped-sesame'",
+                "EXPLAIN ALTER USER watched PASSWORD 'explained-sesame'",
+                "/*" + " ".repeat(9000) + "*/ CREATE USER lengthy PASSWORD 'lengthy-sesame'")) {
+            try (Sql careless = cluster.admin(0)) {
+                catchThrowable(() -> careless.run(statement));
+            }
+        }
+        admin.execute("DROP USER watched");
+
+        String all = "SELECT concat_ws(' | ', event, user, outcome, statement, detail) FROM system.audit";
+        Await.until(
+                "the last statement has ended",
+                () -> admin.column(all).contains("change | admin | finished | DROP USER watched"));
+        assertThat(admin.column(all))
+                .contains(
+                        "grant | admin | finished | CREATE USER watched PASSWORD [left out]",
+                        "grant | admin | finished | CREATE USER called PASSWORD [left out]",
+                        "grant | admin | finished | GRANT CREATE ON SCHEMA main TO watched | On schema main",
+                        "grant | admin | finished | DROP USER watched",
+                        "sign_in | watched | accepted",
+                        "refusal | watched | refused | POST /v1/statement | Wrong user name or password",
+                        "refusal | refused | POST /v1/statement | Wrong user name or password",
+                        "refusal | watched | refused | CREATE ROLE mine | Access Denied: Cannot create roles")
+                .map(Object::toString)
+                .noneMatch(line ->
+                        line.contains("sesame") || line.contains("pbkdf2") || line.contains(cluster.adminPassword));
     }
 
     @Test

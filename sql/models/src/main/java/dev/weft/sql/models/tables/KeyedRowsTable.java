@@ -11,6 +11,7 @@ import dev.weft.language.Slot;
 import dev.weft.sql.models.matrix.MatrixValues;
 import dev.weft.sql.spi.statement.WorkUnit;
 import dev.weft.sql.spi.table.ProvidedTable;
+import dev.weft.sql.spi.table.RowSource;
 import dev.weft.sql.tables.access.TableGuard;
 import dev.weft.store.Store;
 import dev.weft.tensor.Rect;

@@ -9,6 +9,7 @@ import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.rpc.Peer;
 import dev.weft.sql.spi.statement.WorkUnit;
 import dev.weft.sql.spi.table.ProvidedTable;
+import dev.weft.sql.spi.table.RowSource;
 import dev.weft.training.job.TrainingService;
 import dev.weft.training.job.protocol.NodeTrace;
 import io.trino.spi.connector.ColumnMetadata;

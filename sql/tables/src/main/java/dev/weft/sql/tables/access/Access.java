@@ -4,6 +4,7 @@ import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.sql.spi.query.InternalQueries;
 import dev.weft.sql.spi.statement.StatementScope;
+import dev.weft.sql.tables.audit.Audit;
 
 /**
  * The rules of access, for any code on a gateway that shows or changes something on a user's behalf. SQL that is run
@@ -17,12 +18,23 @@ import dev.weft.sql.spi.statement.StatementScope;
 public final class Access {
     private final Catalog catalog;
     private final boolean enforced;
+    private final Audit audit;
     private volatile InternalQueries queries;
 
     /** @param enforced whether passwords and grants apply; if not, every name is an administrator's */
-    public Access(Catalog catalog, boolean enforced) {
+    public Access(Catalog catalog, boolean enforced, Audit audit) {
+        this.audit = audit;
         this.catalog = catalog;
         this.enforced = enforced;
+    }
+
+    /** Without an audit log. */
+    public Access(Catalog catalog, boolean enforced) {
+        this(catalog, enforced, Audit.NONE);
+    }
+
+    public Audit audit() {
+        return audit;
     }
 
     public boolean enforced() {

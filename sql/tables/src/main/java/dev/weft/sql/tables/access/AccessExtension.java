@@ -23,6 +23,8 @@ import dev.weft.sql.tables.access.syntax.Securable;
 import dev.weft.sql.tables.accounts.Account;
 import dev.weft.sql.tables.accounts.Accounts;
 import dev.weft.sql.tables.accounts.Rights;
+import dev.weft.sql.tables.audit.AuditEvent;
+import dev.weft.sql.tables.audit.AuditStream;
 import dev.weft.sql.tables.catalog.Tables;
 import dev.weft.sql.tables.catalog.WeftError;
 import io.trino.spi.StandardErrorCode;
@@ -53,9 +55,25 @@ public record AccessExtension(Catalog catalog, Access access) implements Extensi
             @Override
             public List<List<Object>> run(Context context) {
                 // The statement is parsed again, since only now is the client's schema known.
-                return execute(AccessParser.parse(sql, context.schema()).orElseThrow(), context.scope());
+                AccessStatement resolved =
+                        AccessParser.parse(sql, context.schema()).orElseThrow();
+                List<List<Object>> rows = execute(resolved, context.scope());
+                if (columns().isEmpty()) {
+                    recordChange(resolved, sql, context);
+                }
+                return rows;
             }
         });
+    }
+
+    /** The client is told of the change only once this is on the disk. */
+    private void recordChange(AccessStatement statement, String sql, Command.Context context) {
+        String object = statement instanceof ChangePrivileges grant ? "On " + grant.object() : null;
+        access.audit()
+                .record(AuditEvent.of(AuditStream.GRANTS, context.scope().user(), null)
+                        .withStatement(context.session().getQueryId(), statement.withoutPassword(sql))
+                        .withOutcome("finished", object));
+        access.audit().flush();
     }
 
     private static List<ColumnMetadata> columnsOf(AccessStatement statement) {

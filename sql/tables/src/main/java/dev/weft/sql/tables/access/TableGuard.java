@@ -14,6 +14,7 @@ import dev.weft.sql.spi.function.TableFunction;
 import dev.weft.sql.spi.statement.StatementScope;
 import dev.weft.sql.tables.access.syntax.Securable;
 import dev.weft.sql.tables.accounts.Privilege;
+import dev.weft.sql.tables.audit.AuditTable;
 import dev.weft.sql.tables.catalog.Tables;
 import dev.weft.training.model.Models;
 import io.trino.spi.connector.ColumnSchema;
@@ -317,7 +318,7 @@ public record TableGuard(Access access) implements ConnectorAccessControl {
      * and it may since have been dropped.
      */
     private static boolean needsNoRight(ConnectorSecurityContext context, SchemaTableName table) {
-        return OPEN_SCHEMAS.contains(table.getSchemaName())
+        return (OPEN_SCHEMAS.contains(table.getSchemaName()) && !table.equals(AuditTable.NAME))
                 || StatementScope.of(context.getTransactionHandle()).isFrozen(Tables.key(table));
     }
 

@@ -76,6 +76,15 @@ public final class Commands {
                 .map(command -> command.columns().isEmpty() ? "CALL " + call : "SELECT * FROM TABLE(" + call + ")");
     }
 
+    /** Whether the text is a command, well formed or not. */
+    public boolean recognises(String sql) {
+        try {
+            return find(sql).isPresent();
+        } catch (TrinoException _) {
+            return true;
+        }
+    }
+
     Command parse(String sql) {
         return Optional.ofNullable(sql)
                 .flatMap(this::find)

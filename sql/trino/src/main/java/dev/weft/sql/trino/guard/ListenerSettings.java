@@ -16,6 +16,7 @@ import java.security.GeneralSecurityException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * How the engine listens. Clients always use a gateway's base port. Trino has one plain port and one for TLS, so where
@@ -25,8 +26,10 @@ import java.util.Optional;
  * @param encrypt whether the nodes use TLS among themselves
  * @param certificate the operator's own for the gateways, with its chain, in place of the cluster's
  * @param key its private key, which only gateways read
+ * @param hostNames by which trusted clients may call a node, besides those that it knows itself
  */
-public record ListenerSettings(boolean passwords, boolean encrypt, Optional<Path> certificate, Optional<Path> key) {
+public record ListenerSettings(
+        boolean passwords, boolean encrypt, Optional<Path> certificate, Optional<Path> key, Set<String> hostNames) {
     /** Where the other nodes reach a member's engine. */
     public URI internalUri(Member member) {
         return URI.create((encrypt ? "https://" : "http://") + internalAddress(member));
@@ -49,6 +52,8 @@ public record ListenerSettings(boolean passwords, boolean encrypt, Optional<Path
     public Map<String, String> prepare(ClusterNode node, Path directory) {
         Member self = node.self();
         Map<String, String> properties = new HashMap<>(Map.of("http-server.http.enabled", "false"));
+        // Load balancers add these headers, and anyone can forge them. Trino would refuse such requests.
+        properties.put("http-server.process-forwarded", "ignore");
         listen(properties, encrypt, internalPort(self));
         if (self.gateway()) {
             listen(properties, passwords, self.address().port());

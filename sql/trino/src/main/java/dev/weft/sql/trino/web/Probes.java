@@ -9,6 +9,7 @@ import jakarta.ws.rs.container.PreMatching;
 import jakarta.ws.rs.core.Response;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Answers the extensions' {@link Probe}s, ahead of every filter that would ask who is calling. */
@@ -21,6 +22,10 @@ public final class Probes implements ContainerRequestFilter {
         byPath = extensions.stream()
                 .flatMap(extension -> extension.probes().stream())
                 .collect(Collectors.toMap(Probe::path, probe -> probe));
+    }
+
+    public Set<String> paths() {
+        return byPath.keySet().stream().map(path -> "/" + path).collect(Collectors.toSet());
     }
 
     @Override

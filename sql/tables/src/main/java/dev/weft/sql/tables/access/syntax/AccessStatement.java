@@ -8,6 +8,18 @@ import java.util.Set;
 
 /** A statement about users, roles or grants. Names are in lower case. */
 public sealed interface AccessStatement {
+    /** The text from which this statement was parsed, without the password or the hash that it sets. */
+    default String withoutPassword(String sql) {
+        Password password = switch (this) {
+            case CreateUser create -> create.password();
+            case AlterUser alter -> alter.password();
+            default -> null;
+        };
+        return password == null
+                ? sql
+                : sql.substring(0, password.start()).stripTrailing() + " [left out]" + sql.substring(password.end());
+    }
+
     record CreateUser(String name, boolean ifNotExists, Password password) implements AccessStatement {}
 
     record AlterUser(String name, Password password) implements AccessStatement {}

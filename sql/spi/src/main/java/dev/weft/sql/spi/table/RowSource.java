@@ -1,4 +1,4 @@
-package dev.weft.sql.models.tables;
+package dev.weft.sql.spi.table;
 
 import com.google.common.collect.Iterators;
 import dev.weft.sql.spi.statement.ResultRows;
@@ -10,8 +10,8 @@ import java.util.Iterator;
 import java.util.List;
 
 /** Makes pages from rows that compute only the columns asked for, and only when their page is made. */
-final class RowSource implements ConnectorPageSource {
-    interface Row {
+public final class RowSource implements ConnectorPageSource {
+    public interface Row {
         Object get(String column);
     }
 
@@ -20,7 +20,7 @@ final class RowSource implements ConnectorPageSource {
     private long completedBytes;
     private long readNanos;
 
-    RowSource(List<ColumnMetadata> columns, Iterator<Row> rows, int rowsPerPage) {
+    public RowSource(List<ColumnMetadata> columns, Iterator<Row> rows, int rowsPerPage) {
         this.columns = columns;
         this.pages = Iterators.partition(rows, rowsPerPage);
     }

@@ -1,0 +1,159 @@
+package dev.weft.sql.trino.audit;
+
+import com.google.inject.Inject;
+import com.google.inject.Injector;
+import dev.weft.cluster.base.BackgroundLoop;
+import dev.weft.cluster.base.Deadline;
+import dev.weft.sql.spi.statement.Command;
+import dev.weft.sql.tables.audit.Audit;
+import dev.weft.sql.tables.audit.AuditEvent;
+import dev.weft.sql.tables.audit.AuditStream;
+import dev.weft.sql.trino.command.Commands;
+import io.airlift.json.JsonCodec;
+import io.airlift.node.NodeInfo;
+import io.trino.cost.StatsAndCosts;
+import io.trino.event.QueryMonitor;
+import io.trino.event.QueryMonitorConfig;
+import io.trino.eventlistener.EventListenerManager;
+import io.trino.execution.ExecutionFailureInfo;
+import io.trino.execution.QueryInfo;
+import io.trino.execution.StagesInfo;
+import io.trino.metadata.FunctionManager;
+import io.trino.metadata.Metadata;
+import io.trino.metadata.SessionPropertyManager;
+import io.trino.operator.OperatorStats;
+import io.trino.server.BasicQueryInfo;
+import io.trino.spi.ErrorCode;
+import io.trino.spi.NodeVersion;
+import io.trino.spi.QueryId;
+import io.trino.spi.StandardErrorCode;
+import io.trino.spi.resourcegroups.QueryType;
+import jakarta.annotation.PreDestroy;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+
+/**
+ * Records each client's statement when it ends, and also while it runs if that takes long, since its gateway may not
+ * live to see the end. An event listener would do, but for each statement Trino would then print the plan twice.
+ */
+public final class AuditedStatements extends QueryMonitor {
+    private static final Duration LONG = Duration.ofSeconds(1);
+    private static final Set<QueryType> READING = Set.of(QueryType.SELECT, QueryType.EXPLAIN, QueryType.DESCRIBE);
+
+    /** Their messages are the gateway's own. Any other may quote a row, or a password. */
+    private static final Set<ErrorCode> REFUSALS = Set.of(
+            StandardErrorCode.PERMISSION_DENIED.toErrorCode(),
+            StandardErrorCode.QUERY_QUEUE_FULL.toErrorCode(),
+            StandardErrorCode.QUERY_REJECTED.toErrorCode());
+
+    private record Running(BasicQueryInfo query, Deadline longFrom) {}
+
+    private final Audit audit;
+    private final Commands commands;
+    private final Map<QueryId, Running> unrecorded = new ConcurrentHashMap<>();
+    private final BackgroundLoop loop;
+
+    @Inject
+    AuditedStatements(Audit audit, Commands commands, Injector trino) {
+        super(
+                JsonCodec.jsonCodec(StagesInfo.class),
+                JsonCodec.jsonCodec(OperatorStats.class),
+                JsonCodec.jsonCodec(ExecutionFailureInfo.class),
+                JsonCodec.jsonCodec(StatsAndCosts.class),
+                trino.getInstance(EventListenerManager.class),
+                trino.getInstance(NodeInfo.class),
+                trino.getInstance(NodeVersion.class),
+                trino.getInstance(SessionPropertyManager.class),
+                trino.getInstance(Metadata.class),
+                trino.getInstance(FunctionManager.class),
+                trino.getInstance(QueryMonitorConfig.class));
+        this.audit = audit;
+        this.commands = commands;
+        loop = BackgroundLoop.start("audit-statements", () -> LONG, this::recordLongOnes);
+    }
+
+    @PreDestroy
+    public void stop() {
+        loop.close();
+    }
+
+    @Override
+    public void queryCreatedEvent(BasicQueryInfo query) {
+        if (!query.getState().isDone()) {
+            unrecorded.put(query.getQueryId(), new Running(query, Deadline.after(LONG)));
+        }
+    }
+
+    @Override
+    public void queryImmediateFailureEvent(BasicQueryInfo query, ExecutionFailureInfo failure) {
+        recordEnd(query, Optional.of(failure), null);
+    }
+
+    @Override
+    public void queryCompletedEvent(QueryInfo query) {
+        String tables = query.getReferencedTables().stream()
+                .map(table -> String.join(".", table.getCatalog(), table.getSchema(), table.getTable()))
+                .distinct()
+                .collect(Collectors.joining(", "));
+        recordEnd(
+                new BasicQueryInfo(query),
+                Optional.ofNullable(query.getFailureInfo()),
+                tables.isEmpty() ? null : "Uses " + tables);
+    }
+
+    private void recordLongOnes() {
+        unrecorded.forEach((id, running) -> {
+            if (running.longFrom().passed() && unrecorded.remove(id) != null) {
+                record(running.query(), false, "running", null);
+            }
+        });
+    }
+
+    private void recordEnd(BasicQueryInfo query, Optional<ExecutionFailureInfo> failure, String detail) {
+        unrecorded.remove(query.getQueryId());
+        ErrorCode code = failure.map(ExecutionFailureInfo::errorCode).orElse(null);
+        if (code == null) {
+            record(query, false, failure.isEmpty() ? "finished" : "failed", detail);
+        } else if (REFUSALS.contains(code)) {
+            record(query, true, "refused", failure.get().message());
+        } else {
+            record(query, false, "failed", code.getName());
+        }
+    }
+
+    private void record(BasicQueryInfo query, boolean refused, String outcome, String detail) {
+        // The system's own queries come from no address.
+        query.getSession().getRemoteUserAddress().ifPresent(address -> {
+            String sent = query.getQuery();
+            String executed = query.getPreparedQuery().orElseGet(() -> AuditedText.executedBy(sent));
+            boolean inert = query.getQueryType().isEmpty() || AuditedText.beginsWith(sent, "PREPARE");
+            UnaryOperator<String> concealed = inert ? AuditedText::ofInert : AuditedText::ofParsed;
+            String text = concealed.apply(sent)
+                    + query.getPreparedQuery()
+                            .map(prepared -> "\n-- prepared as: " + concealed.apply(prepared))
+                            .orElse("");
+            AuditStream stream = inert || onlyReads(query, executed) ? AuditStream.QUERIES : AuditStream.CHANGES;
+            audit.record(AuditEvent.of(
+                            refused ? AuditStream.REFUSALS : stream,
+                            query.getSession().getUser(),
+                            address)
+                    .withStatement(query.getQueryId().toString(), text)
+                    .withOutcome(outcome, detail));
+        });
+    }
+
+    /** To Trino, a command that returns rows is a query. */
+    private boolean onlyReads(BasicQueryInfo query, String text) {
+        boolean command =
+                commands.recognises(text) || text.toLowerCase(Locale.ROOT).contains(Command.ROUTINE);
+        return command
+                ? AuditedText.beginsWith(text, "SHOW")
+                : READING.contains(query.getQueryType().orElseThrow());
+    }
+}

@@ -1,0 +1,82 @@
+package dev.weft.sql.trino.audit;
+
+import dev.weft.sql.spi.syntax.Tokens;
+import dev.weft.sql.tables.access.syntax.AccessParser;
+import dev.weft.sql.tables.catalog.Tables;
+import io.trino.spi.TrinoException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * A statement's text for the audit log, without any password or its hash. Only a text that sets a password, or that
+ * cannot have done anything, is cut. Otherwise a user could hide a statement behind a comment that mentions a password.
+ */
+final class AuditedText {
+    private static final Pattern BEFORE_A_SECRET = Pattern.compile("(?i)\\b(password|passwd|hash|identified)");
+    private static final Pattern ABOUT_ACCOUNTS = Pattern.compile("(?i)\\b(user|role|login)\\b");
+    private static final Pattern QUOTE = Pattern.compile("['\"]");
+    private static final String LEFT_OUT = " [left out]";
+
+    private AuditedText() {}
+
+    /** For a statement that was parsed, and may have run. */
+    static String ofParsed(String sql) {
+        if (!ABOUT_ACCOUNTS.matcher(sql).find()) {
+            return sql;
+        }
+        try {
+            return AccessParser.parse(sql, Tables.DEFAULT_SCHEMA)
+                    .map(statement -> statement.withoutPassword(sql))
+                    .orElseGet(() -> withoutQuotedSecrets(sql));
+        } catch (TrinoException _) {
+            return sql;
+        }
+    }
+
+    /** For a statement that did nothing. If it was mistyped, its password may be anywhere after the word USER. */
+    static String ofInert(String sql) {
+        Matcher word = BEFORE_A_SECRET.matcher(sql);
+        int end = word.find() ? word.end() : sql.length();
+        Matcher account = ABOUT_ACCOUNTS.matcher(sql);
+        Matcher quote = QUOTE.matcher(sql);
+        if (account.find() && quote.find(account.end())) {
+            end = Math.min(end, quote.start());
+        }
+        return end == sql.length() ? sql : sql.substring(0, end).stripTrailing() + LEFT_OUT;
+    }
+
+    /** What an EXECUTE IMMEDIATE runs, and any other statement as it is. */
+    static String executedBy(String sql) {
+        Tokens tokens = new Tokens(sql);
+        try {
+            return tokens.accept("EXECUTE", "IMMEDIATE") && tokens.peek().kind() == Tokens.Kind.STRING
+                    ? tokens.next().text()
+                    : sql;
+        } catch (TrinoException _) {
+            return sql;
+        }
+    }
+
+    static boolean beginsWith(String sql, String... words) {
+        try {
+            return new Tokens(sql).accept(words);
+        } catch (TrinoException _) {
+            return false;
+        }
+    }
+
+    /** A statement can stand in a string, as after EXECUTE IMMEDIATE. */
+    private static String withoutQuotedSecrets(String sql) {
+        StringBuilder kept = new StringBuilder();
+        int copied = 0;
+        Tokens tokens = new Tokens(sql);
+        for (Tokens.Token token = tokens.next(); token.kind() != Tokens.Kind.END; token = tokens.next()) {
+            if (token.kind() == Tokens.Kind.STRING
+                    && (beginsWith(token.text(), "CREATE", "USER") || beginsWith(token.text(), "ALTER", "USER"))) {
+                kept.append(sql, copied, token.start()).append("'%s'".formatted(ofInert(token.text())));
+                copied = token.end();
+            }
+        }
+        return kept.append(sql, copied, sql.length()).toString();
+    }
+}

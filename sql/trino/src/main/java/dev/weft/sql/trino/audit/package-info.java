@@ -1,0 +1,2 @@
+/** Tells the audit log of a gateway's statements and requests. */
+package dev.weft.sql.trino.audit;

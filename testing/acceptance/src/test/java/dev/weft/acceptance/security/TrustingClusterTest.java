@@ -1,0 +1,130 @@
+package dev.weft.acceptance.security;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.harness.Await;
+import dev.weft.harness.LocalCluster;
+import dev.weft.harness.LocalNode;
+import dev.weft.harness.Sql;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What protects a cluster that asks for no password. */
+final class TrustingClusterTest {
+    private final LocalCluster cluster = LocalCluster.shared();
+
+    @Test
+    void aRequestForAForeignNameIsRefused() throws IOException {
+        for (String host : List.of("localhost:1", "127.0.0.1", "[::1]:8080", "gateway", "weft.localhost")) {
+            assertThat(send(0, "GET /v1/info", "Host: " + host)).as(host).startsWith("HTTP/1.1 200");
+        }
+        for (String host : List.of(
+                "evil.example", "evil.example.:80", "127.0.0.1.evil.example", "localhost.evil.example", "evil.")) {
+            for (String request : List.of("POST /v1/statement", "GET /", "GET /ui/", "GET /health/../v1/query")) {
+                assertThat(send(0, request, "Host: " + host, "X-Forwarded-Host: localhost"))
+                        .as(host + " " + request)
+                        .startsWith("HTTP/1.1 421");
+            }
+        }
+        assertThat(send(3, "GET /v1/status", "Host: evil.example"))
+                .startsWith("HTTP/1.1 421")
+                .contains("--host-names");
+        assertThat(send(0, "GET /health", "Host: balancer.example")).startsWith("HTTP/1.1 200");
+        try (Sql sql = cluster.connect(1)) {
+            assertThat(
+                            sql.column(
+                                    "SELECT address FROM system.audit WHERE event = 'refusal' AND detail LIKE '%as evil.example;%'"))
+                    .isNotEmpty()
+                    .containsOnly("127.0.0.1");
+        }
+    }
+
+    @Test
+    void aLoadBalancersHeadersAreAcceptedAndNotBelieved() throws IOException {
+        String[] headers = {
+            "Host: localhost",
+            "X-Forwarded-For: 192.0.2.1",
+            "X-Forwarded-Host: evil.example",
+            "Forwarded: for=192.0.2.1"
+        };
+        assertThat(send(0, "GET /health", headers)).startsWith("HTTP/1.1 200");
+        assertThat(send(3, "GET /ready", headers)).startsWith("HTTP/1.1 200");
+        assertThat(send(0, "POST /v1/statement", headers))
+                .startsWith("HTTP/1.1 200")
+                .contains("http://localhost/v1/statement");
+    }
+
+    @Test
+    void noOtherUserOfTheMachineCanEnterANodesFolder() throws IOException {
+        for (LocalNode node : cluster.nodes()) {
+            for (String name : List.of("", "store", "cluster", "cluster/identity.json")) {
+                Path path = node.dir().resolve(name);
+                assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+                        .as(path.toString())
+                        .endsWith("------");
+            }
+        }
+    }
+
+    @Test
+    void everyGatewayShowsWhoSentWhat() {
+        try (Sql audited = Sql.connect(cluster.jdbcUrl(0), "audited");
+                Sql other = cluster.connect(2)) {
+            audited.execute("CREATE TABLE audited_table AS SELECT 'a private value' v");
+            audited.run("EXECUTE IMMEDIATE 'SELECT v FROM audited_table WHERE v <> ?' USING 'x'");
+            assertThatThrownBy(() -> audited.run("SELECT CAST(v AS integer) FROM audited_table"))
+                    .hasMessageContaining("private");
+            assertThatThrownBy(() -> audited.run("SET SESSION AUTHORIZATION other"))
+                    .hasMessageContaining("Access Denied");
+            audited.execute("/* run_command('CREATE USER u PASSWORD') */ DROP TABLE audited_table");
+
+            String events = "SELECT concat_ws(' | ', event, outcome, statement, detail) FROM system.audit"
+                    + " WHERE user = 'audited' AND outcome <> 'running' ORDER BY query_id";
+            Await.until("all five are recorded", () -> other.rows(events).size() == 5);
+            assertThat(other.column(events))
+                    .containsExactly(
+                            "change | finished | CREATE TABLE audited_table AS SELECT 'a private value' v",
+                            "query | finished | EXECUTE IMMEDIATE"
+                                    + " 'SELECT v FROM audited_table WHERE v <> ?' USING 'x' | Uses weft.main.audited_table",
+                            "query | failed | SELECT CAST(v AS integer) FROM audited_table | INVALID_CAST_ARGUMENT",
+                            "refusal | refused | SET SESSION AUTHORIZATION other | Access Denied: User audited cannot impersonate user other",
+                            "change | finished | /* run_command('CREATE USER u PASSWORD') */ DROP TABLE audited_table");
+        }
+    }
+
+    @Test
+    void aStrangerCannotFillTheLog() throws IOException {
+        LocalNode node = cluster.node(2);
+        int before = node.log().length();
+        for (int sent = 0; sent < 300; sent++) {
+            for (String request : List.of(
+                    "GET /v1/query/%zz",
+                    "GET /v1/query/NO!",
+                    "POST /v1/task/x",
+                    "PUT /v1/info/state",
+                    "GET /v1/task/x",
+                    "GET /v1/statement/queued/NO!/a/b")) {
+                send(2, request, "Host: localhost", "Content-Type: application/json");
+            }
+        }
+        assertThat(node.log().length() - before).isLessThan(1_000_000);
+    }
+
+    private String send(int node, String request, String... headers) throws IOException {
+        try (Socket socket = new Socket("127.0.0.1", cluster.node(node).port())) {
+            socket.setSoTimeout((int) Await.PATIENCE.toMillis());
+            String text =
+                    "%s HTTP/1.1\r\n%s\r\nX-Trino-User: stranger\r\nConnection: close\r\nContent-Length: 8\r\n\r\nSELECT 1"
+                            .formatted(request, String.join("\r\n", headers));
+            socket.getOutputStream().write(text.getBytes(ISO_8859_1));
+            return new String(socket.getInputStream().readAllBytes(), ISO_8859_1);
+        }
+    }
+}
