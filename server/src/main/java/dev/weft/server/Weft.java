@@ -16,6 +16,7 @@ import dev.weft.server.modelfile.ExportCommand;
 import dev.weft.server.modelfile.ImportCommand;
 import dev.weft.server.node.NodeCommand;
 import dev.weft.server.shell.SqlCommand;
+import dev.weft.server.unload.UnloadCommand;
 import java.io.PrintStream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -34,6 +35,7 @@ import picocli.CommandLine.ScopeType;
             NodeCommand.class,
             SqlCommand.class,
             LoadCommand.class,
+            UnloadCommand.class,
             ExportCommand.class,
             ImportCommand.class,
             StatusCommand.class,

@@ -21,15 +21,18 @@ public final class ProgressBar implements AutoCloseable {
         return System.console() != null && System.console().isTerminal();
     }
 
-    public synchronized void show(double fraction, String detail) {
+    public void show(double fraction, String detail) {
+        double done = Double.isNaN(fraction) ? 0 : Math.clamp(fraction, 0, 1);
+        int filled = (int) (done * WIDTH);
+        show("[%s%s] %3d%%  %s".formatted("#".repeat(filled), ".".repeat(WIDTH - filled), (int) (done * 100), detail));
+    }
+
+    /** Shows a line with no bar, for work whose size is not known. */
+    public synchronized void show(String line) {
         if (System.nanoTime() - drawnAtNanos < (terminal ? ON_TERMINAL : IN_LOGS).toNanos()) {
             return;
         }
         drawnAtNanos = System.nanoTime();
-        double done = Double.isNaN(fraction) ? 0 : Math.clamp(fraction, 0, 1);
-        int filled = (int) (done * WIDTH);
-        String line = "[%s%s] %3d%%  %s"
-                .formatted("#".repeat(filled), ".".repeat(WIDTH - filled), (int) (done * 100), detail);
         out.print(terminal ? CLEAR_LINE + STOP_WRAPPING + line + WRAP : line + "\n");
         out.flush();
         visible = terminal;

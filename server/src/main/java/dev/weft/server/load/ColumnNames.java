@@ -1,7 +1,6 @@
 package dev.weft.server.load;
 
 import dev.weft.server.cli.CommandException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -10,7 +9,7 @@ import java.util.Locale;
 final class ColumnNames {
     private ColumnNames() {}
 
-    static List<String> of(Path file, List<String> written) {
+    static List<String> of(String file, List<String> written) {
         List<String> names = new ArrayList<>();
         for (String name : written) {
             String plain = name.isBlank()

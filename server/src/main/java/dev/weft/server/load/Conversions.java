@@ -10,7 +10,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Guards the conversions that INSERT would make without a word, when a typed file goes into an existing table. A
+ * Converts values to the types of an existing table, and guards what INSERT would change without a word. A
  * fraction may be rounded to the precision that a column declares, but no value may become a value of another kind.
  */
 final class Conversions {
@@ -38,9 +38,25 @@ final class Conversions {
                 || !WHOLE.matcher(to).find()) {
             return name;
         }
-        return "IF(CAST(CAST(%1$s AS %2$s) AS %3$s) IS DISTINCT FROM %1$s, fail(%4$s), %1$s) AS %1$s"
+        return "IF(CAST(CAST(%1$s AS %2$s) AS %3$s) IS DISTINCT FROM %1$s, fail(%4$s), %1$s)"
                 .formatted(
                         name, to, from, literal("The column " + column + " holds a value that is not a valid " + to));
+    }
+
+    /** Converts text to a type. A cast would quote JSON, and would cut short the text that INSERT refuses. */
+    static String fromText(String text, String type) {
+        if (type.equals("json")) {
+            return "json_parse(" + text + ")";
+        }
+        if (isJson(type)) {
+            return "CAST(json_parse(" + text + ") AS " + type + ")";
+        }
+        return type.matches("(var)?char\\b.*") ? text : "CAST(" + text + " AS " + type + ")";
+    }
+
+    /** Whether values of the type are written as JSON. Rows are not, since a cast would drop the keys that they lack. */
+    static boolean isJson(String type) {
+        return type.equals("json") || type.startsWith("map(") && !type.contains("row(") && !type.contains("char(");
     }
 
     private static List<String> fieldNames(String type) {

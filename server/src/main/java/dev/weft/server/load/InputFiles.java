@@ -3,19 +3,25 @@ package dev.weft.server.load;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.function.LongConsumer;
 
 /** Files of one format and one set of columns. */
-sealed interface InputFiles permits CsvFiles, ParquetFiles {
-    /** The columns' names in the files' order. They are distinct and in lower case. */
+sealed interface InputFiles permits TextFiles, ParquetFiles {
+    /**
+     * How to select the uploaded rows.
+     *
+     * @param values an expression for each column
+     * @param notes what the user should be told after the load
+     */
+    record Rows(SequencedMap<String, String> values, String from, List<String> notes) {}
+
+    /** The columns' names, in lower case. JSON has none until all of it has been read. */
     List<String> columns();
 
-    /** Uploads the files, and tells {@code progress} each time how many more of their bytes have been read. */
-    void send(UploadClient uploadClient, LongConsumer progress) throws IOException;
+    /** Uploads the files, and tells {@code progress} how many more of their bytes have been read. */
+    void send(UploadClient upload, LongConsumer progress) throws IOException;
 
-    /** A query for the uploaded rows, to insert into columns of these types. */
-    String rowsFor(List<String> types, UploadClient uploadClient);
-
-    /** A query for the uploaded rows, with the types that suit them. */
-    String rowsForNewTable(UploadClient uploadClient, StatementRunner statements) throws SQLException;
+    /** The uploaded rows, with the table's types or, if it is new, with the types that suit them. */
+    Rows rows(TargetTable target, UploadClient upload, StatementRunner statements) throws IOException, SQLException;
 }

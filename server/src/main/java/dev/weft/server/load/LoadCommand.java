@@ -6,19 +6,26 @@ import dev.weft.server.cli.Gateway;
 import dev.weft.server.cli.GatewayOptions;
 import dev.weft.server.cli.ProgressBar;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "load", description = "Loads CSV or Parquet files, all or nothing. Creates the table if it is new.")
+@Command(
+        name = "load",
+        description = "Loads CSV, JSON or Parquet files, all or nothing. Creates the table if it is new.")
 public final class LoadCommand implements Callable<Integer> {
+    private static final int COLUMNS_SHOWN_MAX = 50;
+
     @Mixin
     private GatewayOptions server;
 
@@ -29,11 +36,14 @@ public final class LoadCommand implements Callable<Integer> {
             index = "1..*",
             arity = "1..*",
             paramLabel = "FILE",
-            description = "Parquet, or CSV with a header (also .gz).")
-    private List<Path> files;
+            description = "Files, perhaps compressed; folders of them; or - for standard input.")
+    private List<Path> paths;
 
     @Mixin
-    private CsvOptions csv;
+    private TextOptions text;
+
+    @Option(names = "--no-partitions", description = "Makes no columns of folders named COLUMN=VALUE.")
+    private boolean ignoresPartitions;
 
     private final long startNanos = System.nanoTime();
     private long bytesRead;
@@ -41,64 +51,88 @@ public final class LoadCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, SQLException {
-        long totalBytes = totalBytes();
-        InputFiles source = source();
-        String outcome = server.once(
-                gateway -> load(gateway, source, totalBytes),
-                () -> committing
-                        ? "All rows or none were loaded: look at the table before trying again"
-                        : "Nothing was loaded");
-        System.out.printf(
-                Locale.ROOT,
-                "%s (%s in %.1f s, %s/s).%n",
-                outcome,
-                ByteSize.readable(bytesRead),
-                seconds(),
-                ByteSize.readable(bytesRead / seconds()));
+        List<InputFile> files = InputFile.find(paths, !ignoresPartitions);
+        InputFiles source = source(files);
+        server.once(
+                        gateway -> load(gateway, source, files),
+                        () -> committing
+                                ? "All rows or none were loaded: look at the table before trying again"
+                                : "Nothing was loaded")
+                .forEach(System.out::println);
         return 0;
     }
 
-    private String load(Gateway gateway, InputFiles source, long totalBytes) throws IOException, SQLException {
+    /** Returns the lines of the report. */
+    private List<String> load(Gateway gateway, InputFiles source, List<InputFile> files)
+            throws IOException, SQLException {
+        double totalBytes =
+                files.stream().mapToLong(file -> file.path().toFile().length()).sum();
         try (Connection connection = gateway.connect();
                 var bar = new ProgressBar();
-                var uploadClient = new UploadClient(gateway)) {
+                var upload = new UploadClient(gateway)) {
             var statements = new StatementRunner(connection, bar);
             TargetTable target = TargetTable.find(table, gateway.schema(), statements);
             target.checkHas(source.columns());
-            source.send(uploadClient, bytes -> {
+            target.checkHas(files.getFirst().partition().keySet());
+            source.send(upload, bytes -> {
                 bytesRead += bytes;
-                bar.show(
-                        (double) bytesRead / totalBytes, "sending, " + ByteSize.readable(bytesRead / seconds()) + "/s");
+                bar.show(totalBytes == 0 ? 0 : bytesRead / totalBytes, "sending, " + rate());
             });
-            uploadClient.finish();
-            String statement = target.statement(source, uploadClient, statements);
+            upload.finish();
+            InputFiles.Rows rows = source.rows(target, upload, statements);
             committing = true;
-            long rows = statements.update("writing the table", statement);
-            return String.format(
-                    Locale.ROOT, "Loaded %,d rows into %s%s", rows, target.isNew() ? "the new table " : "", table);
+            long count = statements.update("writing the table", target.statement(rows, files));
+            List<String> report = new ArrayList<>();
+            report.add(String.format(
+                    Locale.ROOT,
+                    "Loaded %,d rows into %s%s (%s in %.1f s, %s).",
+                    count,
+                    target.isNew() ? "the new table " : "",
+                    table,
+                    ByteSize.readable(bytesRead),
+                    seconds(),
+                    rate()));
+            if (target.isNew()) {
+                report.addAll(describe(gateway, statements));
+            }
+            report.addAll(rows.notes());
+            return report;
         }
     }
 
-    private long totalBytes() throws IOException {
-        long bytes = 0;
-        for (Path file : files) {
-            bytes += Files.size(file);
+    /** The types that were chosen. The load has succeeded by now, so a failure here must not say otherwise. */
+    private List<String> describe(Gateway gateway, StatementRunner statements) {
+        try {
+            Map<String, String> types =
+                    TargetTable.find(table, gateway.schema(), statements).types();
+            return List.of(types.entrySet().stream()
+                    .limit(COLUMNS_SHOWN_MAX)
+                    .map(column -> column.getKey() + " " + column.getValue())
+                    .collect(Collectors.joining(", ", "Columns: ", types.size() > COLUMNS_SHOWN_MAX ? ", ..." : "")));
+        } catch (SQLException _) {
+            return List.of();
         }
-        return bytes;
     }
 
-    private InputFiles source() throws IOException {
+    private InputFiles source(List<InputFile> files) throws IOException {
         boolean parquet = ParquetFiles.isParquet(files.getFirst());
-        for (Path file : files) {
+        for (InputFile file : files) {
             if (ParquetFiles.isParquet(file) != parquet) {
-                throw new CommandException("one load cannot mix CSV and Parquet: " + files.getFirst() + ", " + file);
+                throw new CommandException("one load cannot mix text and Parquet: "
+                        + files.getFirst().name() + ", " + file.name());
             }
         }
-        InputFiles source = parquet ? new ParquetFiles(files) : new CsvFiles(files, csv);
-        for (Path file : files) {
-            Partitions.checkStandsAlone(file, source.columns());
+        if (parquet) {
+            return new ParquetFiles(files);
         }
-        return source;
+        var first = TextInput.open(files.getFirst(), text.encoding);
+        return files.size() == 1 && first.isParquet()
+                ? new ParquetFiles(List.of(first.saved()))
+                : new TextFiles(files, first, text);
+    }
+
+    private String rate() {
+        return ByteSize.readable(bytesRead / seconds()) + "/s";
     }
 
     private double seconds() {

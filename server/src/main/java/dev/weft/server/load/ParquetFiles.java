@@ -13,38 +13,41 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
-import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.function.LongConsumer;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Parquet files with the same schema. They are uploaded as they are. */
 final class ParquetFiles implements InputFiles {
-    private static final String MAGIC = "PAR1";
+    private static final byte[] MAGIC = "PAR1".getBytes(US_ASCII);
 
-    private final List<Path> files;
+    private final List<InputFile> files;
     private final List<ColumnMetadata> schema;
     private final List<String> columns;
 
-    ParquetFiles(List<Path> files) {
+    ParquetFiles(List<InputFile> files) {
         this.files = files;
         schema = schema(files.getFirst());
-        for (Path file : files) {
+        for (InputFile file : files) {
             if (!schema(file).equals(schema)) {
-                throw new CommandException(file + " does not have the columns of " + files.getFirst());
+                throw new CommandException(file.name() + " does not have the columns of "
+                        + files.getFirst().name());
             }
         }
         columns = ColumnNames.of(
-                files.getFirst(), schema.stream().map(ColumnMetadata::getName).toList());
+                files.getFirst().name(),
+                schema.stream().map(ColumnMetadata::getName).toList());
     }
 
-    static boolean isParquet(Path file) throws IOException {
-        if (!Files.isRegularFile(file)) {
+    static boolean isParquet(InputFile file) throws IOException {
+        if (!Files.isRegularFile(file.path())) {
             return false;
         }
-        try (InputStream input = Files.newInputStream(file)) {
-            return file.toString().endsWith(".parquet")
-                    || new String(input.readNBytes(MAGIC.length()), US_ASCII).equals(MAGIC);
+        try (InputStream input = Files.newInputStream(file.path())) {
+            return file.name().endsWith(".parquet") || Arrays.equals(input.readNBytes(MAGIC.length), MAGIC);
         }
     }
 
@@ -54,51 +57,46 @@ final class ParquetFiles implements InputFiles {
     }
 
     @Override
-    public void send(UploadClient uploadClient, LongConsumer progress) throws IOException {
+    public void send(UploadClient upload, LongConsumer progress) throws IOException {
         for (int index = 0; index < files.size(); index++) {
-            try (InputStream input = Files.newInputStream(files.get(index))) {
+            try (InputStream input = Files.newInputStream(files.get(index).path())) {
                 long offset = 0;
                 for (byte[] piece;
                         (piece = input.readNBytes(Uploads.PIECE_BYTES_MAX)).length > 0;
                         offset += piece.length) {
-                    uploadClient.add(index, files.get(index).toString(), offset, piece);
+                    upload.add(index, files.get(index), offset, piece);
                     progress.accept(piece.length);
                 }
             }
         }
     }
 
-    /** Selects the values as they are, with checks, and leaves it to INSERT to convert them or refuse. */
     @Override
-    public String rowsFor(List<String> types, UploadClient uploadClient) {
-        String values = IntStream.range(0, columns.size())
-                .mapToObj(index -> Conversions.checked(
-                        columns.get(index), schema.get(index).getType().getDisplayName(), types.get(index)))
+    public Rows rows(TargetTable target, UploadClient upload, StatementRunner statements) {
+        SequencedMap<String, String> values = new LinkedHashMap<>();
+        for (int index = 0; index < columns.size(); index++) {
+            String name = columns.get(index);
+            String type = schema.get(index).getType().getDisplayName();
+            values.put(name, Conversions.checked(name, type, target.types().getOrDefault(name, type)));
+        }
+        String aliases = Stream.concat(columns.stream(), Stream.of(Uploads.PARTITION_COLUMN))
+                .map(Quoting::identifier)
                 .collect(joining(", "));
-        return "SELECT " + values + " FROM (" + rows(uploadClient) + ")";
+        return new Rows(
+                values,
+                "TABLE(weft.system.read_parquet_upload(%s)) AS upload (%s)".formatted(literal(upload.id()), aliases),
+                List.of());
     }
 
-    @Override
-    public String rowsForNewTable(UploadClient uploadClient, StatementRunner statements) {
-        return rows(uploadClient);
-    }
-
-    private String rows(UploadClient uploadClient) {
-        return "SELECT * FROM TABLE(weft.system.read_parquet_upload(%s)) AS upload (%s)"
-                .formatted(
-                        literal(uploadClient.id()),
-                        columns.stream().map(Quoting::identifier).collect(joining(", ")));
-    }
-
-    private static List<ColumnMetadata> schema(Path file) {
-        try (var input = new RandomAccessFile(file.toFile(), "r")) {
+    private static List<ColumnMetadata> schema(InputFile file) {
+        try (var input = new RandomAccessFile(file.path().toFile(), "r")) {
             ForeignParquet.Bytes bytes = (position, into) -> {
                 input.seek(position);
                 input.readFully(into.array(), into.position(), into.remaining());
             };
-            return new ForeignParquet(file.toString(), input.length(), bytes).columns();
+            return new ForeignParquet(file.name(), input.length(), bytes).columns();
         } catch (IOException | IllegalArgumentException e) {
-            throw new CommandException(file + ": " + e.getMessage(), e);
+            throw new CommandException(file.name() + ": " + e.getMessage(), e);
         }
     }
 }

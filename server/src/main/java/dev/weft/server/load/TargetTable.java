@@ -6,11 +6,17 @@ import static java.util.stream.Collectors.joining;
 
 import dev.weft.server.cli.CommandException;
 import dev.weft.server.cli.Quoting;
+import dev.weft.sql.io.load.Uploads;
+import dev.weft.sql.io.load.text.DateOrder;
+import dev.weft.sql.io.load.text.TypeGuess;
+import io.airlift.slice.Slices;
 import java.sql.SQLException;
-import java.util.HashMap;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * The table to load into.
@@ -26,10 +32,10 @@ record TargetTable(String schema, String table, Map<String, String> types) {
             throw new CommandException("'" + name + "' is not TABLE or SCHEMA.TABLE");
         }
         String schema = parts.size() > 1 ? parts.get(parts.size() - 2) : usualSchema.toLowerCase(Locale.ROOT);
-        Map<String, String> types = new HashMap<>();
+        Map<String, String> types = new LinkedHashMap<>();
         statements.query(
                 "looking for the table",
-                "SELECT column_name, data_type FROM information_schema.columns WHERE table_schema = %s AND table_name = %s"
+                "SELECT column_name, data_type FROM information_schema.columns WHERE table_schema = %s AND table_name = %s ORDER BY ordinal_position"
                         .formatted(literal(schema), literal(parts.getLast())),
                 row -> types.put(row.getString(1), row.getString(2)));
         return new TargetTable(schema, parts.getLast(), types);
@@ -40,7 +46,7 @@ record TargetTable(String schema, String table, Map<String, String> types) {
     }
 
     /** Refuses columns that the table lacks. Columns match by name, and those that the files lack become NULL. */
-    void checkHas(List<String> columns) {
+    void checkHas(Collection<String> columns) {
         for (String column : columns) {
             if (!isNew() && !types.containsKey(column)) {
                 throw new CommandException("the table " + table + " has no column named " + column);
@@ -49,15 +55,45 @@ record TargetTable(String schema, String table, Map<String, String> types) {
     }
 
     /** The one statement that commits the whole load. */
-    String statement(InputFiles source, UploadClient uploadClient, StatementRunner statements) throws SQLException {
-        String name = identifier(schema) + "." + identifier(table);
-        if (isNew()) {
-            return "CREATE TABLE " + name + " AS " + source.rowsForNewTable(uploadClient, statements);
+    String statement(InputFiles.Rows rows, List<InputFile> files) {
+        Map<String, String> values = new LinkedHashMap<>(rows.values());
+        int position = 1;
+        for (String key : files.getFirst().partition().keySet()) {
+            String text = identifier(Uploads.PARTITION_COLUMN) + "[" + position++ + "]";
+            if (!isNew()) {
+                values.merge(key, Conversions.fromText(text, types.get(key)), "coalesce(%s, %s)"::formatted);
+            } else {
+                values.putIfAbsent(key, Conversions.fromText(text, partitionType(key, files)));
+            }
         }
-        return "INSERT INTO %s (%s) %s"
-                .formatted(
-                        name,
-                        source.columns().stream().map(Quoting::identifier).collect(joining(", ")),
-                        source.rowsFor(source.columns().stream().map(types::get).toList(), uploadClient));
+        String query = values.entrySet().stream()
+                .map(value -> value.getValue() + " AS " + identifier(value.getKey()))
+                .collect(joining(", ", "SELECT ", " FROM " + rows.from()));
+        String name = identifier(schema) + "." + identifier(table);
+        return isNew()
+                ? "CREATE TABLE " + name + " AS " + query
+                : "INSERT INTO %s (%s) %s"
+                        .formatted(
+                                name,
+                                values.keySet().stream()
+                                        .map(Quoting::identifier)
+                                        .collect(joining(", ")),
+                                query);
+    }
+
+    /** Only the types that a cast reads in the same way as a CSV field is read. */
+    private static String partitionType(String key, List<InputFile> files) {
+        List<String> values = files.stream()
+                .map(file -> file.partition().get(key))
+                .filter(Objects::nonNull)
+                .toList();
+        long guesses = TypeGuess.ALL;
+        for (String value : values) {
+            guesses = TypeGuess.narrow(guesses, Slices.utf8Slice(value));
+        }
+        String type = TypeGuess.bestType(guesses, DateOrder.UNKNOWN);
+        boolean plainDates =
+                type.equals("date") && values.stream().allMatch(value -> value.matches("\\d{4}-\\d\\d-\\d\\d"));
+        return plainDates || type.matches("boolean|bigint|double") ? type : "varchar";
     }
 }

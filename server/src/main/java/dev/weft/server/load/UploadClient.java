@@ -2,6 +2,7 @@ package dev.weft.server.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.weft.cluster.base.Json;
 import dev.weft.server.cli.Gateway;
 import dev.weft.server.cli.HttpSession;
 import dev.weft.sql.io.load.Uploads;
@@ -26,11 +27,16 @@ final class UploadClient implements AutoCloseable {
         return session.id();
     }
 
-    void add(int file, String name, long start, byte[] piece) {
+    void add(int index, InputFile file, long start, byte[] piece) {
         if (inFlight.size() == PIECES_IN_FLIGHT) {
             HttpSession.await(inFlight.remove());
         }
-        String query = "?file=" + file + "&start=" + start + "&name=" + URLEncoder.encode(name, UTF_8);
+        String query = "?file=%d&start=%d&name=%s&partition=%s"
+                .formatted(
+                        index,
+                        start,
+                        URLEncoder.encode(file.name(), UTF_8),
+                        URLEncoder.encode(Json.write(file.partition().values()), UTF_8));
         inFlight.add(session.put(query, BodyPublishers.ofByteArray(piece)));
     }
 

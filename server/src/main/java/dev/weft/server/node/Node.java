@@ -9,6 +9,7 @@ import dev.weft.server.monitor.Monitor;
 import dev.weft.server.monitor.NodeMetrics;
 import dev.weft.sql.io.backup.BackupExtension;
 import dev.weft.sql.io.generate.Generators;
+import dev.weft.sql.io.geo.GeoFunctions;
 import dev.weft.sql.io.load.LoadExtension;
 import dev.weft.sql.models.files.ModelFiles;
 import dev.weft.sql.models.input.FeedExtension;
@@ -56,6 +57,7 @@ final class Node implements AutoCloseable {
                 cluster.membership(), store, access, id -> SqlEngine.isServing(cluster.membership(), id)));
         extensions.add(audit);
         extensions.add(new Generators());
+        extensions.add(new GeoFunctions());
         extensions.add(own(new LoadExtension(store, access)));
         var scorers = own(new Scorers(cluster, store, resources.threads(), resources.scoringBytes()));
         var feed = new FeedExtension(cluster, store, scorers, settings.directory());

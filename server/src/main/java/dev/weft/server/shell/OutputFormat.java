@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.StreamWriteFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.base.Strings;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.sql.ResultSet;
@@ -16,6 +17,8 @@ import java.util.List;
 /** How rows are printed. Every format streams, so a result may be of any size. */
 public enum OutputFormat {
     ALIGNED,
+    /** One line for each column, for rows that are wider than the screen. */
+    VERTICAL,
     /**
      * CSV with a header. NULL is an empty field and the empty string is {@code ""}, as {@code weft load} reads them.
      */
@@ -46,17 +49,22 @@ public enum OutputFormat {
             for (; more && rows.size() < ALIGNED_ROWS_MAX; more = results.next()) {
                 rows.add(ClientValues.row(results));
             }
-            print(names, rows, count == 0, out);
+            print(names, rows, count, out);
             count += rows.size();
         } while (more && !out.checkError());
         return count;
     }
 
-    private void print(List<String> names, List<List<Object>> rows, boolean first, PrintWriter out) throws IOException {
+    private void print(List<String> names, List<List<Object>> rows, long before, PrintWriter out) throws IOException {
         switch (this) {
             case ALIGNED -> new AlignedTable(names, rows).print(out);
+            case VERTICAL -> {
+                for (int row = 0; row < rows.size(); row++) {
+                    printVertical(names, rows.get(row), before + row + 1, out);
+                }
+            }
             case CSV -> {
-                if (first) {
+                if (before == 0) {
                     out.println(csvLine(names));
                 }
                 rows.forEach(row -> out.println(csvLine(row)));
@@ -69,7 +77,21 @@ public enum OutputFormat {
         }
     }
 
-    private static String csvLine(List<?> values) {
+    private static void printVertical(List<String> names, List<Object> row, long number, PrintWriter out) {
+        int width = names.stream().mapToInt(String::length).max().orElse(0);
+        out.println("-[ row " + number + " ]" + "-".repeat(width));
+        for (int column = 0; column < names.size(); column++) {
+            String value = ClientValues.text(row.get(column)).replace("\n", "\n" + " ".repeat(width) + " | ");
+            out.println((Strings.padEnd(names.get(column), width, ' ') + " | " + value).stripTrailing());
+        }
+    }
+
+    /** Whether the format is for people, who also want to see how many rows there were and how long they took. */
+    boolean isForPeople() {
+        return this == ALIGNED || this == VERTICAL;
+    }
+
+    public static String csvLine(List<?> values) {
         return values.stream().map(OutputFormat::csvField).collect(joining(","));
     }
 

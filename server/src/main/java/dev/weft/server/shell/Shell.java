@@ -7,6 +7,7 @@ import java.sql.SQLException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jline.reader.EOFError;
@@ -24,12 +25,14 @@ import org.jline.terminal.TerminalBuilder;
 /** The interactive loop: editing over several lines, history, completion, and Ctrl-C to cancel. */
 public final class Shell {
     private static final Pattern HOLDS_A_SECRET = Pattern.compile("(?i)\\b(CREATE|ALTER|REPLACE)\\s+(USER|CATALOG)\\b");
-    private static final Pattern OWN_COMMAND =
-            Pattern.compile("\\s*(quit|exit|help|format\\s+(aligned|csv|json))\\s*;?\\s*", Pattern.CASE_INSENSITIVE);
+    private static final Pattern OWN_COMMAND = Pattern.compile(
+            "\\s*(quit|exit|help|format\\s+(aligned|vertical|csv|json)|pager\\s+(on|off))\\s*;?\\s*",
+            Pattern.CASE_INSENSITIVE);
     private static final String HELP = """
             End a statement with a semicolon. Tab completes, Ctrl-R searches the history, Ctrl-C cancels.
               SHOW TABLES;  SHOW MODELS;  DESCRIBE name;   look around
-              format aligned | csv | json                  how rows are printed
+              format aligned | vertical | csv | json       how rows are printed
+              pager on | off                               whether long results go through less
               quit                                         leave (or Ctrl-D)
             """;
 
@@ -82,13 +85,14 @@ public final class Shell {
             if (terminal.getSize().getColumns() == 0) {
                 terminal.setSize(USUAL_SIZE);
             }
+            session.pageOn(Optional.of(terminal));
             var completions = new Completions(session.gateway());
             LineReader reader = reader(terminal, completions, extras);
             terminal.handle(Terminal.Signal.INT, _ -> session.cancel());
             System.err.println("Connected to " + session.gateway().uri() + ". Type help for help.");
             for (boolean more = true; more; completions.forgetNames()) {
                 try {
-                    more = act(reader.readLine("weft:" + session.schema() + "> "), session, extras);
+                    more = act(reader.readLine("weft:" + session.schema() + "> "), session, terminal, extras);
                 } catch (UserInterruptException _) {
                     // Ctrl-C while typing drops the text.
                 } catch (EndOfFileException _) {
@@ -99,7 +103,8 @@ public final class Shell {
     }
 
     /** Runs what the user typed, and tells whether the shell should go on. */
-    private static boolean act(String input, ShellSession session, List<Extra> extras) throws IOException {
+    private static boolean act(String input, ShellSession session, Terminal terminal, List<Extra> extras)
+            throws IOException {
         if (extras.stream().anyMatch(extra -> extra.act(input))) {
             return true;
         }
@@ -108,6 +113,8 @@ public final class Shell {
             session.run(input, "");
         } else if (command.group(2) != null) {
             session.format(OutputFormat.valueOf(command.group(2).toUpperCase(Locale.ROOT)));
+        } else if (command.group(3) != null) {
+            session.pageOn(Optional.of(terminal).filter(_ -> command.group(3).equalsIgnoreCase("on")));
         } else if (command.group(1).equalsIgnoreCase("help")) {
             System.err.println(HELP);
             extras.forEach(System.err::println);

@@ -6,11 +6,14 @@ import dev.weft.server.cli.GatewayLost;
 import dev.weft.server.cli.GatewayWatchdog;
 import dev.weft.server.shell.StatementSplitter.Piece;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Locale;
 import java.util.Optional;
+import org.jline.terminal.Terminal;
 
 /** Runs statements on one connection. Rows go to standard output, and everything else to standard error. */
 public final class ShellSession implements AutoCloseable {
@@ -19,6 +22,7 @@ public final class ShellSession implements AutoCloseable {
     private final RowOutput out = new RowOutput();
     private final Canceller canceller = new Canceller();
     private OutputFormat format;
+    private Optional<Terminal> screen = Optional.empty();
 
     public ShellSession(Gateway gateway, OutputFormat format) throws SQLException {
         this.gateway = gateway;
@@ -54,6 +58,11 @@ public final class ShellSession implements AutoCloseable {
         this.format = format;
     }
 
+    /** Sends results that are longer than this terminal through a pager, or with no terminal stops doing so. */
+    void pageOn(Optional<Terminal> terminal) {
+        screen = terminal;
+    }
+
     Gateway gateway() {
         return gateway;
     }
@@ -73,7 +82,7 @@ public final class ShellSession implements AutoCloseable {
             if (canceller.wasCancelled()) {
                 throw new SQLException("cancelled");
             }
-            if (format == OutputFormat.ALIGNED) {
+            if (format.isForPeople()) {
                 System.err.printf(Locale.ROOT, "(%s, %.2f s)%n%n", outcome, (System.nanoTime() - startNanos) / 1e9);
             }
             return true;
@@ -94,12 +103,22 @@ public final class ShellSession implements AutoCloseable {
     private String execute(String sql, Runnable endWatch) throws SQLException, IOException {
         try (Statement statement = canceller.follow(connection.createStatement())) {
             if (statement.execute(sql)) {
-                long rows = format.print(statement.getResultSet(), out.writer(), endWatch);
+                long rows = print(statement.getResultSet(), endWatch);
                 out.flush();
                 return rows(rows);
             }
             long changed = statement.getLargeUpdateCount();
             return changed > 0 ? rows(changed) + " changed" : "done";
+        }
+    }
+
+    private long print(ResultSet results, Runnable endWatch) throws SQLException, IOException {
+        if (screen.isEmpty() || Pager.preferred().isBlank()) {
+            return format.print(results, out.writer(), endWatch);
+        }
+        try (var paged =
+                new PrintWriter(new Pager(out.writer(), screen.get().getSize().getRows(), Pager.preferred()))) {
+            return format.print(results, paged, endWatch);
         }
     }
 

@@ -43,7 +43,7 @@ public final class SqlCommand implements Callable<Integer> {
     @ArgGroup
     private Script script = new Script();
 
-    @Option(names = "--format", defaultValue = "aligned", description = "aligned (default), csv or json.")
+    @Option(names = "--format", defaultValue = "aligned", description = "aligned (default), vertical, csv or json.")
     private OutputFormat format;
 
     @Override

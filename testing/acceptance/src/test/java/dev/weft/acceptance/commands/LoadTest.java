@@ -1,5 +1,6 @@
 package dev.weft.acceptance.commands;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -144,16 +145,78 @@ final class LoadTest {
     }
 
     @Test
-    void refusesWhatIsNotTheCsvThatItSeems() throws IOException {
-        Path partition = Files.createDirectories(dir.resolve("origin=ORD")).resolve("a.parquet");
-        assertThat(load("wrong", Files.copy(PYARROW_SAMPLE, partition)).messages())
-                .contains("origin=ORD");
-        assertThat(load("wrong", write("a.jsonl", "{\"a\":1}\n{\"a\":2}\n")).messages())
-                .contains("JSON");
-        assertThat(load("wrong", Files.writeString(dir.resolve("wide.csv"), "a\n1\n", UTF_16LE))
+    void foldersNameColumns() throws IOException {
+        for (String origin : List.of("O%2FRD", "__HIVE_DEFAULT_PARTITION__")) {
+            Path folder = Files.createDirectories(dir.resolve("hive/Origin=" + origin + "/year=2026"));
+            Files.copy(PYARROW_SAMPLE, folder.resolve("part.parquet"));
+        }
+        write("hive/_SUCCESS", "not data");
+        load("hive", dir.resolve("hive")).orThrow();
+        load("hive", dir.resolve("hive/Origin=O%2FRD/year=2026/part.parquet")).orThrow();
+        assertThat(sql.rows("SELECT origin, year, count(*) FROM hive GROUP BY 1, 2 ORDER BY 1"))
+                .containsExactly(List.of("O/RD", 2026L, 6L), Arrays.asList(null, 2026L, 3L));
+
+        Files.createDirectory(dir.resolve("hive/_delta_log"));
+        assertThat(load("hive", dir.resolve("hive")).messages()).contains("may hold deleted rows");
+    }
+
+    @Test
+    void jsonKeysBecomeColumns() throws IOException {
+        Path lines = write("a.txt", """
+                {"Id": 9007199254740993, "zip": "0123", "v": [0.5, 1]}
+
+                {"id": 2, "zip": "456", "day": "2026/03/01", "more": {"k": 0.12345678901234567890}}
+                """);
+        assertThat(load("keys", lines).orThrow().out())
+                .contains("id bigint, zip varchar, v array(real), day date, more varchar");
+        load("keys", write("b.json", "[\n  {\n    \"id\": 3\n  },\n  {\"id\": null}\n]"))
+                .orThrow();
+        assertThat(sql.rows("SELECT id, zip, more FROM keys ORDER BY id"))
+                .containsExactly(
+                        List.of(2L, "456", "{\"k\": 0.12345678901234567890}"), Arrays.asList(3L, null, null),
+                        Arrays.asList(9007199254740993L, "0123", null), Arrays.asList(null, null, null));
+        assertThat(load("keys", write("c.jsonl", "{\"id\": 4}\n{\"colour\": 1}"))
                         .messages())
-                .contains("encoding");
+                .contains("c.jsonl, line 2: the table has no column named colour");
+    }
+
+    @Test
+    void findsTheEncodingDelimiterAndOrderOfDates() throws IOException {
+        String text = "name;day\r\nJosé, Jr;03/04/2026\r\nZoë;13/04/2026\r\n";
+        load("found", Files.writeString(dir.resolve("wide.csv"), "\uFEFF" + text, UTF_16LE))
+                .orThrow();
+        Path latin = Files.writeString(dir.resolve("latin.csv"), text, ISO_8859_1);
+        assertThat(load("found", latin).messages()).contains("line 2", "--encoding");
+        assertThat(load("found", latin, Path.of("--encoding=latin1")).messages())
+                .contains("line 2", "--date-order");
+        load("found", latin, Path.of("--encoding=latin1"), Path.of("--date-order=dmy"))
+                .orThrow();
+        assertThat(sql.rows("SELECT name, CAST(day AS varchar), count(*) FROM found GROUP BY 1, 2 ORDER BY 1"))
+                .containsExactly(List.of("José, Jr", "2026-04-03", 2L), List.of("Zoë", "2026-04-13", 2L));
+
+        assertThat(load("wrong", Files.writeString(dir.resolve("bare.csv"), "a\n1\n", UTF_16LE))
+                        .messages())
+                .contains("--encoding");
+        assertThat(load("wrong", write("headless.csv", "1,2\n3,4\n")).messages())
+                .contains("--columns");
         assertThat(sql.column("SHOW TABLES")).doesNotContain("wrong");
+    }
+
+    @Test
+    void setsAsideAsManyBadRowsAsAllowed() throws IOException {
+        sql.execute("CREATE TABLE lenient (id bigint, v array(real))");
+        Path file = write("some.csv", "id,v\n1,[1]\n2,\"[2, x]\"\n3\n\"4\"4,\n5,\n");
+        Path bad = dir.resolve("bad.jsonl");
+        Path where = Path.of("--bad-rows-file=" + bad);
+        assertThat(load("lenient", file, where, Path.of("--max-bad-rows=2")).messages())
+                .contains("more than 2 rows are bad");
+        assertThat(bad).doesNotExist();
+        assertThat(load("lenient", file, where, Path.of("--max-bad-rows=3"))
+                        .orThrow()
+                        .out())
+                .contains("Set aside 3 bad rows");
+        assertThat(sql.column("SELECT id FROM lenient")).containsExactlyInAnyOrder(1L, 5L);
+        assertThat(Files.readAllLines(bad)).hasSize(3).element(1).asString().contains("\"line\":4", "\"record\":\"3\"");
     }
 
     @Test
@@ -169,7 +232,7 @@ final class LoadTest {
     @Test
     void sqlCannotNameAFile() {
         assertThatThrownBy(() ->
-                        sql.run("SELECT * FROM TABLE(read_csv_upload('/etc/passwd', ':', '', DESCRIPTOR(a varchar)))"))
+                        sql.run("SELECT * FROM TABLE(read_text_upload('/etc/passwd', '{}', DESCRIPTOR(a varchar)))"))
                 .hasMessageContaining("no such upload");
     }
 

@@ -116,6 +116,7 @@ final class SqlCommandTest {
         var builder = new ProcessBuilder("script", "-qfec", command, "/dev/null").redirectOutput(screen.toFile());
         builder.environment().put("TERM", "xterm");
         builder.environment().put("WEFT_HISTORY", dir.resolve("history").toString());
+        builder.environment().put("WEFT_PAGER", "sed s/^/paged:/");
         Process shell = builder.start();
         try (Writer keys = shell.outputWriter();
                 Sql sql = cluster.connect(0)) {
@@ -126,12 +127,16 @@ final class SqlCommandTest {
             Await.until("the long query runs", () -> sql.value(state).equals("RUNNING"));
             type(keys, screen, 2, "\003");
             Await.until("it is cancelled", () -> sql.value(state).equals("FAILED"));
-            type(keys, screen, 3, "quit\r");
+            type(keys, screen, 3, "format vertical\r");
+            type(keys, screen, 4, "SELECT 'short' AS size;\r");
+            type(keys, screen, 5, "SELECT * FROM UNNEST(sequence(1, 100)) t(n);\r");
+            type(keys, screen, 6, "quit\r");
             assertThat(shell.waitFor(Await.PATIENCE)).isTrue();
         } finally {
             shell.destroyForcibly();
         }
-        assertThat(Files.readString(screen)).contains(" 42\r\n", "Cancelled.");
+        assertThat(Files.readString(screen))
+                .contains(" 42\r\n", "Cancelled.", "\nsize | short\r\n", "paged:n | 100\r\n");
         assertThat(dir.resolve("history")).content().contains("select 6 *\\n7 AS answer;");
     }
 

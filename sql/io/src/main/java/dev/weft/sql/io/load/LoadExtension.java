@@ -22,7 +22,7 @@ public final class LoadExtension implements Extension, AutoCloseable {
 
     @Override
     public List<TableFunction> tableFunctions() {
-        return List.of(new ReadCsv(store, uploads), new ReadParquet(store, uploads));
+        return List.of(new ReadText(store, uploads), new ReadParquet(store, uploads));
     }
 
     @Override

@@ -5,7 +5,7 @@ import static io.trino.spi.StandardErrorCode.GENERIC_USER_ERROR;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
-import dev.weft.sql.io.load.csv.CsvException;
+import dev.weft.sql.io.load.text.TextException;
 import io.trino.spi.Page;
 import io.trino.spi.TrinoException;
 import io.trino.spi.function.table.TableFunctionProcessorState;
@@ -60,7 +60,7 @@ final class PartReader implements TableFunctionSplitProcessor {
             if (page != null) {
                 return Processed.produced(page);
             }
-        } catch (CsvException e) {
+        } catch (TextException e) {
             throw new TrinoException(GENERIC_USER_ERROR, e.getMessage());
         }
         close();

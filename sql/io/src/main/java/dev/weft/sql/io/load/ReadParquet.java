@@ -19,7 +19,6 @@ import io.trino.spi.connector.ConnectorTransactionHandle;
 import io.trino.spi.connector.SourcePage;
 import io.trino.spi.function.table.Argument;
 import io.trino.spi.function.table.ConnectorTableFunctionHandle;
-import io.trino.spi.function.table.Descriptor;
 import io.trino.spi.function.table.TableFunctionAnalysis;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,7 +46,7 @@ final class ReadParquet extends UploadFunction {
         List<ColumnMetadata> columns =
                 columns(uploads.files(handle.upload(), handle.user()).getFirst());
         return TableFunctionAnalysis.builder()
-                .returnedType(Descriptor.descriptor(
+                .returnedType(withPartition(
                         columns.stream().map(ColumnMetadata::getName).toList(),
                         columns.stream().map(ColumnMetadata::getType).toList()))
                 .handle(handle)
@@ -88,7 +87,7 @@ final class ReadParquet extends UploadFunction {
         RowGroup part = Json.read(payload, RowGroup.class);
         ForeignParquet.Inspected group =
                 blaming(part.file(), () -> part.file().openParquet(store).inspect(part.index()));
-        return new PartReader.Reading(group.bytes(), () -> open(part.file(), group));
+        return new PartReader.Reading(group.bytes(), () -> withPartition(part.file(), open(part.file(), group)));
     }
 
     private static Supplier<Page> open(StagedFile file, ForeignParquet.Inspected group) {

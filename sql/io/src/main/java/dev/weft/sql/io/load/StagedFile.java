@@ -12,9 +12,10 @@ import java.util.function.Predicate;
  * Some or all of the pieces of one uploaded file, in order.
  *
  * @param name as the client knows the file, for error messages only
+ * @param partition the values of the columns that the file's folders name, each of which may be null
  */
-record StagedFile(String name, List<Piece> pieces) {
-    /** @param start the number of its first line in CSV, and the offset of its first byte in Parquet */
+record StagedFile(String name, List<String> partition, List<Piece> pieces) {
+    /** @param start the number of its first line in text, and the offset of its first byte in Parquet */
     record Piece(long start, FileRef ref) {
         long end() {
             return start + ref.size();
@@ -22,7 +23,7 @@ record StagedFile(String name, List<Piece> pieces) {
     }
 
     StagedFile keeping(Predicate<Piece> wanted) {
-        return new StagedFile(name, pieces.stream().filter(wanted).toList());
+        return new StagedFile(name, partition, pieces.stream().filter(wanted).toList());
     }
 
     long size() {

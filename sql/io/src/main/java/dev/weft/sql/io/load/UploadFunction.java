@@ -8,21 +8,32 @@ import dev.weft.cluster.membership.Member;
 import dev.weft.sql.spi.function.Arguments;
 import dev.weft.sql.spi.function.Processors;
 import dev.weft.sql.spi.function.TableFunction;
+import dev.weft.sql.spi.statement.ResultRows;
 import dev.weft.sql.spi.statement.WorkUnit;
 import dev.weft.store.FileRef;
 import dev.weft.store.Store;
+import io.trino.spi.Page;
 import io.trino.spi.TrinoException;
+import io.trino.spi.block.Block;
+import io.trino.spi.block.RunLengthEncodedBlock;
 import io.trino.spi.function.table.AbstractConnectorTableFunction;
 import io.trino.spi.function.table.Argument;
 import io.trino.spi.function.table.ArgumentSpecification;
 import io.trino.spi.function.table.ConnectorTableFunctionHandle;
+import io.trino.spi.function.table.Descriptor;
 import io.trino.spi.function.table.ReturnTypeSpecification.GenericTable;
 import io.trino.spi.function.table.TableFunctionProcessorProvider;
+import io.trino.spi.type.ArrayType;
+import io.trino.spi.type.Type;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** A table function over the pieces of an upload. */
 abstract class UploadFunction extends AbstractConnectorTableFunction implements TableFunction {
+    private static final Type PARTITION = new ArrayType(VARCHAR);
+
     protected final Store store;
     protected final Uploads uploads;
 
@@ -41,6 +52,24 @@ abstract class UploadFunction extends AbstractConnectorTableFunction implements 
 
     final WorkUnit partNear(FileRef piece, Object payload) {
         return WorkUnit.near(store.holders(piece).stream().map(Member::id).toList(), Json.write(payload));
+    }
+
+    static Descriptor withPartition(List<String> names, List<Type> types) {
+        return Descriptor.descriptor(
+                Stream.concat(names.stream(), Stream.of(Uploads.PARTITION_COLUMN))
+                        .toList(),
+                Stream.concat(types.stream(), Stream.of(PARTITION)).toList());
+    }
+
+    static Supplier<Page> withPartition(StagedFile file, Supplier<Page> pages) {
+        Block values = ResultRows.toPage(List.of(PARTITION), List.of(List.of(file.partition())))
+                .getBlock(0);
+        return () -> {
+            Page page = pages.get();
+            return page == null
+                    ? null
+                    : page.appendColumn(RunLengthEncodedBlock.create(values, page.getPositionCount()));
+        };
     }
 
     static ArgumentSpecification textArgument(String name) {

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.io.ByteStreams;
+import dev.weft.cluster.base.Json;
 import dev.weft.sql.spi.web.WebService;
 import dev.weft.sql.tables.access.Access;
 import dev.weft.sql.tables.access.Permissions;
@@ -13,11 +14,13 @@ import dev.weft.store.CopyPlacement;
 import dev.weft.store.FileWriter;
 import dev.weft.store.OpenLease;
 import dev.weft.store.Store;
+import io.airlift.http.client.Request;
 import io.trino.spi.TrinoException;
 import jakarta.ws.rs.core.Response;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -29,7 +32,7 @@ import java.util.concurrent.ThreadLocalRandom;
  *
  * <pre>
  * POST   /weft/uploads/v1                          begins one, and returns its id
- * PUT    /weft/uploads/v1/ID?file=N&name=&start=   stages a piece of the Nth file
+ * PUT    /weft/uploads/v1/ID?file=N&name=&start=   stages a piece of the Nth file; &partition= is a JSON array
  * GET    /weft/uploads/v1/ID                       keeps it from expiring
  * DELETE /weft/uploads/v1/ID                       frees its pieces
  * </pre>
@@ -39,13 +42,16 @@ public final class Uploads implements WebService {
     public static final int PIECE_BYTES_MAX = 8 << 20;
     public static final Duration IDLE_MAX = Duration.ofMinutes(2);
 
+    /** The last column of an upload's rows, which holds the values that each file's folders name. */
+    public static final String PARTITION_COLUMN = "$partition";
+
     private static final int UPLOADS_MAX = 1000;
 
     /** Pieces get two copies, so that one worker's death does not cost the whole upload. */
     private static final CopyPlacement STAGING = CopyPlacement.upTo(2);
 
     private record Upload(
-            String user, OpenLease lease, Map<Long, String> names, Map<Long, Map<Long, StagedFile.Piece>> pieces) {}
+            String user, OpenLease lease, Map<Long, StagedFile> files, Map<Long, Map<Long, StagedFile.Piece>> pieces) {}
 
     private final Store store;
     private final Access access;
@@ -89,8 +95,10 @@ public final class Uploads implements WebService {
         List<StagedFile> files = new ArrayList<>();
         synchronized (upload) {
             upload.pieces()
-                    .forEach((file, pieces) ->
-                            files.add(new StagedFile(upload.names().get(file), List.copyOf(pieces.values()))));
+                    .forEach((file, pieces) -> files.add(new StagedFile(
+                            upload.files().get(file).name(),
+                            upload.files().get(file).partition(),
+                            List.copyOf(pieces.values()))));
         }
         return files;
     }
@@ -113,6 +121,7 @@ public final class Uploads implements WebService {
     private void stage(Upload upload, Request request) throws IOException {
         long file = Long.parseLong(request.parameters().get("file"));
         long start = Long.parseLong(request.parameters().get("start"));
+        String[] partition = Json.read(request.parameters().getOrDefault("partition", "[]"), String[].class);
         CopyPlacement anywhere = STAGING.byKey(ThreadLocalRandom.current().nextLong());
         try (FileWriter writer = store.create(upload.lease().lease(), anywhere)) {
             if (ByteStreams.copy(ByteStreams.limit(request.body(), PIECE_BYTES_MAX + 1), writer) > PIECE_BYTES_MAX) {
@@ -120,7 +129,10 @@ public final class Uploads implements WebService {
             }
             var piece = new StagedFile.Piece(start, writer.finish().ref());
             synchronized (upload) {
-                upload.names().put(file, request.parameters().get("name"));
+                upload.files()
+                        .put(
+                                file,
+                                new StagedFile(request.parameters().get("name"), Arrays.asList(partition), List.of()));
                 upload.pieces().computeIfAbsent(file, _ -> new TreeMap<>()).put(start, piece);
             }
         }

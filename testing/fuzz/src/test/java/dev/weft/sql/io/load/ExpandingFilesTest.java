@@ -4,10 +4,12 @@ import static io.trino.spi.type.BigintType.BIGINT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.weft.sql.io.load.csv.CsvDialect;
-import dev.weft.sql.io.load.csv.CsvReader;
-import dev.weft.sql.io.load.csv.CsvRecords;
 import dev.weft.sql.io.load.parquet.ForeignParquet;
+import dev.weft.sql.io.load.text.CsvDialect;
+import dev.weft.sql.io.load.text.CsvRecords;
+import dev.weft.sql.io.load.text.CsvRows;
+import dev.weft.sql.io.load.text.DateOrder;
+import dev.weft.sql.io.load.text.TextReader;
 import io.trino.parquet.reader.ParquetReader;
 import io.trino.spi.connector.SourcePage;
 import io.trino.spi.type.ArrayType;
@@ -120,7 +122,12 @@ final class ExpandingFilesTest {
 
     private static void readCsv(String field, Type type) {
         byte[] bytes = field.getBytes(StandardCharsets.US_ASCII);
-        new CsvReader(new CsvRecords("f", 1, bytes, bytes.length, true, new CsvDialect(',', "")), List.of("c"))
+        new TextReader(
+                        new CsvRows(
+                                new CsvRecords("f", 1, bytes, bytes.length, true, new CsvDialect(',', "")),
+                                List.of("c")),
+                        DateOrder.UNKNOWN,
+                        false)
                 .nextPage(List.of(type));
     }
 

@@ -7,12 +7,16 @@ import static io.trino.spi.type.TimestampWithTimeZoneType.TIMESTAMP_TZ_MICROS;
 import static io.trino.spi.type.VarcharType.VARCHAR;
 
 import dev.weft.fuzz.Fuzzer;
-import dev.weft.sql.io.load.csv.CsvCutter;
-import dev.weft.sql.io.load.csv.CsvDialect;
-import dev.weft.sql.io.load.csv.CsvException;
-import dev.weft.sql.io.load.csv.CsvReader;
-import dev.weft.sql.io.load.csv.CsvRecords;
 import dev.weft.sql.io.load.parquet.ForeignParquet;
+import dev.weft.sql.io.load.text.CsvCutter;
+import dev.weft.sql.io.load.text.CsvDialect;
+import dev.weft.sql.io.load.text.CsvRecords;
+import dev.weft.sql.io.load.text.CsvRows;
+import dev.weft.sql.io.load.text.DateOrder;
+import dev.weft.sql.io.load.text.JsonRows;
+import dev.weft.sql.io.load.text.RecordCutter;
+import dev.weft.sql.io.load.text.TextException;
+import dev.weft.sql.io.load.text.TextReader;
 import io.trino.parquet.reader.ParquetReader;
 import io.trino.spi.connector.SourcePage;
 import io.trino.spi.type.ArrayType;
@@ -26,6 +30,7 @@ import java.sql.DriverManager;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,7 +53,7 @@ final class UploadsFuzzTest {
                         "csv",
                         "id,name,price,at,rows,ok,terms\n1,\"a \"\"b\"\"\nc\",1.5e3,2026-01-01T10:00:00Z,\"[[0.5, null], []]\",true,\"[\"\"x\\n\"\"]\"\r\n\n2,é,NA,2026-01-01 10:00:00.5 Europe/Paris,,f,{a}",
                         "\uFEFFid,name\n-12,plain\n,\"\"\n")
-                .refusingWith(List.of(CsvException.class))
+                .refusingWith(List.of(TextException.class))
                 .allocatingAtMost(64 << 20)
                 .run(input -> {
                     var cutter = new CsvCutter(
@@ -58,10 +63,32 @@ final class UploadsFuzzTest {
                             .toList();
                     for (var cut = cutter.next(); cut.isPresent(); cut = cutter.next()) {
                         reader(cut.get(), cutter).guessTypes();
-                        CsvReader reader = reader(cut.get(), cutter);
+                        TextReader reader = reader(cut.get(), cutter);
                         while (reader.nextPage(types) != null) {
                             // All that is checked is that the reading ends.
                         }
+                    }
+                });
+    }
+
+    @Test
+    void json() throws Exception {
+        Fuzzer.ofText(
+                        "json",
+                        "{\"id\": 1, \"at\": \"1 Mar 2026 1:05 PM\", \"rows\": [[0.5, null]], \"o\": {\"k\": \"é\"}}\r\n\n{\"id\": NaN}")
+                .refusingWith(List.of(TextException.class))
+                .allocatingAtMost(64 << 20)
+                .run(input -> {
+                    var keys = new JsonRows("f", 1, input, List.of(), Set.of());
+                    List<String> names = List.copyOf(new TextReader(keys, DateOrder.DMY, true)
+                            .guessTypes()
+                            .keySet());
+                    List<Type> types = IntStream.range(0, names.size())
+                            .mapToObj(column -> TYPES.get(column % TYPES.size()))
+                            .toList();
+                    var reader = new TextReader(new JsonRows("f", 1, input, names, Set.of("at")), DateOrder.DMY, true);
+                    while (reader.nextBadRow(types).isPresent()) {
+                        // The test is only that it ends.
                     }
                 });
     }
@@ -104,9 +131,13 @@ final class UploadsFuzzTest {
                 });
     }
 
-    private static CsvReader reader(CsvCutter.Cut cut, CsvCutter cutter) {
-        return new CsvReader(
-                new CsvRecords("f.csv", cut.firstLine(), cut.bytes().clone(), cut.bytes().length, true, DIALECT),
-                cutter.header());
+    private static TextReader reader(RecordCutter.Cut cut, CsvCutter cutter) {
+        return new TextReader(
+                new CsvRows(
+                        new CsvRecords(
+                                "f.csv", cut.firstLine(), cut.bytes().clone(), cut.bytes().length, true, DIALECT),
+                        cutter.header()),
+                DateOrder.DMY,
+                false);
     }
 }

@@ -1,4 +1,4 @@
-package dev.weft.sql.io.load.csv;
+package dev.weft.sql.io.load.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;

@@ -1,4 +1,4 @@
-package dev.weft.sql.io.load.csv;
+package dev.weft.sql.io.load.text;
 
 import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
@@ -25,6 +25,8 @@ public final class CsvRecords {
     private int[] starts = new int[16];
     private int[] ends = new int[16];
     private int lineBreaks;
+    private int recordStart;
+    private TextException flaw;
 
     /** @param endsFile if not, a record that reaches the end of the buffer without a line break is left unread */
     public CsvRecords(String file, long firstLine, byte[] bytes, int length, boolean endsFile, CsvDialect dialect) {
@@ -44,6 +46,8 @@ public final class CsvRecords {
         line = nextLine;
         fields = 0;
         lineBreaks = 0;
+        recordStart = position;
+        flaw = null;
         for (int start = position; ; ) {
             int end = start < length && bytes[start] == '"' ? endOfQuoted(start) : endOfPlain(start);
             if (end == length && !endsFile) {
@@ -74,6 +78,22 @@ public final class CsvRecords {
         return fields;
     }
 
+    /** A record with a misplaced quote or line end is found all the same, so that it can be set aside. */
+    void checkIsWellFormed() {
+        if (flaw != null) {
+            throw flaw;
+        }
+    }
+
+    long line() {
+        return line;
+    }
+
+    /** The whole record, without the line feed that ends it. */
+    Slice text() {
+        return Slices.wrappedBuffer(bytes, recordStart, position - recordStart - (bytes[position - 1] == '\n' ? 1 : 0));
+    }
+
     boolean isBlank() {
         return fields == 1 && starts[0] == ends[0];
     }
@@ -93,15 +113,21 @@ public final class CsvRecords {
         return inside.indexOfByte('"') < 0 ? inside : undouble(inside);
     }
 
-    CsvException fault(String column, String problem) {
-        return new CsvException(file, line, column, problem);
+    TextException fault(String column, String problem) {
+        return new TextException(file, line, column, problem);
+    }
+
+    private void noteFlaw(String problem) {
+        if (flaw == null) {
+            flaw = fault(String.valueOf(fields + 1), problem);
+        }
     }
 
     private int endOfPlain(int start) {
         int at = start;
         while (at < length && bytes[at] != delimiter && bytes[at] != '\n') {
             if (bytes[at] == '\r' && at + 1 < length && bytes[at + 1] != '\n') {
-                throw fault(String.valueOf(fields + 1), "a carriage return outside quotes has no line feed after it");
+                noteFlaw("a carriage return outside quotes has no line feed after it");
             }
             at++;
         }
@@ -120,6 +146,8 @@ public final class CsvRecords {
             }
         }
         if (endsFile) {
+            // Such a record swallows the rest of the file. The client refuses it, so it is never set aside.
+            position = length;
             throw fault(String.valueOf(fields + 1), "the quote is never closed");
         }
         return length;
@@ -129,14 +157,15 @@ public final class CsvRecords {
         int end = endOfPlain(afterQuote);
         boolean lineEnd = end == afterQuote + 1 && bytes[afterQuote] == '\r' && (end == length || bytes[end] == '\n');
         if (end != afterQuote && !lineEnd) {
-            throw fault(String.valueOf(fields + 1), "text follows the closing quote");
+            noteFlaw("text follows the closing quote");
         }
         return end;
     }
 
     private void addField(int start, int end) {
         if (fields == FIELDS_MAX) {
-            throw fault(String.valueOf(fields + 1), "too many fields");
+            noteFlaw("too many fields");
+            return;
         }
         if (fields == starts.length) {
             starts = Arrays.copyOf(starts, fields * 2);

@@ -1,4 +1,4 @@
-package dev.weft.sql.io.load.csv;
+package dev.weft.sql.io.load.text;
 
 /** @param nullText what an unquoted field holds when it is NULL, besides nothing at all */
 public record CsvDialect(char delimiter, String nullText) {

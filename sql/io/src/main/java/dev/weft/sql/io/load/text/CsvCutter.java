@@ -1,4 +1,4 @@
-package dev.weft.sql.io.load.csv;
+package dev.weft.sql.io.load.text;
 
 import io.airlift.slice.Slice;
 import java.io.IOException;
@@ -9,10 +9,8 @@ import java.util.List;
 import java.util.Optional;
 
 /** Cuts a stream into its header and pieces of whole records, holding one piece at a time. */
-public final class CsvCutter {
+public final class CsvCutter implements RecordCutter {
     private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
-
-    public record Cut(long firstLine, byte[] bytes) {}
 
     private final String file;
     private final InputStream input;
@@ -47,12 +45,13 @@ public final class CsvCutter {
     private void readHeader() throws IOException {
         CsvRecords records = fillAndFindFirst();
         if (records == null) {
-            throw new CsvException(file, 1, "1", "the file is empty, but its first line must name the columns");
+            throw new TextException(file, 1, "1", "the file is empty, but its first line must name the columns");
         }
+        records.checkIsWellFormed();
         for (int field = 0; field < records.fields(); field++) {
             Slice name = records.field(field);
             if (name != null && !ValueSyntax.isText(name)) {
-                throw records.fault(String.valueOf(field + 1), CsvReader.NOT_TEXT);
+                throw records.fault(String.valueOf(field + 1), TextReader.NOT_TEXT);
             }
             header.add(name == null ? "" : name.toStringUtf8());
         }
@@ -63,6 +62,7 @@ public final class CsvCutter {
         return List.copyOf(header);
     }
 
+    @Override
     public Optional<Cut> next() throws IOException {
         CsvRecords records = fillAndFindFirst();
         if (records == null) {
@@ -84,6 +84,7 @@ public final class CsvCutter {
         }
         var records = new CsvRecords(file, line, buffer, filled, filled < buffer.length, dialect);
         if (!records.next()) {
+            records.checkIsWellFormed();
             throw records.fault(
                     String.valueOf(records.fields() + 1),
                     "the record is longer than " + (buffer.length >> 20) + " MB; is a quote left open?");

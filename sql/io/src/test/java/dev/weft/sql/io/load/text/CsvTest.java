@@ -1,4 +1,4 @@
-package dev.weft.sql.io.load.csv;
+package dev.weft.sql.io.load.text;
 
 import static io.trino.spi.type.BigintType.BIGINT;
 import static io.trino.spi.type.DateType.DATE;
@@ -69,6 +69,22 @@ final class CsvTest {
         assertThat(value("[\"a,]\\\"\", b]", new ArrayType(VARCHAR))).isEqualTo("[a,]\", b]");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            2026/3/1 9:05                 | 2026-03-01 09:05:00.000
+            01.03.2026 10:00:00,5         | 2026-03-01 10:00:00.500
+            1-Mar-2026                    | 2026-03-01 00:00:00.000
+            March 1, 2026 12:30 AM        | 2026-03-01 00:30:00.000
+            2026-03-01 01:30:00 PM        | 2026-03-01 13:30:00.000
+            Sun, 01 Mar 2026 10:00:00 GMT | 2026-03-01 10:00:00.000000 UTC
+            01/Mar/2026:10:00:00 +0200    | 2026-03-01 10:00:00.000000 +02:00
+            2026-03-01 10:00 America/Lima | 2026-03-01 10:00:00.000000 America/Lima
+            """)
+    void readsCommonSpellingsOfTimes(String text, String time) throws IOException {
+        assertThat(value(text, time.length() > 23 ? TIMESTAMP_TZ_MICROS : TIMESTAMP_MILLIS))
+                .isEqualTo(time);
+    }
+
     @Test
     void refusesWhatWouldNotSurvive() {
         refuses("128", TINYINT);
@@ -106,6 +122,11 @@ final class CsvTest {
             [0.10000000149011612, 0.1]     | array(real)
             [007]                          | varchar
             ["a" "b"]                      | varchar
+            03/04/2026;05/04/2026          | varchar
+            03/04/2026;13/04/2026          | date
+            4/13/2026 1:05 PM;4/3/2026     | timestamp(6)
+            13/04/2026;04/13/2026          | varchar
+            1.2.3                          | varchar
             [draft]                        | varchar
             """)
     void guessesTheTypeThatFitsEveryValue(String values, String type) {
@@ -113,7 +134,8 @@ final class CsvTest {
         for (String value : values.split(";")) {
             guesses &= TypeGuess.narrow(TypeGuess.ALL, Slices.utf8Slice(value));
         }
-        assertThat(TypeGuess.bestType(guesses)).isEqualTo(type);
+        assertThat(TypeGuess.bestType(guesses, TypeGuess.dateOrder(List.of(guesses))))
+                .isEqualTo(type);
     }
 
     private static void refuses(String text, Type type) {
@@ -130,7 +152,8 @@ final class CsvTest {
         for (var cut = cutter.next(); cut.isPresent(); cut = cutter.next()) {
             byte[] bytes = cut.get().bytes();
             var records = new CsvRecords("f.csv", cut.get().firstLine(), bytes, bytes.length, true, DIALECT);
-            Page page = new CsvReader(records, cutter.header()).nextPage(Arrays.asList(types));
+            Page page = new TextReader(new CsvRows(records, cutter.header()), DateOrder.UNKNOWN, false)
+                    .nextPage(Arrays.asList(types));
             for (int row = 0; page != null && row < page.getPositionCount(); row++) {
                 List<String> values = new ArrayList<>();
                 for (int column = 0; column < types.length; column++) {

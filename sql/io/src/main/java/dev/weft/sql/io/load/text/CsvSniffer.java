@@ -1,4 +1,4 @@
-package dev.weft.sql.io.load.csv;
+package dev.weft.sql.io.load.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -34,7 +34,8 @@ public final class CsvSniffer {
     /** The one usual delimiter that splits the first line, or that splits all first lines alike. */
     public char delimiter() {
         if (MARKUP.matcher(new String(start, UTF_8)).lookingAt()) {
-            throw refusal("it looks like JSON or XML, not CSV; if it is CSV, name its delimiter with --delimiter");
+            throw refusal(
+                    "it looks like JSON or XML that holds no rows; if it is CSV, name its delimiter with --delimiter");
         }
         List<Character> splitting = DELIMITERS
                 .chars()
@@ -108,6 +109,7 @@ public final class CsvSniffer {
         List<List<String>> records = new ArrayList<>();
         try {
             while (records.size() < RECORDS_MAX && scanner.next()) {
+                scanner.checkIsWellFormed();
                 List<String> fields = new ArrayList<>();
                 for (int field = 0; field < scanner.fields(); field++) {
                     fields.add(Optional.ofNullable(scanner.field(field))
@@ -116,7 +118,7 @@ public final class CsvSniffer {
                 }
                 records.add(fields);
             }
-        } catch (CsvException _) {
+        } catch (TextException _) {
             // If this delimiter is chosen all the same, loading reports the fault with its line.
         }
         return records;
@@ -130,7 +132,7 @@ public final class CsvSniffer {
         return records.stream().allMatch(record -> record.size() == width(records) || record.equals(List.of("")));
     }
 
-    private CsvException refusal(String problem) {
-        return new CsvException(file, problem);
+    private TextException refusal(String problem) {
+        return new TextException(file, problem);
     }
 }

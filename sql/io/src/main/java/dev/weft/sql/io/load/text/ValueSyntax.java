@@ -1,4 +1,4 @@
-package dev.weft.sql.io.load.csv;
+package dev.weft.sql.io.load.text;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.time.format.DateTimeFormatter.ISO_LOCAL_DATE;
@@ -90,10 +90,16 @@ final class ValueSyntax {
         return SliceUtf8.isAscii(text) || SliceUtf8.fixInvalidUtf8(text).equals(text);
     }
 
+    /** JSON can escape half of a surrogate pair, which UTF-8 cannot hold. */
+    static boolean isWholeCharacters(String text) {
+        return text.codePoints().noneMatch(point -> Character.getType(point) == Character.SURROGATE);
+    }
+
     /** The text of an array's element, which must be exactly one JSON string. */
     static Slice quotedElement(Slice element) {
         try (JsonParser parser = JSON.createParser(element.getBytes())) {
             checkArgument(parser.nextToken() == JsonToken.VALUE_STRING);
+            checkArgument(isWholeCharacters(parser.getText()));
             Slice text = Slices.utf8Slice(parser.getText());
             checkArgument(parser.nextToken() == null);
             return text;

@@ -1,16 +1,17 @@
-package dev.weft.sql.io.load.csv;
+package dev.weft.sql.io.load.text;
 
 import com.google.common.primitives.Longs;
 import io.airlift.slice.Slice;
 import java.math.BigDecimal;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /**
- * The types that a new table's column may get, the most telling first. A value fits a type only if it loses
- * no digit there. A column keeps, as a set of bits, the guesses
- * that every value has fitted. The sets of any pieces combine by AND, so the whole file has its say, in any order.
+ * The types that a new table's column may get, the most telling first. A value fits a type only if it loses no digit there.
+ * A column keeps, as a set of bits, the guesses that every value has fitted. The sets of any pieces combine by AND, so the
+ * whole file has its say, in any order.
  */
 public enum TypeGuess {
     /** This guess fits no value, so it survives only in a column of NULLs. */
@@ -21,21 +22,30 @@ public enum TypeGuess {
     DECIMAL_9("decimal(38, 9)", word(text -> isDecimal(text, 9))),
     DECIMAL_18("decimal(38, 18)", word(text -> isDecimal(text, 18))),
     DECIMAL_30("decimal(38, 30)", word(text -> isDecimal(text, 30))),
-    DATE("date", word(text -> ValueSyntax.date(text) != null)),
-    TIMESTAMP("timestamp(6)", word(text -> ValueSyntax.timestamp(text).getNano() % 1000 == 0)),
-    NANO_TIMESTAMP("timestamp(9)", word(text -> ValueSyntax.timestamp(text) != null)),
+    DATE("date", time(text -> ValueSyntax.date(text) != null)),
+    TIMESTAMP("timestamp(6)", time(text -> ValueSyntax.timestamp(text).getNano() % 1000 == 0)),
+    NANO_TIMESTAMP("timestamp(9)", time(text -> ValueSyntax.timestamp(text) != null)),
     ZONED_TIMESTAMP(
             "timestamp(6) with time zone",
-            word(text -> ValueSyntax.zonedTimestamp(text).getNano() % 1000 == 0)),
-    ZONED_NANO_TIMESTAMP("timestamp(9) with time zone", word(text -> ValueSyntax.zonedTimestamp(text) != null)),
+            time(text -> ValueSyntax.zonedTimestamp(text).getNano() % 1000 == 0)),
+    ZONED_NANO_TIMESTAMP("timestamp(9) with time zone", time(text -> ValueSyntax.zonedTimestamp(text) != null)),
     /** This guess holds only while a REAL keeps each whole number exactly. */
     REALS("array(real)", elements(word(text -> isReal(text) && !isLongInteger(text)))),
     BIGINTS("array(bigint)", elements(word(TypeGuess::isBigint))),
     DOUBLES("array(double)", elements(word(TypeGuess::isDouble))),
     TEXTS("array(varchar)", elements(element -> ValueSyntax.quotedElement(element) != null)),
-    VARCHAR("varchar", _ -> true);
+    VARCHAR("varchar", _ -> true),
+    /** These three are no types. Each says that the values are dates if they are read in that {@link DateOrder}. */
+    ANY_ORDER("", word(text -> TimeSpellings.iso(text, DateOrder.UNKNOWN) != null)),
+    DAY_FIRST("", word(text -> TimeSpellings.iso(text, DateOrder.DMY) != null)),
+    MONTH_FIRST("", word(text -> TimeSpellings.iso(text, DateOrder.MDY) != null));
 
-    static final long ALL = (1L << values().length) - 1;
+    public static final long ALL = (1L << values().length) - 1;
+
+    private static final long TIMES = between(DATE, ZONED_NANO_TIMESTAMP);
+
+    /** What a JSON string may be. It is no number, however much it looks like one. */
+    static final long OF_STRINGS = TIMES | between(VARCHAR, MONTH_FIRST);
 
     private static final TypeGuess[] GUESSES = values();
     private static final int DOUBLE_DIGITS = 15;
@@ -50,7 +60,26 @@ public enum TypeGuess {
         this.test = test;
     }
 
-    public static String bestType(long guesses) {
+    /** The one order of day and month that fits all columns of dates, if there is exactly one. */
+    public static DateOrder dateOrder(Collection<Long> columns) {
+        long all = columns.stream().filter(TypeGuess::needsOrder).reduce(ALL, (a, b) -> a & b);
+        return DAY_FIRST.isIn(all) == MONTH_FIRST.isIn(all)
+                ? DateOrder.UNKNOWN
+                : DAY_FIRST.isIn(all) ? DateOrder.DMY : DateOrder.MDY;
+    }
+
+    /** Whether the column holds dates such as 03/04/2026. */
+    public static boolean needsOrder(long guesses) {
+        return (guesses & TIMES) != 0 && !ANY_ORDER.isIn(guesses);
+    }
+
+    public static String bestType(long all, DateOrder order) {
+        TypeGuess readable = switch (order) {
+            case UNKNOWN -> ANY_ORDER;
+            case DMY -> DAY_FIRST;
+            case MDY -> MONTH_FIRST;
+        };
+        long guesses = readable.isIn(all) ? all : all & ~TIMES;
         return Arrays.stream(GUESSES)
                 .filter(guess -> guess.isIn(guesses))
                 .findFirst()
@@ -58,7 +87,7 @@ public enum TypeGuess {
                 .type;
     }
 
-    static long narrow(long guesses, Slice value) {
+    public static long narrow(long guesses, Slice value) {
         long left = guesses;
         for (TypeGuess guess : GUESSES) {
             if (guess.isIn(left) && !guess.fits(value)) {
@@ -72,7 +101,7 @@ public enum TypeGuess {
     static boolean looksLikeValue(Slice text) {
         String word = text.toStringAscii().strip();
         return word.chars().anyMatch(Character::isDigit)
-                ? narrow(ALL, text) != 1L << VARCHAR.ordinal()
+                ? (narrow(ALL, text) & between(BOOLEAN, TEXTS)) != 0
                         || word.chars().noneMatch(c -> Character.isLetter(c) || c > 127 || c == '_')
                 : BOOLEAN.fits(text);
     }
@@ -92,6 +121,15 @@ public enum TypeGuess {
 
     private static Predicate<Slice> word(Predicate<String> test) {
         return value -> test.test(value.toStringAscii().strip());
+    }
+
+    /** A test of a time in ISO 8601, whichever of its first two numbers is the day. */
+    private static Predicate<Slice> time(Predicate<String> test) {
+        return word(text -> test.test(TimeSpellings.isoInSomeOrder(text)));
+    }
+
+    private static long between(TypeGuess first, TypeGuess last) {
+        return (2L << last.ordinal()) - (1L << first.ordinal());
     }
 
     private static Predicate<Slice> elements(Predicate<Slice> test) {

@@ -1,4 +1,4 @@
-package dev.weft.sql.io.load.csv;
+package dev.weft.sql.io.load.text;
 
 import static io.trino.spi.type.DateTimeEncoding.packDateTimeWithZone;
 import static io.trino.spi.type.TimeZoneKey.getTimeZoneKey;
@@ -45,7 +45,7 @@ public interface FieldParser {
 
     void parse(Slice text, BlockBuilder out);
 
-    static FieldParser of(Type type) {
+    static FieldParser of(Type type, DateOrder order) {
         return switch (type) {
             case BooleanType _ -> (text, out) -> type.writeBoolean(out, ValueSyntax.bool(word(text)));
             case BigintType _, IntegerType _, SmallintType _, TinyintType _ ->
@@ -54,17 +54,19 @@ public interface FieldParser {
             case DoubleType _ -> (text, out) -> type.writeDouble(out, ValueSyntax.doubleValue(word(text)));
             case DecimalType decimal -> (text, out) -> writeDecimal(decimal, ValueSyntax.decimal(word(text)), out);
             case DateType _ ->
-                (text, out) -> type.writeLong(out, ValueSyntax.date(word(text)).toEpochDay());
+                (text, out) ->
+                        type.writeLong(out, ValueSyntax.date(time(text, order)).toEpochDay());
             case TimestampType timestamp ->
-                (text, out) -> writeTimestamp(timestamp, ValueSyntax.timestamp(word(text)), out);
+                (text, out) -> writeTimestamp(timestamp, ValueSyntax.timestamp(time(text, order)), out);
             case TimestampWithTimeZoneType zoned ->
-                (text, out) -> writeZoned(zoned, ValueSyntax.zonedTimestamp(word(text)), out);
+                (text, out) -> writeZoned(zoned, ValueSyntax.zonedTimestamp(time(text, order)), out);
             case VarcharType varchar -> (text, out) -> writeText(varchar, text, out);
             case VarbinaryType _ ->
                 (text, out) ->
                         type.writeSlice(out, Slices.wrappedBuffer(HexFormat.of().parseHex(word(text))));
-            case ArrayType array -> arrayOf(of(array.getElementType()));
-            default -> throw new IllegalArgumentException("CSV cannot hold values of type " + type.getDisplayName());
+            case ArrayType array -> arrayOf(of(array.getElementType(), order));
+            default ->
+                throw new IllegalArgumentException("Text files cannot hold values of type " + type.getDisplayName());
         };
     }
 
@@ -87,6 +89,10 @@ public interface FieldParser {
 
     private static String word(Slice text) {
         return text.toStringAscii().strip();
+    }
+
+    private static String time(Slice text, DateOrder order) {
+        return TimeSpellings.iso(word(text), order);
     }
 
     private static void writeText(VarcharType type, Slice text, BlockBuilder out) {

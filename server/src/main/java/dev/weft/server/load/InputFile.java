@@ -1,0 +1,127 @@
+package dev.weft.server.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.Streams;
+import dev.weft.server.cli.CommandException;
+import java.io.IOException;
+import java.net.URLDecoder;
+import java.nio.file.DirectoryStream;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * One file to load.
+ *
+ * @param name as the user knows it
+ * @param partition the columns that its folders name, as {@code origin=ORD} does. A value may be null.
+ */
+record InputFile(String name, Path path, SequencedMap<String, String> partition) {
+    /** No file has this path, so that one which is really named "-" is never mistaken for the stream. */
+    static final Path STANDARD_INPUT = Path.of("/dev/null/standard-input");
+
+    private static final String NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__";
+
+    /** The files that the arguments name. Of a folder, these are all below it but the empty ones and those hidden by a leading _ or dot. */
+    static List<InputFile> find(List<Path> arguments, boolean withPartitions) throws IOException {
+        List<InputFile> files = new ArrayList<>();
+        Set<Path> checked = new HashSet<>();
+        for (Path argument : arguments) {
+            if (argument.toString().equals("-")) {
+                files.add(new InputFile("standard input", STANDARD_INPUT, new LinkedHashMap<>()));
+                continue;
+            }
+            for (Path path : expand(argument)) {
+                List<Path> folders = foldersAbove(path);
+                for (Path folder : folders) {
+                    if (checked.add(folder) && holdsTableFormat(folder)) {
+                        throw new CommandException(
+                                path + " belongs to the Iceberg, Delta or Hudi table " + folder
+                                        + ", whose files may hold deleted rows; attach an Iceberg table with CREATE CATALOG, or export the table first");
+                    }
+                }
+                files.add(new InputFile(path.toString(), path, partition(withPartitions ? folders : List.of())));
+            }
+        }
+        InputFile first = files.getFirst();
+        for (InputFile file : files) {
+            if (!List.copyOf(file.partition.keySet()).equals(List.copyOf(first.partition.keySet()))) {
+                throw new CommandException("the folders of " + file.name + " and " + first.name
+                        + " do not name the same columns; load them apart, or add --no-partitions");
+            }
+        }
+        return files;
+    }
+
+    private static List<Path> expand(Path argument) throws IOException {
+        if (!Files.readAttributes(argument, BasicFileAttributes.class).isDirectory()) {
+            return List.of(argument);
+        }
+        try (Stream<Path> below = Files.walk(argument, FileVisitOption.FOLLOW_LINKS)) {
+            List<Path> files = below.filter(path -> !Files.isDirectory(path) && !isHidden(argument.relativize(path)))
+                    .filter(path -> !Files.exists(path) || path.toFile().length() > 0)
+                    .sorted()
+                    .toList();
+            if (files.isEmpty()) {
+                throw new CommandException(argument + " holds no files to load");
+            }
+            return files;
+        }
+    }
+
+    private static boolean isHidden(Path relative) {
+        return Streams.stream(relative).anyMatch(name -> name.toString().matches("\\..*|_[^=]*"));
+    }
+
+    /** From the outermost inwards. */
+    private static List<Path> foldersAbove(Path file) {
+        return Stream.iterate(
+                        file.toAbsolutePath().normalize().getParent(),
+                        folder -> folder.getFileName() != null,
+                        Path::getParent)
+                .toList()
+                .reversed();
+    }
+
+    private static SequencedMap<String, String> partition(List<Path> folders) {
+        SequencedMap<String, String> columns = new LinkedHashMap<>();
+        for (Path folder : folders) {
+            String[] parts = folder.getFileName().toString().split("=", 2);
+            if (parts.length == 2 && !parts[0].isEmpty()) {
+                String key = unescaped(parts[0]).toLowerCase(Locale.ROOT);
+                if (columns.containsKey(key)) {
+                    throw new CommandException("two folders in " + folder + " name the column " + key);
+                }
+                columns.put(key, parts[1].equals(NULL_PARTITION) ? null : unescaped(parts[1]));
+            }
+        }
+        return columns;
+    }
+
+    /** Writers escape some bytes as %2F. Unlike in a URL, a plus sign and a lone percent sign stand for themselves. */
+    private static String unescaped(String text) {
+        return URLDecoder.decode(text.replaceAll("%(?!\\p{XDigit}{2})", "%25").replace("+", "%2B"), UTF_8);
+    }
+
+    private static boolean holdsTableFormat(Path folder) throws IOException {
+        if (Files.isDirectory(folder.resolve("_delta_log")) || Files.isDirectory(folder.resolve(".hoodie"))) {
+            return true;
+        }
+        if (!Files.isDirectory(folder.resolve("metadata")) || !Files.isReadable(folder.resolve("metadata"))) {
+            return false;
+        }
+        try (DirectoryStream<Path> found = Files.newDirectoryStream(folder.resolve("metadata"), "*.metadata.json*")) {
+            return found.iterator().hasNext();
+        }
+    }
+}

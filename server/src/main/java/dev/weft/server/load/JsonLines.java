@@ -1,0 +1,94 @@
+package dev.weft.server.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
+import dev.weft.sql.io.load.Uploads;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.util.regex.Pattern;
+
+/** Rewrites an array of objects, or objects that span several lines, with one object on each line. It holds one object at a time. */
+final class JsonLines extends InputStream {
+    private static final Pattern OBJECTS = Pattern.compile("\\s*(\\[\\s*)?\\{\\s*[\"}]");
+    private static final Pattern ALREADY_LINES = Pattern.compile("\\s*\\{[^\\n]*\\}[ \\t\\r]*(\\n|\\z)");
+    private static final JsonFactory JSON = JsonFactory.builder()
+            .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+            .build();
+
+    private final JsonParser parser;
+    private InputStream line = InputStream.nullInputStream();
+
+    private JsonLines(InputStream input) throws IOException {
+        parser = JSON.createParser(new InputStreamReader(input, UTF_8.newDecoder()));
+    }
+
+    static boolean isJson(TextInput input) {
+        return OBJECTS.matcher(new String(input.start(), UTF_8)).lookingAt();
+    }
+
+    static InputStream of(TextInput input) throws IOException {
+        return ALREADY_LINES.matcher(new String(input.start(), UTF_8)).lookingAt()
+                ? input.text()
+                : new JsonLines(input.text());
+    }
+
+    @Override
+    public int read() throws IOException {
+        return line.available() > 0 || advance() ? line.read() : -1;
+    }
+
+    @Override
+    public int read(byte[] into, int offset, int length) throws IOException {
+        return length == 0 ? 0 : line.available() > 0 || advance() ? line.read(into, offset, length) : -1;
+    }
+
+    private boolean advance() throws IOException {
+        try {
+            do {
+                parser.nextToken();
+            } while (isOutermostBracket());
+            if (!parser.hasCurrentToken()) {
+                return false;
+            }
+            line = new ByteArrayInputStream(copyValue());
+            return true;
+        } catch (JsonProcessingException e) {
+            throw new IOException(
+                    "it is not valid JSON at line " + parser.currentLocation().getLineNr());
+        }
+    }
+
+    private boolean isOutermostBracket() {
+        int depth = parser.getParsingContext().getNestingDepth();
+        return parser.hasToken(JsonToken.START_ARRAY) && depth == 1
+                || parser.hasToken(JsonToken.END_ARRAY) && depth == 0;
+    }
+
+    private byte[] copyValue() throws IOException {
+        var bytes = new ByteArrayOutputStream();
+        try (JsonGenerator copy = JSON.createGenerator(bytes)) {
+            do {
+                if (parser.currentToken().isNumeric()) {
+                    copy.writeNumber(parser.getText());
+                } else {
+                    copy.copyCurrentEvent(parser);
+                }
+                if (bytes.size() > Uploads.PIECE_BYTES_MAX) {
+                    throw new IOException("one of its objects is larger than " + (Uploads.PIECE_BYTES_MAX >> 20)
+                            + " MB; each must be one row");
+                }
+            } while (!copy.getOutputContext().inRoot() && parser.nextToken() != null);
+        }
+        bytes.write('\n');
+        return bytes.toByteArray();
+    }
+}

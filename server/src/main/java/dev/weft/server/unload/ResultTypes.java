@@ -1,0 +1,112 @@
+package dev.weft.server.unload;
+
+import static io.trino.spi.type.VarcharType.VARCHAR;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Maps;
+import dev.weft.server.cli.CommandException;
+import io.trino.spi.type.ArrayType;
+import io.trino.spi.type.BigintType;
+import io.trino.spi.type.BooleanType;
+import io.trino.spi.type.DateType;
+import io.trino.spi.type.DecimalType;
+import io.trino.spi.type.DoubleType;
+import io.trino.spi.type.IntegerType;
+import io.trino.spi.type.MapType;
+import io.trino.spi.type.RealType;
+import io.trino.spi.type.RowType;
+import io.trino.spi.type.SmallintType;
+import io.trino.spi.type.TimeType;
+import io.trino.spi.type.TimestampType;
+import io.trino.spi.type.TimestampWithTimeZoneType;
+import io.trino.spi.type.TinyintType;
+import io.trino.spi.type.Type;
+import io.trino.spi.type.TypeOperators;
+import io.trino.spi.type.UuidType;
+import io.trino.spi.type.VarbinaryType;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** The types of a result's columns, from the signatures that the protocol sends. */
+final class ResultTypes {
+    private static final Map<String, Type> PLAIN = Maps.uniqueIndex(
+            List.of(
+                    BooleanType.BOOLEAN,
+                    TinyintType.TINYINT,
+                    SmallintType.SMALLINT,
+                    IntegerType.INTEGER,
+                    BigintType.BIGINT,
+                    RealType.REAL,
+                    DoubleType.DOUBLE,
+                    DateType.DATE,
+                    VarbinaryType.VARBINARY,
+                    UuidType.UUID),
+            Type::getBaseName);
+
+    /** The server sends these as the text that a cast reads back. */
+    private static final Set<String> AS_TEXT = Set.of(
+            "varchar",
+            "char",
+            "json",
+            "unknown",
+            "ipaddress",
+            "time with time zone",
+            "interval day to second",
+            "interval year to month");
+
+    private ResultTypes() {}
+
+    static Type of(JsonNode signature) {
+        String name = signature.path("rawType").asText().toLowerCase(Locale.ROOT);
+        List<JsonNode> arguments = signature
+                .path("arguments")
+                .valueStream()
+                .map(argument -> argument.path("value"))
+                .toList();
+        return switch (name) {
+            case "array" -> new ArrayType(of(arguments.getFirst()));
+            case "map" -> new MapType(of(arguments.getFirst()), of(arguments.getLast()), new TypeOperators());
+            case "row" ->
+                RowType.from(IntStream.range(0, arguments.size())
+                        .mapToObj(index -> RowType.field(
+                                arguments.get(index).at("/fieldName/name").asText("field" + (index + 1)),
+                                of(arguments.get(index).path("typeSignature"))))
+                        .toList());
+            case "decimal" ->
+                DecimalType.createDecimalType(
+                        arguments.getFirst().asInt(), arguments.getLast().asInt());
+            case "time" -> TimeType.createTimeType(arguments.getFirst().asInt());
+            case "timestamp" ->
+                TimestampType.createTimestampType(arguments.getFirst().asInt());
+            case "timestamp with time zone" ->
+                TimestampWithTimeZoneType.createTimestampWithTimeZoneType(
+                        arguments.getFirst().asInt());
+            default -> {
+                if (!PLAIN.containsKey(name) && !AS_TEXT.contains(name)) {
+                    throw new CommandException("a file cannot hold values of the type " + name
+                            + "; convert them in a --query" + (name.equals("matrix") ? " with to_array" : ""));
+                }
+                yield PLAIN.getOrDefault(name, VARCHAR);
+            }
+        };
+    }
+
+    /** The server writes an instant as the time on its zone's clocks, which show one hour twice each year. */
+    static void checkIsOneInstant(String text) {
+        String[] parts = text.split(" ");
+        if (ZoneId.of(parts[2])
+                        .getRules()
+                        .getValidOffsets(
+                                LocalDateTime.parse(parts[0] + "T" + parts[1].substring(0, "00:00:00".length())))
+                        .size()
+                > 1) {
+            throw new CommandException(
+                    "the clocks showed " + text + " twice; use a --query that converts the column AT TIME ZONE 'UTC'");
+        }
+    }
+}

@@ -1,0 +1,120 @@
+package dev.weft.server.unload;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.util.RawValue;
+import com.google.common.collect.Maps;
+import dev.weft.cluster.base.Json;
+import dev.weft.server.shell.OutputFormat;
+import io.trino.spi.type.ArrayType;
+import io.trino.spi.type.BigintType;
+import io.trino.spi.type.BooleanType;
+import io.trino.spi.type.DecimalType;
+import io.trino.spi.type.DoubleType;
+import io.trino.spi.type.IntegerType;
+import io.trino.spi.type.MapType;
+import io.trino.spi.type.RealType;
+import io.trino.spi.type.RowType;
+import io.trino.spi.type.SmallintType;
+import io.trino.spi.type.TimestampWithTimeZoneType;
+import io.trino.spi.type.TinyintType;
+import io.trino.spi.type.Type;
+import io.trino.spi.type.VarbinaryType;
+import java.io.BufferedWriter;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.OutputStreamWriter;
+import java.io.Writer;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Writes CSV or JSON Lines in the form that {@code weft load} reads. In CSV, arrays, maps and rows are JSON. */
+final class TextSink implements RowSink {
+    private final Writer out;
+    private final List<String> names;
+    private final List<Type> types;
+    private final boolean csv;
+
+    TextSink(OutputStream stream, List<String> names, List<Type> types, boolean csv) throws IOException {
+        out = new BufferedWriter(new OutputStreamWriter(stream, UTF_8));
+        this.names = names;
+        this.types = types;
+        this.csv = csv;
+        if (csv) {
+            out.write(OutputFormat.csvLine(names) + "\n");
+        }
+    }
+
+    @Override
+    public void write(List<?> row) throws IOException {
+        Map<String, Object> values = fields(names, types, row);
+        out.write(
+                csv
+                        ? OutputFormat.csvLine(
+                                values.values().stream().map(TextSink::csvText).toList())
+                        : Json.write(values));
+        out.write('\n');
+    }
+
+    @Override
+    public void finish() throws IOException {
+        out.close();
+    }
+
+    private static Object csvText(Object value) {
+        return switch (value) {
+            case List<?> _, Map<?, ?> _ -> Json.write(value);
+            case RawValue number -> number.rawValue();
+            case null, default -> value;
+        };
+    }
+
+    private static Map<String, Object> fields(List<String> names, List<Type> types, List<?> values) {
+        Map<String, Object> fields = new LinkedHashMap<>();
+        for (int index = 0; index < names.size(); index++) {
+            fields.put(names.get(index), json(types.get(index), values.get(index)));
+        }
+        return fields;
+    }
+
+    /** Numbers keep the server's digits. JSON has no NaN or infinity, so those stay strings. */
+    private static Object json(Type type, Object value) {
+        if (value == null) {
+            return null;
+        }
+        return switch (type) {
+            case ArrayType array ->
+                ((List<?>) value)
+                        .stream()
+                                .map(element -> json(array.getElementType(), element))
+                                .toList();
+            case MapType map -> Maps.transformValues((Map<?, ?>) value, element -> json(map.getValueType(), element));
+            case RowType row ->
+                fields(
+                        row.getFields().stream()
+                                .map(field -> field.getName().orElseThrow())
+                                .toList(),
+                        row.getFieldTypes(),
+                        (List<?>) value);
+            case VarbinaryType _ -> HexFormat.of().formatHex(Base64.getDecoder().decode((String) value));
+            case RealType _, DoubleType _
+            when value.equals("NaN") || value.toString().endsWith("Infinity") -> value;
+            case BooleanType _,
+                    TinyintType _,
+                    SmallintType _,
+                    IntegerType _,
+                    BigintType _,
+                    RealType _,
+                    DoubleType _,
+                    DecimalType _ -> new RawValue((String) value);
+            case TimestampWithTimeZoneType _ -> {
+                ResultTypes.checkIsOneInstant((String) value);
+                yield value;
+            }
+            default -> value;
+        };
+    }
+}

@@ -1,0 +1,136 @@
+package dev.weft.server.unload;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.weft.cluster.base.DurableFiles;
+import dev.weft.server.cli.ByteSize;
+import dev.weft.server.cli.CommandException;
+import dev.weft.server.cli.Gateway;
+import dev.weft.server.cli.GatewayOptions;
+import dev.weft.server.cli.ProgressBar;
+import dev.weft.server.cli.Quoting;
+import io.trino.spi.type.Type;
+import java.io.BufferedOutputStream;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "unload", description = "Writes a table or a query's rows to a Parquet, CSV or JSON Lines file.")
+public final class UnloadCommand implements Callable<Integer> {
+    private static final int BUFFER_BYTES = 1 << 16;
+
+    enum Format {
+        PARQUET,
+        CSV,
+        JSONL
+    }
+
+    @Mixin
+    private GatewayOptions server;
+
+    @Parameters(
+            arity = "1..2",
+            paramLabel = "[TABLE] FILE",
+            hideParamSyntax = true,
+            description = "FILE ends in .parquet, .csv or .jsonl, perhaps with .gz, or is - for standard output.")
+    private List<String> words;
+
+    @Option(names = "--query", paramLabel = "SQL", description = "Writes this query's rows, in place of a table's.")
+    private String query;
+
+    @Option(names = "--format", description = "parquet, csv or jsonl. Default: by the file's name, and csv for -.")
+    private Format format;
+
+    /** The file appears whole or not at all. */
+    @Override
+    public Integer call() throws IOException, SQLException {
+        if (words.size() != (query == null ? 2 : 1)) {
+            throw new CommandException("give a table or a --query, and then the file");
+        }
+        String name = words.getLast();
+        if (format == null) {
+            format = name.equals("-") ? Format.CSV : formatOf(name);
+        }
+        Path file = Path.of(name);
+        if (name.equals("-") || Files.exists(file) && !Files.isRegularFile(file)) {
+            var stream = name.equals("-") ? new FileOutputStream(FileDescriptor.out) : new FileOutputStream(name);
+            server.once(gateway -> unload(gateway, stream), () -> "The output is incomplete");
+            return 0;
+        }
+        Path partial = file.resolveSibling(
+                file.getFileName() + "." + ProcessHandle.current().pid() + ".partial");
+        partial.toFile().deleteOnExit();
+        long rows = server.inTurn(gateway -> {
+            try (OutputStream out = Files.newOutputStream(partial)) {
+                return unload(gateway, name.endsWith(".gz") ? new GZIPOutputStream(out, BUFFER_BYTES) : out);
+            }
+        });
+        DurableFiles.sync(partial);
+        DurableFiles.rename(partial, file.toAbsolutePath());
+        System.out.printf(Locale.ROOT, "Wrote %,d rows to %s (%s).%n", rows, file, ByteSize.readable(Files.size(file)));
+        return 0;
+    }
+
+    private long unload(Gateway gateway, OutputStream out) throws IOException, InterruptedException {
+        try (var results = new ResultStream(gateway, sql());
+                var bar = new ProgressBar()) {
+            RowSink sink = sink(results.columns(), new BufferedOutputStream(out, BUFFER_BYTES));
+            long rows = 0;
+            for (List<?> row; (row = results.nextRow()) != null; ) {
+                sink.write(row);
+                if (++rows % 1000 == 0) {
+                    bar.show(String.format(Locale.ROOT, "%,d rows", rows));
+                }
+            }
+            sink.finish();
+            return rows;
+        }
+    }
+
+    private RowSink sink(List<ResultStream.Column> columns, OutputStream out) throws IOException {
+        List<String> names = columns.stream().map(ResultStream.Column::name).toList();
+        if (names.isEmpty()
+                || names.stream()
+                                .map(name -> name.toLowerCase(Locale.ROOT))
+                                .distinct()
+                                .count()
+                        < names.size()) {
+            throw new CommandException("the query must return columns, each with a name of its own");
+        }
+        List<Type> types =
+                columns.stream().map(column -> ResultTypes.of(column.type())).toList();
+        return format == Format.PARQUET
+                ? new ParquetSink(out, names, types)
+                : new TextSink(out, names, types, format == Format.CSV);
+    }
+
+    private String sql() {
+        return query != null
+                ? query.strip().replaceFirst(";$", "")
+                : Stream.of(words.getFirst().split("\\.", -1))
+                        .map(Quoting::identifier)
+                        .collect(joining(".", "SELECT * FROM ", ""));
+    }
+
+    private static Format formatOf(String name) {
+        String plain = name.toLowerCase(Locale.ROOT).replaceFirst("\\.gz$", "");
+        return Stream.of(Format.values())
+                .filter(format -> plain.endsWith("." + format.name().toLowerCase(Locale.ROOT)))
+                .findFirst()
+                .orElseThrow(() -> new CommandException(
+                        "the file's name must end in .parquet, .csv or .jsonl, unless you give a --format"));
+    }
+}

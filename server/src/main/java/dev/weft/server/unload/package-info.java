@@ -1,0 +1,2 @@
+/** {@code weft unload}: runs a query, and writes its rows to a file as they arrive. */
+package dev.weft.server.unload;

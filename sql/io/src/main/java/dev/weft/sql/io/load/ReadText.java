@@ -1,0 +1,142 @@
+package dev.weft.sql.io.load;
+
+import static io.trino.spi.type.BigintType.BIGINT;
+import static io.trino.spi.type.VarbinaryType.VARBINARY;
+import static io.trino.spi.type.VarcharType.VARCHAR;
+
+import dev.weft.cluster.base.Json;
+import dev.weft.sql.io.load.text.CsvRecords;
+import dev.weft.sql.io.load.text.CsvRows;
+import dev.weft.sql.io.load.text.JsonRows;
+import dev.weft.sql.io.load.text.TextPass;
+import dev.weft.sql.io.load.text.TextReader;
+import dev.weft.sql.io.load.text.TextRows;
+import dev.weft.sql.spi.statement.ResultRows;
+import dev.weft.sql.spi.statement.StatementScope;
+import dev.weft.sql.spi.statement.WorkUnit;
+import dev.weft.store.Store;
+import io.trino.spi.Page;
+import io.trino.spi.connector.ConnectorAccessControl;
+import io.trino.spi.connector.ConnectorSession;
+import io.trino.spi.connector.ConnectorTransactionHandle;
+import io.trino.spi.function.table.Argument;
+import io.trino.spi.function.table.ConnectorTableFunctionHandle;
+import io.trino.spi.function.table.Descriptor;
+import io.trino.spi.function.table.DescriptorArgument;
+import io.trino.spi.function.table.DescriptorArgumentSpecification;
+import io.trino.spi.function.table.TableFunctionAnalysis;
+import io.trino.spi.type.Type;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.function.Supplier;
+
+/**
+ * {@code read_text_upload(upload, pass, columns => DESCRIPTOR(...))} reads CSV or JSON Lines. The pass is a {@link TextPass}
+ * as JSON. While the types of JSON are guessed, no columns are given.
+ */
+final class ReadText extends UploadFunction {
+    public record Handle(String upload, String user, String pass, List<String> names, List<Type> types)
+            implements ConnectorTableFunctionHandle {}
+
+    private static final List<Type> GUESS_TYPES = List.of(VARCHAR, BIGINT, BIGINT);
+    private static final List<Type> BAD_ROW_TYPES = List.of(VARCHAR, BIGINT, VARCHAR, VARBINARY);
+
+    ReadText(Store store, Uploads uploads) {
+        super(
+                "read_text_upload",
+                List.of(
+                        textArgument("UPLOAD"),
+                        textArgument("PASS"),
+                        DescriptorArgumentSpecification.builder()
+                                .name("COLUMNS")
+                                .defaultValue(null)
+                                .build()),
+                store,
+                uploads);
+    }
+
+    @Override
+    public TableFunctionAnalysis analyze(
+            ConnectorSession session,
+            ConnectorTransactionHandle transaction,
+            Map<String, Argument> arguments,
+            ConnectorAccessControl accessControl) {
+        String upload = text(arguments, "UPLOAD");
+        uploads.files(upload, session.getUser());
+        List<Descriptor.Field> columns = ((DescriptorArgument) arguments.get("COLUMNS"))
+                .getDescriptor()
+                .map(Descriptor::getFields)
+                .orElse(List.of());
+        var handle = new Handle(
+                upload,
+                session.getUser(),
+                text(arguments, "PASS"),
+                columns.stream().map(field -> field.getName().orElseThrow()).toList(),
+                columns.stream().flatMap(field -> field.getType().stream()).toList());
+        Descriptor result = switch (Json.read(handle.pass(), TextPass.class).result()) {
+            case GUESSES -> Descriptor.descriptor(List.of("name", "position", "guesses"), GUESS_TYPES);
+            case BAD_ROWS -> Descriptor.descriptor(List.of("file", "line", "problem", "record"), BAD_ROW_TYPES);
+            case ROWS -> withPartition(handle.names(), handle.types());
+        };
+        return TableFunctionAnalysis.builder()
+                .returnedType(result)
+                .handle(handle)
+                .build();
+    }
+
+    @Override
+    public Class<Handle> handleType() {
+        return Handle.class;
+    }
+
+    @Override
+    public List<WorkUnit> parts(StatementScope scope, ConnectorTableFunctionHandle handle) {
+        Handle text = (Handle) handle;
+        return uploads.files(text.upload(), text.user()).stream()
+                .flatMap(file -> file.pieces().stream()
+                        .map(piece ->
+                                partNear(piece.ref(), new StagedFile(file.name(), file.partition(), List.of(piece)))))
+                .toList();
+    }
+
+    @Override
+    PartReader.Reading read(ConnectorTableFunctionHandle handle, String payload) {
+        StagedFile file = Json.read(payload, StagedFile.class);
+        // Reading holds the piece, and a page made of it.
+        return new PartReader.Reading(2 * file.pieces().getFirst().ref().size(), () -> open((Handle) handle, file));
+    }
+
+    private Supplier<Page> open(Handle handle, StagedFile file) {
+        TextPass pass = Json.read(handle.pass(), TextPass.class);
+        StagedFile.Piece piece = file.pieces().getFirst();
+        byte[] bytes = store.readAll(piece.ref());
+        TextRows rows = pass.csv()
+                .<TextRows>map(dialect -> new CsvRows(
+                        new CsvRecords(file.name(), piece.start(), bytes, bytes.length, true, dialect), handle.names()))
+                .orElseGet(() -> new JsonRows(file.name(), piece.start(), bytes, handle.names(), pass.verbatim()));
+        var reader = new TextReader(rows, pass.order(), pass.skipsBadRows());
+        return switch (pass.result()) {
+            case GUESSES -> () -> guesses(reader.guessTypes(), piece.start());
+            case BAD_ROWS ->
+                () -> reader.nextBadRow(handle.types())
+                        .map(bad -> ResultRows.toPage(
+                                BAD_ROW_TYPES,
+                                List.of(List.of(
+                                        file.name(),
+                                        bad.line(),
+                                        bad.problem(),
+                                        bad.record().getBytes()))))
+                        .orElse(null);
+            case ROWS -> withPartition(file, () -> reader.nextPage(handle.types()));
+        };
+    }
+
+    /** Positions put the columns in the order in which they first appear. Returns null once the piece has been read. */
+    private static Page guesses(SequencedMap<String, Long> guesses, long firstLine) {
+        List<List<Object>> rows = new ArrayList<>();
+        guesses.forEach((name, types) -> rows.add(List.of(name, firstLine * JsonRows.KEYS_MAX + rows.size(), types)));
+        return rows.isEmpty() ? null : ResultRows.toPage(GUESS_TYPES, rows);
+    }
+}

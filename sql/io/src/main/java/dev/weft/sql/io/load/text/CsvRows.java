@@ -1,0 +1,66 @@
+package dev.weft.sql.io.load.text;
+
+import io.airlift.slice.Slice;
+import java.util.List;
+
+/** CSV records, each of which must have one field for each column. */
+public record CsvRows(CsvRecords records, List<String> names) implements TextRows {
+    /** It skips blank lines, except in a file of one column, where they are NULLs. */
+    @Override
+    public boolean next() {
+        while (records.next()) {
+            records.checkIsWellFormed();
+            if (records.fields() == names.size()) {
+                if (repeatsHeader()) {
+                    throw fault(0, "the header is repeated; give the files one by one instead of joining them");
+                }
+                return true;
+            }
+            if (!records.isBlank()) {
+                throw fault(
+                        Math.min(records.fields(), names.size()),
+                        "the header has " + names.size() + " fields, but this record has " + records.fields());
+            }
+        }
+        return false;
+    }
+
+    @Override
+    public Slice field(int column) {
+        return records.field(column);
+    }
+
+    @Override
+    public long possibleTypes(int column) {
+        return TypeGuess.ALL;
+    }
+
+    @Override
+    public long line() {
+        return records.line();
+    }
+
+    @Override
+    public Slice record() {
+        return records.text();
+    }
+
+    @Override
+    public TextException fault(int column, String problem) {
+        return records.fault((column + 1) + (column < names.size() ? " (" + names.get(column) + ")" : ""), problem);
+    }
+
+    /** Files that were joined end to end repeat their header, perhaps after a byte order mark. */
+    private boolean repeatsHeader() {
+        for (int column = names.size() - 1; column >= 0; column--) {
+            Slice text = records.field(column);
+            String name = names.get(column);
+            if (text == null
+                    || text.length() < name.length()
+                    || !text.toStringUtf8().replace("\uFEFF", "").strip().equalsIgnoreCase(name)) {
+                return false;
+            }
+        }
+        return names.size() > 1;
+    }
+}

@@ -1,0 +1,21 @@
+package dev.weft.sql.io.load.text;
+
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * One reading of the uploaded text, as the client asks for it.
+ *
+ * @param csv empty for JSON Lines
+ * @param verbatim the columns that take a JSON value as it is written
+ */
+public record TextPass(
+        Result result, Optional<CsvDialect> csv, DateOrder order, boolean skipsBadRows, Set<String> verbatim) {
+    public enum Result {
+        /** For each piece and column: {@code name}, {@code position} and the {@code guesses} at its type. */
+        GUESSES,
+        /** For each record that cannot be loaded: {@code file}, {@code line}, {@code problem} and {@code record}. */
+        BAD_ROWS,
+        ROWS
+    }
+}

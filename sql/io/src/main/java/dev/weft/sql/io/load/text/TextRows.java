@@ -1,0 +1,26 @@
+package dev.weft.sql.io.load.text;
+
+import io.airlift.slice.Slice;
+import java.util.List;
+
+/** The rows of one piece of a file, as text. A bad record makes {@link #next} throw, after which reading can go on with the next. */
+public sealed interface TextRows permits CsvRows, JsonRows {
+    boolean next();
+
+    /** The columns. For JSON whose keys are being found, the list grows. */
+    List<String> names();
+
+    /** The current row's value, or null for NULL. */
+    Slice field(int column);
+
+    /** The {@link TypeGuess}es that the way in which the value is written leaves open. */
+    long possibleTypes(int column);
+
+    /** The number of the line on which the current record begins. */
+    long line();
+
+    /** The current record as it stands in the file. */
+    Slice record();
+
+    TextException fault(int column, String problem);
+}

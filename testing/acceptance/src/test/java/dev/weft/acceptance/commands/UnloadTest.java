@@ -1,0 +1,101 @@
+package dev.weft.acceptance.commands;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.harness.Command;
+import dev.weft.harness.Distribution;
+import dev.weft.harness.LocalCluster;
+import dev.weft.harness.Sql;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class UnloadTest {
+    private static Sql sql;
+
+    @TempDir
+    private Path dir;
+
+    @BeforeAll
+    static void connect() {
+        sql = LocalCluster.shared().connectToNewSchema("unloading");
+        sql.execute("""
+                CREATE TABLE typed AS
+                SELECT true b, TINYINT '-7' i, BIGINT '9007199254740993' l, REAL '7.038531e-26' r, -infinity() d, DECIMAL '-1.25' p,
+                       DECIMAL '12345678901234567890.123' q, 'é, "x"' || chr(10) v, '' e, X'00ff' x, DATE '1960-01-01' dt, TIME '10:00:00.000001' tm,
+                       TIMESTAMP '2026-03-01 10:00:00.123456789' t, TIMESTAMP '2026-03-01 10:00:00.123456 +02:00' z,
+                       UUID '12151fd2-7586-11e9-8f9e-2a86e4085a59' u, ARRAY[ARRAY[REAL '0.5', NULL]] a, MAP(ARRAY[CAST('k' AS varchar)], ARRAY[1]) m""");
+        sql.execute("INSERT INTO typed (b) VALUES NULL");
+    }
+
+    @AfterAll
+    static void disconnect() {
+        sql.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"parquet", "csv", "jsonl"})
+    void whatIsUnloadedLoadsAgainThroughAPipe(String format) {
+        sql.execute("CREATE TABLE again_%s AS TABLE typed WITH NO DATA".formatted(format));
+        String pipe = "set -o pipefail; $0 unload $1 unloading.typed - --format $2 | $0 load $1 unloading.again_$2 -";
+        Command.run(
+                        "bash",
+                        "-c",
+                        pipe,
+                        Distribution.launcher().toString(),
+                        "--server=" + LocalCluster.shared().server(0),
+                        format)
+                .orThrow();
+        assertThat(sql.rows("TABLE typed EXCEPT ALL TABLE again_" + format)).isEmpty();
+        assertThat(sql.longValue("SELECT count(*) FROM again_" + format)).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"orders.parquet", "orders.csv.gz"})
+    void duckDbReadsTheFile(String name) throws SQLException {
+        unload("--query=SELECT *, CAST(ROW(custkey, clerk) AS ROW(k bigint, c varchar)) s FROM tpch.tiny.orders", name)
+                .orThrow();
+        String summary =
+                "SELECT count(*) || ' ' || sum(orderkey) || ' ' || max(orderdate) || ' ' || sum(length(comment)) || ' ' || max(s.c) FROM ";
+        try (Connection duck = DriverManager.getConnection("jdbc:duckdb:")) {
+            String source = name.endsWith("parquet")
+                    ? "'%s'"
+                    : "(SELECT * REPLACE (s::json::struct(k bigint, c varchar) AS s) FROM '%s')";
+            ResultSet row = duck.createStatement().executeQuery(summary + source.formatted(dir.resolve(name)));
+            row.next();
+            assertThat(row.getString(1))
+                    .isEqualTo(
+                            sql.value(
+                                    "SELECT format('%s %s %s %s %s', count(*), sum(orderkey), max(orderdate), sum(length(comment)), max(clerk)) FROM tpch.tiny.orders"));
+        }
+    }
+
+    @Test
+    void aFailureLeavesTheOldFile() throws IOException {
+        Files.writeString(dir.resolve("kept.csv"), "old");
+        assertThat(unload(
+                                "--query=SELECT IF(orderkey = 60000, fail('too late'), comment) c FROM tpch.tiny.orders",
+                                "kept.csv")
+                        .messages())
+                .endsWith("weft: too late\n");
+        assertThat(unload("--query=SELECT TIMESTAMP '2026-10-25 02:30:00 Europe/Oslo' t", "kept.csv")
+                        .messages())
+                .contains("twice");
+        assertThat(dir.toFile().list()).containsExactly("kept.csv");
+        assertThat(dir.resolve("kept.csv")).hasContent("old");
+    }
+
+    private Command unload(String source, String file) {
+        return LocalCluster.shared().weft("unload", source, dir.resolve(file).toString());
+    }
+}
