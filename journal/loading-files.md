@@ -37,3 +37,15 @@ The client peaked at 492 MB resident.
 
 **What went wrong.** On a full disk the gateway refused a piece while the client was still sending it, and the user read
 "Broken pipe". The gateway now reads the rest of a refused piece before it answers.
+
+## Rightly, or not at all
+
+The first version took anything that was not Parquet for CSV, and nearly any text is valid CSV with one column. So JSON Lines loaded into a column named `{"a":1}`, a file without a header lost its first row,
+and the columns that Hive keeps in folders' names vanished. A file is now accepted only on evidence, and where two readings remain the user chooses with an option. The price is some needless refusals, such as a header of years.
+
+A guessed type must keep every digit. "Fifteen digits or fewer" would have turned all that NumPy prints into text. The test is instead whether the binary number, printed with as many digits as the file has, gives the
+file's numeral again. Anything that a program printed from a double passes, and `9007199254740993` does not.
+
+Bad rows take a pass of their own before the load, which lists them for the client. Counting them during the load would have saved that pass, but the statement would have committed before anyone knew the total.
+
+`weft unload` speaks the client protocol itself. The JDBC driver reads up to 50,000 rows ahead whatever their width, which is no bound for a table of vectors.
