@@ -96,7 +96,11 @@ final class ForwardPass {
                 : Optional.empty();
     }
 
-    int resultWidth() {
+    List<Operator.Lookup> lookups() {
+    return operators.stream().filter(Operator.Lookup.class::isInstance).map(Operator.Lookup.class::cast).toList();
+}
+
+int resultWidth() {
         return operators.get(result).shape().cols();
     }
 

@@ -44,7 +44,7 @@ public final class Scorers implements AutoCloseable {
         this.store = store;
         scoringThreads = new ScoringThreads(threads);
         panelCache = new PanelCache(store, node.clock(), cacheBytes);
-        storedVectors = new StoredVectors(store, KEPT_WHEN_IDLE);
+        storedVectors = new StoredVectors(node, store, scoringThreads.promptVisits, KEPT_WHEN_IDLE);
         remoteProducts = new RemoteProducts(node, store, panelCache, scoringThreads);
         eviction = BackgroundLoop.start("score-eviction", () -> Duration.ofMinutes(1), () -> {
             panelCache.evict(KEPT_WHEN_IDLE, 0);

@@ -1,5 +1,22 @@
 package dev.weft.training.scoring;
 
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.rpc.Endpoint;
+import dev.weft.cluster.rpc.RpcException;
+import dev.weft.cluster.rpc.RpcMessage;
+import dev.weft.cluster.rpc.Unreachable;
+import io.airlift.log.Logger;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.IdentityHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Lists;
@@ -29,23 +46,33 @@ final class StoredVectors {
     private static final long ROW_BYTES_MAX = Heap.BYTES / 16;
     private static final long KEY_BYTES_MAX = Heap.BYTES / 24;
     private static final int ENTRY_BYTES = 120;
-    private static final int READS_AT_ONCE = 8;
-    private static final int KEYS_PER_READER_MIN = 16;
+    private static final Logger LOG = Logger.get(StoredVectors.class);
+private static final Endpoint<Search, Void> FIND = new Endpoint<>("score.vectors", Search.class, Void.class);
+private static final Duration TIMEOUT = Duration.ofMinutes(1);
     private static final int FIRST_KEYS = -1;
     private static final float[] NOT_STORED = {};
 
     /** One slot of a keyed table, in one version. */
     record Source(FileRef manifest, Slot slot) {}
 
-    private record Row(Source source, long key) {}
+    record Search(StoredShard shard, Slot slot, long[] keys) {
+int width() {
+return shard.columnsOf(slot).length();
+}
+}
+
+private record Row(Source source, long key) {}
 
     private record KeyPage(FileRef file, int page) {}
 
-    private final Store store;
+    private final ClusterNode node;
+private final Store store;
     private final Cache<Row, float[]> rows;
     private final Cache<KeyPage, long[]> keyPages;
 
-    StoredVectors(Store store, Duration keptWhenIdle) {
+    /** @param visits runs what other nodes ask for, which must not keep the carrier of a call's virtual thread */
+StoredVectors(ClusterNode node, Store store, Executor visits, Duration keptWhenIdle) {
+this.node = node;
         this.store = store;
         rows = CacheBuilder.newBuilder()
                 .expireAfterAccess(keptWhenIdle)
@@ -57,25 +84,12 @@ final class StoredVectors {
                 .maximumWeight(KEY_BYTES_MAX)
                 .<KeyPage, long[]>weigher((_, keys) -> ENTRY_BYTES + keys.length * Long.BYTES)
                 .build();
+node.rpc().handleWithBytes(FIND, request -> new RpcMessage<>(null, CompletableFuture.supplyAsync(() -> serve(request.value()), visits).get()));
     }
 
-    /**
-     * Fills a row of {@code into} for each key. A key that the version has never met has its initial row.
-     */
+    /** Fills a row of {@code into} for each key, of which none comes twice and all ascend. A key that the version has never met has its initial row. */
     void read(Source source, KeyedTable table, List<StoredShard> shards, long[] keys, Matrix into) {
-        float[][] found = new float[keys.length][];
-        Arrays.setAll(found, index -> rows.getIfPresent(new Row(source, keys[index])));
-        List<Integer> missing = IntStream.range(0, keys.length)
-                .filter(index -> found[index] == null)
-                .boxed()
-                .toList();
-        // Most of a read's time is a wait for another node.
-        FanOut.run(
-                Lists.partition(missing, Math.max(KEYS_PER_READER_MIN, Math.ceilDiv(missing.size(), READS_AT_ONCE))),
-                some -> some.forEach(index -> {
-                    found[index] = find(source.slot(), shards, keys[index]);
-                    rows.put(new Row(source, keys[index]), found[index]);
-                }));
+        float[][] found = fetch(source, shards, keys);
         RowRule initial = null;
         for (int index = 0; index < keys.length; index++) {
             MemorySegment values = MemorySegment.ofArray(found[index]);
@@ -94,12 +108,88 @@ final class StoredVectors {
         keyPages.cleanUp();
     }
 
-    private float[] find(Slot slot, List<StoredShard> shards, long key) {
+    /** The stored rows of some ascending keys. They stay in the cache for a while, so this also serves to fetch ahead. */
+    float[][] fetch(Source source, List<StoredShard> shards, long[] keys) {
+        float[][] found = new float[keys.length][];
+        Arrays.setAll(found, index -> rows.getIfPresent(new Row(source, keys[index])));
+        Map<Search, int[]> remote = new IdentityHashMap<>();
+        BiConsumer<int[], float[][]> keep = (indices, answers) -> {
+            for (int answer = 0; answer < indices.length; answer++) {
+                found[indices[answer]] = answers[answer];
+                rows.put(new Row(source, keys[indices[answer]]), answers[answer]);
+            }
+        };
+        for (StoredShard shard : shards) {
+            Span owned = KeyBuckets.among(keys, shard.buckets());
+            int[] missing = IntStream.range(owned.from(), owned.to()).filter(index -> found[index] == null).toArray();
+            Search search = new Search(shard, source.slot(), Arrays.stream(missing).mapToLong(index -> keys[index]).toArray());
+            if (missing.length > 0 && holderOf(shard).isPresent()) {
+                remote.put(search, missing);
+            } else {
+                keep.accept(missing, find(search));
+            }
+        }
+        FanOut.run(List.copyOf(remote.keySet()), search -> keep.accept(remote.get(search), askHolder(search)));
+        return found;
+    }
+
+    /** Of the oldest run, which is the largest. Empty if this node has a copy itself, or if no node that is up has. */
+    private Optional<Member> holderOf(StoredShard shard) {
+        List<Member> holders = shard.runs().isEmpty() ? List.of() : store.holders(shard.runs().getLast().file());
+        return holders.isEmpty() || holders.stream().anyMatch(holder -> holder.id().equals(node.self().id()))
+                ? Optional.empty()
+                : Optional.of(holders.get(ThreadLocalRandom.current().nextInt(holders.size())));
+    }
+
+    /** One call takes the place of several reads for each key. If it fails, the store may still find a copy, or will say why not. */
+    private float[][] askHolder(Search search) {
+        AtomicReference<float[][]> answer = new AtomicReference<>();
+        try {
+            holderOf(search.shard()).ifPresent(holder -> FanOut.run(
+                    List.of(search),
+                    _ -> answer.set(decode(search, node.rpc().exchange(holder, FIND, RpcMessage.of(search), TIMEOUT).data())),
+                    () -> {
+                        if (!node.membership().isAlive(holder.id())) {
+                            throw new Unreachable(holder, "it is down", null);
+                        }
+                    }));
+        } catch (RpcException e) {
+            LOG.debug(e, "A holder did not look up its vectors");
+        }
+        return answer.get() == null ? find(search) : answer.get();
+    }
+
+    /** For each key a byte that says whether it is stored, and if so its floats. */
+    private ByteBuffer serve(Search search) {
+        ByteBuffer bytes = ByteBuffer.allocate(search.keys().length * (1 + search.width() * Float.BYTES));
+        for (float[] row : find(search)) {
+            bytes.put((byte) (row == NOT_STORED ? 0 : 1));
+            for (float value : row) {
+                bytes.putFloat(value);
+            }
+        }
+        return bytes.flip();
+    }
+
+    private static float[][] decode(Search search, ByteBuffer bytes) {
+        bytes.order(ByteOrder.BIG_ENDIAN);
+        float[][] found = new float[search.keys().length][];
+        for (int index = 0; index < found.length; index++) {
+            found[index] = bytes.get() == 0 ? NOT_STORED : new float[search.width()];
+            for (int col = 0; col < found[index].length; col++) {
+                found[index][col] = bytes.getFloat();
+            }
+        }
+        return found;
+    }
+
+    private float[][] find(Search search) {
+        return Arrays.stream(search.keys()).mapToObj(key -> find(search.shard(), search.slot(), key)).toArray(float[][]::new);
+    }
+
+    private float[] find(StoredShard shard, Slot slot, long key) {
+        ScoringThrottle.awaitTurn();
         Span bucket = Span.of(1).shift(KeyBuckets.of(key));
-        StoredShard shard = shards.stream()
-                .filter(each -> each.buckets().contains(bucket))
-                .findFirst()
-                .orElseThrow();
         for (StoredRun run : shard.runs()) {
             int page = run.buckets().contains(bucket) ? StoredRun.pageOf(key, keysOf(run, FIRST_KEYS)) : -1;
             int row = page < 0 ? -1 : Arrays.binarySearch(keysOf(run, page), key);

@@ -29,16 +29,22 @@ public final class VersionVectors {
 
     /** The product of a sparse input with a slot, with the bits that it has in training. */
     public void lookUp(Slot slot, SparseRows input, Matrix out) {
-        ScoringThrottle.awaitTurn();
-        KeyedTable table = shards.keySet().stream()
-                .filter(each -> each.has(slot))
-                .findFirst()
-                .orElseThrow();
+        KeyedTable table = tableOf(slot);
         SparseRows.Distinct distinct = input.distinct(Span.of(input.rows()));
         try (Arena arena = Arena.ofConfined()) {
             Matrix vectors = Matrix.allocate(arena, distinct.keys().length, out.cols());
             stored.read(new StoredVectors.Source(manifest, slot), table, shards.get(table), distinct.keys(), vectors);
             SparseProducts.multiply(input, distinct.positions(), vectors, out);
         }
+    }
+
+
+    /** Fetches the vectors that several lookups will need, so that each node that stores some is asked only once. */
+    void prefetch(Slot slot, SparseRows input) {
+        stored.fetch(new StoredVectors.Source(manifest, slot), shards.get(tableOf(slot)), input.distinct(Span.of(input.rows())).keys());
+    }
+
+    private KeyedTable tableOf(Slot slot) {
+        return shards.keySet().stream().filter(table -> table.has(slot)).findFirst().orElseThrow();
     }
 }

@@ -47,7 +47,7 @@ public final class StandardNetwork {
     }
 
     /**
-     * Each sparse input k has vectors {@code embeddings[k]}, which feed the first layer through {@code embedding_weights[k]}.
+     * Each sparse input k has vectors {@code embeddings[k]}, which, side by side, feed the first layer through {@code embedding_weights}.
      *
      * @param size the length of a vector
      */
@@ -165,28 +165,26 @@ public final class StandardNetwork {
             define(
                     "embeddings[0][k:1...%d] AS (\n    SELECT r, c, m FROM TABLE(zero_blocks(key_space, %d)))",
                     embedding.inputs(), embedding.size());
-            define(
-                    """
-                embedding_weights[0][k:1...%d] AS (
-                    SELECT r, c, m FROM TABLE(random_blocks(%d, %s, stream => -k, scale => sqrt(1e0 / %2$d))))""",
-                    embedding.inputs(),
-                    embedding.size(),
-                    layers > 1 ? options.hidden().getFirst() : "label_width");
+            define("""
+                    embedding_weights[0] AS (
+                        SELECT r, c, m FROM TABLE(random_blocks(%d, %s, stream => 0, scale => sqrt(1e0 / %1$d))))""",
+                    embedding.inputs() * embedding.size(), layers > 1 ? options.hidden().getFirst() : "label_width");
         }
     }
 
     private void lookups() {
+        int inputs = options.embedding().inputs();
         define("""
-            found[i:1...][k:1...%d] AS (
-                SELECT x.r, v.c, sum(matmul(x.m, v.m)) AS m
-                FROM keys[i][k] x JOIN embeddings[i-1][k] v ON x.c = v.r GROUP BY x.r, v.c)""", options.embedding().inputs());
-        define("""
-            projected[i:1...][k:1...%d] AS (
-                SELECT f.r, w.c, sum(matmul(f.m, w.m)) AS m
-                FROM found[i][k] f JOIN embedding_weights[i-1][k] w ON f.c = w.r GROUP BY f.r, w.c)""", options.embedding().inputs());
-        define(
-                "from_keys[i:1...] AS (SELECT r, c, sum(m) AS m FROM projected[i][k:1...%d] GROUP BY r, c)",
-                options.embedding().inputs());
+                found[i:1...][k:1...%d] AS (
+                    SELECT x.r, v.c, sum(matmul(x.m, v.m)) AS m
+                    FROM keys[i][k] x JOIN embeddings[i-1][k] v ON x.c = v.r GROUP BY x.r, v.c)""", inputs);
+        define("from_keys[i:1...] AS (matmul(%s, embedding_weights[i-1]))", sideBySide(1, inputs));
+    }
+
+    /** Halving the list copies each vector a few times only, however many there are. */
+    private static String sideBySide(int first, int last) {
+        int middle = (first + last) / 2;
+        return first == last ? "found[i][%d]".formatted(first) : "concat(%s, %s)".formatted(sideBySide(first, middle), sideBySide(middle + 1, last));
     }
 
     private String variance(String inputs, String outputs) {

@@ -3,6 +3,7 @@ package dev.weft.language.compile;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import com.google.common.primitives.Doubles;
 import dev.weft.language.ExtraInputs;
 import dev.weft.language.Interpreter;
 import dev.weft.language.KeyedState;
@@ -127,10 +128,8 @@ final class EmbeddingTest {
         for (int row = 0; row < ROWS; row++) {
             double[] hidden = reference.get(slot("biases", 1))[0].clone();
             addProduct(features[row], slot("weights", 1), hidden);
-            for (int input = 0; input < keys.length; input++) {
-                double[] vector = addProduct(keys[input][row], slot("embeddings", input + 1), new double[SIZE]);
-                addProduct(vector, slot("embedding_weights", input + 1), hidden);
-            }
+            double[] vectors = Doubles.concat(addProduct(keys[0][row], slot("embeddings", 1), new double[SIZE]), addProduct(keys[1][row], slot("embeddings", 2), new double[SIZE]));
+addProduct(vectors, new Slot("embedding_weights", List.of()), hidden);
             double[] output = addProduct(
                     Arrays.stream(hidden).map(Math::tanh).toArray(),
                     slot("weights", 2),
