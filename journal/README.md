@@ -13,6 +13,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | **[The executor](executor.md)** | Why each node derives its own tasks, and runs them without a timetable |
 | **[Commits and recovery](commits-and-recovery.md)** | One cure for every fault |
 | [The feed](feed.md) | How a uniform, repeatable sample is drawn from the tables |
+| [Keys without a map](embeddings.md) | How tables of vectors are addressed, spread, updated and committed |
 | [Equal but not alike](equal-values.md) | Which of 0 and -0, or of one instant in two zones, a source keeps |
 | [Early stopping and schedules](early-stopping-and-schedules.md) | How the database decides by itself, alike after any failure |
 | [Scoring](scoring.md) | How a model that fits on no node predicts |

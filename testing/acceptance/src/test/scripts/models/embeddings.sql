@@ -91,7 +91,7 @@ TRAIN MODEL keyed_again TO VERSION 200 WITH (nodes = 2);
 SELECT a.fingerprint, a.fingerprint = b.fingerprint AS alike, a.bytes = b.bytes AS as_large
 FROM keyed.versions a JOIN keyed_again.versions b USING (version) WHERE version = 200;
 > fingerprint | alike | as_large
-> 99d26766bbb7a1e1 | true | true
+> 97fbd8e6eff42168 | true | true
 
 SELECT count(*) AS alike FROM keyed.embeddings a JOIN keyed_again.embeddings b USING (layer, key_id)
 WHERE to_array(a.block) = to_array(b.block);
@@ -119,6 +119,39 @@ UNION ALL SELECT count(*) FROM keyed.embeddings FOR VERSION AS OF 200 WHERE laye
 > keys
 > 499
 > 501
+
+-- A clone and a restored version have the vectors of their original, and train on from them alike.
+ALTER MODEL keyed RESTORE VERSION 200;
+
+CREATE MODEL keyed_clone CLONE keyed;
+
+SELECT count(*) AS alike FROM keyed_clone.embeddings a JOIN keyed_again.embeddings b USING (layer, key_id)
+WHERE to_array(a.block) = to_array(b.block);
+> alike
+> 909
+
+-- quiet
+TRAIN MODEL keyed FOR 20 ITERATIONS WITH (nodes = 2);
+
+-- quiet
+TRAIN MODEL keyed_clone FOR 20 ITERATIONS WITH (nodes = 3);
+
+SELECT (SELECT max_by(fingerprint, version) FROM keyed.versions) = (SELECT max_by(fingerprint, version) FROM keyed_clone.versions) AS alike;
+> alike
+> true
+
+-- Held-out rows are scored with their keys.
+CREATE MODEL checked WITH (
+    label = 'late', id = 'id', embed = ARRAY['customer', 'tags'], hidden = ARRAY[16], learning_rate = 0.01, holdout = 0.1,
+    validate_every = 100)
+AS SELECT * FROM orders;
+
+-- quiet
+TRAIN MODEL checked TO VERSION 200;
+
+SELECT holdout_loss < 0.05 AS learned FROM checked.versions WHERE version = 200;
+> learned
+> true
 
 -- With a cap, text stays a category.
 CREATE MODEL capped WITH (label = 'late', max_categories = 300, max_terms = 2) AS SELECT port, tags, late FROM orders;

@@ -97,10 +97,13 @@ final class ForwardPass {
     }
 
     List<Operator.Lookup> lookups() {
-    return operators.stream().filter(Operator.Lookup.class::isInstance).map(Operator.Lookup.class::cast).toList();
-}
+        return operators.stream()
+                .filter(Operator.Lookup.class::isInstance)
+                .map(Operator.Lookup.class::cast)
+                .toList();
+    }
 
-int resultWidth() {
+    int resultWidth() {
         return operators.get(result).shape().cols();
     }
 

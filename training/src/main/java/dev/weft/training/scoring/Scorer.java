@@ -1,7 +1,6 @@
 package dev.weft.training.scoring;
 
 import dev.weft.language.Operator;
-import java.util.List;
 import dev.weft.language.Program;
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Span;
@@ -15,6 +14,7 @@ import dev.weft.training.scoring.metrics.Probabilities;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -92,10 +92,11 @@ public final class Scorer {
 
     /** Predicts some of a page's rows. A prediction is reported under its row's place among those. */
     public void score(FeatureEncoder encoder, RowPage rowPage, int[] rows, Predictions predictions) {
-        for (Operator.Lookup lookup : rows.length > chunkRows ? forward(chunkRows).lookups() : List.<Operator.Lookup>of()) {
-    weights.vectors().prefetch(lookup.slot(), encoder.encodeKeys(lookup.input(), rowPage, rows, rows.length));
-}
-for (int first = 0; first < rows.length; first += chunkRows) {
+        for (Operator.Lookup lookup :
+                rows.length > chunkRows ? forward(chunkRows).lookups() : List.<Operator.Lookup>of()) {
+            weights.vectors().prefetch(lookup.slot(), encoder.encodeKeys(lookup.input(), rowPage, rows, rows.length));
+        }
+        for (int first = 0; first < rows.length; first += chunkRows) {
             ScoringThrottle.awaitTurn();
             Span chunk = new Span(first, Math.min(rows.length, first + chunkRows));
             // Rows do not affect each other, so padding to a few sizes saves binding the program for every size.

@@ -1,27 +1,15 @@
 package dev.weft.training.scoring;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.FanOut;
+import dev.weft.cluster.base.Heap;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.rpc.Endpoint;
 import dev.weft.cluster.rpc.RpcException;
 import dev.weft.cluster.rpc.RpcMessage;
 import dev.weft.cluster.rpc.Unreachable;
-import io.airlift.log.Logger;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.util.IdentityHashMap;
-import java.util.Map;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BiConsumer;
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
-import com.google.common.collect.Lists;
-import dev.weft.cluster.base.FanOut;
-import dev.weft.cluster.base.Heap;
 import dev.weft.language.KeyBuckets;
 import dev.weft.language.KeyedTable;
 import dev.weft.language.RowRule;
@@ -32,10 +20,21 @@ import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Span;
 import dev.weft.training.version.StoredRun;
 import dev.weft.training.version.StoredShard;
+import io.airlift.log.Logger;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -47,8 +46,8 @@ final class StoredVectors {
     private static final long KEY_BYTES_MAX = Heap.BYTES / 24;
     private static final int ENTRY_BYTES = 120;
     private static final Logger LOG = Logger.get(StoredVectors.class);
-private static final Endpoint<Search, Void> FIND = new Endpoint<>("score.vectors", Search.class, Void.class);
-private static final Duration TIMEOUT = Duration.ofMinutes(1);
+    private static final Endpoint<Search, Void> FIND = new Endpoint<>("score.vectors", Search.class, Void.class);
+    private static final Duration TIMEOUT = Duration.ofMinutes(1);
     private static final int FIRST_KEYS = -1;
     private static final float[] NOT_STORED = {};
 
@@ -56,23 +55,23 @@ private static final Duration TIMEOUT = Duration.ofMinutes(1);
     record Source(FileRef manifest, Slot slot) {}
 
     record Search(StoredShard shard, Slot slot, long[] keys) {
-int width() {
-return shard.columnsOf(slot).length();
-}
-}
+        int width() {
+            return shard.columnsOf(slot).length();
+        }
+    }
 
-private record Row(Source source, long key) {}
+    private record Row(Source source, long key) {}
 
     private record KeyPage(FileRef file, int page) {}
 
     private final ClusterNode node;
-private final Store store;
+    private final Store store;
     private final Cache<Row, float[]> rows;
     private final Cache<KeyPage, long[]> keyPages;
 
     /** @param visits runs what other nodes ask for, which must not keep the carrier of a call's virtual thread */
-StoredVectors(ClusterNode node, Store store, Executor visits, Duration keptWhenIdle) {
-this.node = node;
+    StoredVectors(ClusterNode node, Store store, Executor visits, Duration keptWhenIdle) {
+        this.node = node;
         this.store = store;
         rows = CacheBuilder.newBuilder()
                 .expireAfterAccess(keptWhenIdle)
@@ -84,7 +83,13 @@ this.node = node;
                 .maximumWeight(KEY_BYTES_MAX)
                 .<KeyPage, long[]>weigher((_, keys) -> ENTRY_BYTES + keys.length * Long.BYTES)
                 .build();
-node.rpc().handleWithBytes(FIND, request -> new RpcMessage<>(null, CompletableFuture.supplyAsync(() -> serve(request.value()), visits).get()));
+        node.rpc()
+                .handleWithBytes(
+                        FIND,
+                        request -> new RpcMessage<>(
+                                null,
+                                CompletableFuture.supplyAsync(() -> serve(request.value()), visits)
+                                        .get()));
     }
 
     /** Fills a row of {@code into} for each key, of which none comes twice and all ascend. A key that the version has never met has its initial row. */
@@ -121,8 +126,13 @@ node.rpc().handleWithBytes(FIND, request -> new RpcMessage<>(null, CompletableFu
         };
         for (StoredShard shard : shards) {
             Span owned = KeyBuckets.among(keys, shard.buckets());
-            int[] missing = IntStream.range(owned.from(), owned.to()).filter(index -> found[index] == null).toArray();
-            Search search = new Search(shard, source.slot(), Arrays.stream(missing).mapToLong(index -> keys[index]).toArray());
+            int[] missing = IntStream.range(owned.from(), owned.to())
+                    .filter(index -> found[index] == null)
+                    .toArray();
+            Search search = new Search(
+                    shard,
+                    source.slot(),
+                    Arrays.stream(missing).mapToLong(index -> keys[index]).toArray());
             if (missing.length > 0 && holderOf(shard).isPresent()) {
                 remote.put(search, missing);
             } else {
@@ -135,8 +145,13 @@ node.rpc().handleWithBytes(FIND, request -> new RpcMessage<>(null, CompletableFu
 
     /** Of the oldest run, which is the largest. Empty if this node has a copy itself, or if no node that is up has. */
     private Optional<Member> holderOf(StoredShard shard) {
-        List<Member> holders = shard.runs().isEmpty() ? List.of() : store.holders(shard.runs().getLast().file());
-        return holders.isEmpty() || holders.stream().anyMatch(holder -> holder.id().equals(node.self().id()))
+        List<Member> holders = shard.runs().isEmpty()
+                ? List.of()
+                : store.holders(shard.runs().getLast().file());
+        return holders.isEmpty()
+                        || holders.stream()
+                                .anyMatch(
+                                        holder -> holder.id().equals(node.self().id()))
                 ? Optional.empty()
                 : Optional.of(holders.get(ThreadLocalRandom.current().nextInt(holders.size())));
     }
@@ -145,14 +160,19 @@ node.rpc().handleWithBytes(FIND, request -> new RpcMessage<>(null, CompletableFu
     private float[][] askHolder(Search search) {
         AtomicReference<float[][]> answer = new AtomicReference<>();
         try {
-            holderOf(search.shard()).ifPresent(holder -> FanOut.run(
-                    List.of(search),
-                    _ -> answer.set(decode(search, node.rpc().exchange(holder, FIND, RpcMessage.of(search), TIMEOUT).data())),
-                    () -> {
-                        if (!node.membership().isAlive(holder.id())) {
-                            throw new Unreachable(holder, "it is down", null);
-                        }
-                    }));
+            holderOf(search.shard())
+                    .ifPresent(holder -> FanOut.run(
+                            List.of(search),
+                            _ -> answer.set(decode(
+                                    search,
+                                    node.rpc()
+                                            .exchange(holder, FIND, RpcMessage.of(search), TIMEOUT)
+                                            .data())),
+                            () -> {
+                                if (!node.membership().isAlive(holder.id())) {
+                                    throw new Unreachable(holder, "it is down", null);
+                                }
+                            }));
         } catch (RpcException e) {
             LOG.debug(e, "A holder did not look up its vectors");
         }
@@ -184,7 +204,9 @@ node.rpc().handleWithBytes(FIND, request -> new RpcMessage<>(null, CompletableFu
     }
 
     private float[][] find(Search search) {
-        return Arrays.stream(search.keys()).mapToObj(key -> find(search.shard(), search.slot(), key)).toArray(float[][]::new);
+        return Arrays.stream(search.keys())
+                .mapToObj(key -> find(search.shard(), search.slot(), key))
+                .toArray(float[][]::new);
     }
 
     private float[] find(StoredShard shard, Slot slot, long key) {

@@ -38,13 +38,18 @@ public final class VersionVectors {
         }
     }
 
-
     /** Fetches the vectors that several lookups will need, so that each node that stores some is asked only once. */
     void prefetch(Slot slot, SparseRows input) {
-        stored.fetch(new StoredVectors.Source(manifest, slot), shards.get(tableOf(slot)), input.distinct(Span.of(input.rows())).keys());
+        stored.fetch(
+                new StoredVectors.Source(manifest, slot),
+                shards.get(tableOf(slot)),
+                input.distinct(Span.of(input.rows())).keys());
     }
 
     private KeyedTable tableOf(Slot slot) {
-        return shards.keySet().stream().filter(table -> table.has(slot)).findFirst().orElseThrow();
+        return shards.keySet().stream()
+                .filter(table -> table.has(slot))
+                .findFirst()
+                .orElseThrow();
     }
 }

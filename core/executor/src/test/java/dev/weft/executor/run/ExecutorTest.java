@@ -182,17 +182,29 @@ final class ExecutorTest {
     }
 
     @ParameterizedTest(name = "seed {0}")
-@ValueSource(ints = {0, 1, 2, 3, 4, 5})
-void aNetworkWithEmbeddingsOnAnyLayoutGivesTheReferenceBits(int seed) throws IOException {
-    Random random = new Random(seed * 49_979_687L);
-    int inputs = 1 + seed % 3;
-    Options options = new Options(Task.CLASSIFICATION, List.of(pick(random, 31, 211), 64).subList(0, random.nextInt(3)), Activation.RELU, 0.1, false, NetworkDesign.PLAIN,
-            Optimization.of(pick(random, Optimizer.values()), 0.01), new StandardNetwork.Embedding(inputs, pick(random, 3, 16)));
-    var keys = new ExtraInputs(Collections.nCopies(inputs, new ExtraInputs.Keys(Optional.empty(), 100)), List.of());
-    check(ProgramCompiler.bind(StandardNetwork.text(options), new Signature(pick(random, 5, 300), pick(random, 3, 70), 4, 7, Map.of("learning_rate", 0.01), keys)), random);
-}
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+    void aNetworkWithEmbeddingsOnAnyLayoutGivesTheReferenceBits(int seed) throws IOException {
+        Random random = new Random(seed * 49_979_687L);
+        int inputs = 1 + seed % 3;
+        Options options = new Options(
+                Task.CLASSIFICATION,
+                List.of(pick(random, 31, 211), 64).subList(0, random.nextInt(3)),
+                Activation.RELU,
+                0.1,
+                false,
+                NetworkDesign.PLAIN,
+                Optimization.of(pick(random, Optimizer.values()), 0.01),
+                new StandardNetwork.Embedding(inputs, pick(random, 3, 16)));
+        var keys = new ExtraInputs(Collections.nCopies(inputs, new ExtraInputs.Keys(Optional.empty(), 100)), List.of());
+        check(
+                ProgramCompiler.bind(
+                        StandardNetwork.text(options),
+                        new Signature(
+                                pick(random, 5, 300), pick(random, 3, 70), 4, 7, Map.of("learning_rate", 0.01), keys)),
+                random);
+    }
 
-@Test
+    @Test
     void keyedTablesThatOutgrowTheirMemoryGoOnInAFile(@TempDir Path scratch) throws IOException {
         Program program = keyedProgram(1000, 32);
         Rehearsal rehearsal = new Rehearsal(program, 100);

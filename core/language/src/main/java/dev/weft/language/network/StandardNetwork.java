@@ -165,10 +165,12 @@ public final class StandardNetwork {
             define(
                     "embeddings[0][k:1...%d] AS (\n    SELECT r, c, m FROM TABLE(zero_blocks(key_space, %d)))",
                     embedding.inputs(), embedding.size());
-            define("""
+            define(
+                    """
                     embedding_weights[0] AS (
                         SELECT r, c, m FROM TABLE(random_blocks(%d, %s, stream => 0, scale => sqrt(1e0 / %1$d))))""",
-                    embedding.inputs() * embedding.size(), layers > 1 ? options.hidden().getFirst() : "label_width");
+                    embedding.inputs() * embedding.size(),
+                    layers > 1 ? options.hidden().getFirst() : "label_width");
         }
     }
 
@@ -184,7 +186,9 @@ public final class StandardNetwork {
     /** Halving the list copies each vector a few times only, however many there are. */
     private static String sideBySide(int first, int last) {
         int middle = (first + last) / 2;
-        return first == last ? "found[i][%d]".formatted(first) : "concat(%s, %s)".formatted(sideBySide(first, middle), sideBySide(middle + 1, last));
+        return first == last
+                ? "found[i][%d]".formatted(first)
+                : "concat(%s, %s)".formatted(sideBySide(first, middle), sideBySide(middle + 1, last));
     }
 
     private String variance(String inputs, String outputs) {

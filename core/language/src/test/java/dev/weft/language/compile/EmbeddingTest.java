@@ -128,8 +128,10 @@ final class EmbeddingTest {
         for (int row = 0; row < ROWS; row++) {
             double[] hidden = reference.get(slot("biases", 1))[0].clone();
             addProduct(features[row], slot("weights", 1), hidden);
-            double[] vectors = Doubles.concat(addProduct(keys[0][row], slot("embeddings", 1), new double[SIZE]), addProduct(keys[1][row], slot("embeddings", 2), new double[SIZE]));
-addProduct(vectors, new Slot("embedding_weights", List.of()), hidden);
+            double[] vectors = Doubles.concat(
+                    addProduct(keys[0][row], slot("embeddings", 1), new double[SIZE]),
+                    addProduct(keys[1][row], slot("embeddings", 2), new double[SIZE]));
+            addProduct(vectors, new Slot("embedding_weights", List.of()), hidden);
             double[] output = addProduct(
                     Arrays.stream(hidden).map(Math::tanh).toArray(),
                     slot("weights", 2),

@@ -55,7 +55,7 @@ public record ArithmeticProfile(List<Load> heavy, double flops, long stateBytes,
             }
         }
         mergeFirstProducts(operators, tilingGroups, slots.keySet(), anchored);
-List<Load> loads = new ArrayList<>();
+        List<Load> loads = new ArrayList<>();
         anchored.forEach((head, work) -> {
             Shape shape = operators.get(head).shape();
             if (slots.containsKey(head) && !shape.batched()) {
@@ -73,20 +73,24 @@ List<Load> loads = new ArrayList<>();
     }
 
     /** Of weights whose results meet, the largest stands for all. The others will follow its columns. */
-private static void mergeFirstProducts(List<Operator> operators, TilingGroups tilingGroups, Set<Integer> state, Map<Integer, Double> anchored) {
-    FirstProducts firstProducts = new FirstProducts(operators);
-    for (int id = 0; id < operators.size(); id++) {
-        List<Integer> weights = firstProducts.partnersOf(id).stream()
-                .map(product -> tilingGroups.head(product.right()))
-                .filter(head -> state.contains(head) && anchored.containsKey(head))
-                .distinct()
-                .sorted(Comparator.comparingInt(head -> -operators.get(head).shape().rows()))
-                .toList();
-        weights.stream().skip(1).forEach(other -> anchored.merge(weights.getFirst(), anchored.remove(other), Double::sum));
+    private static void mergeFirstProducts(
+            List<Operator> operators, TilingGroups tilingGroups, Set<Integer> state, Map<Integer, Double> anchored) {
+        FirstProducts firstProducts = new FirstProducts(operators);
+        for (int id = 0; id < operators.size(); id++) {
+            List<Integer> weights = firstProducts.partnersOf(id).stream()
+                    .map(product -> tilingGroups.head(product.right()))
+                    .filter(head -> state.contains(head) && anchored.containsKey(head))
+                    .distinct()
+                    .sorted(Comparator.comparingInt(
+                            head -> -operators.get(head).shape().rows()))
+                    .toList();
+            weights.stream()
+                    .skip(1)
+                    .forEach(other -> anchored.merge(weights.getFirst(), anchored.remove(other), Double::sum));
+        }
     }
-}
 
-private static List<Load> withoutLight(List<Load> loads, double flops) {
+    private static List<Load> withoutLight(List<Load> loads, double flops) {
         List<Load> ascending =
                 loads.stream().sorted(Comparator.comparingDouble(Load::flops)).toList();
         Set<Slot> light = new HashSet<>();

@@ -27,11 +27,24 @@ public final class FirstProducts {
         Map<Integer, List<Operator.Product>> byEnd = new HashMap<>();
         for (int id = 0; id < operators.size(); id++) {
             Operator operator = operators.get(id);
-            inputs.set(id, operator.shape().batched() && !(operator instanceof Operator.Product) && operator.inputs().stream().allMatch(inputs::get));
-            lookedUp.set(id, inputs.get(id) && (operator instanceof Operator.Lookup || operator.inputs().stream().anyMatch(lookedUp::get)));
-            if (operator instanceof Operator.Product product && inputs.get(product.left()) && Anchor.streamsRows(product, operators) && !product.transposeRight()) {
+            inputs.set(
+                    id,
+                    operator.shape().batched()
+                            && !(operator instanceof Operator.Product)
+                            && operator.inputs().stream().allMatch(inputs::get));
+            lookedUp.set(
+                    id,
+                    inputs.get(id)
+                            && (operator instanceof Operator.Lookup
+                                    || operator.inputs().stream().anyMatch(lookedUp::get)));
+            if (operator instanceof Operator.Product product
+                    && inputs.get(product.left())
+                    && Anchor.streamsRows(product, operators)
+                    && !product.transposeRight()) {
                 int end = id;
-                while (firstReaders[end] > 0 && operators.get(firstReaders[end]) instanceof Operator.Apply next && next.shape().equals(product.shape())) {
+                while (firstReaders[end] > 0
+                        && operators.get(firstReaders[end]) instanceof Operator.Apply next
+                        && next.shape().equals(product.shape())) {
                     end = firstReaders[end];
                 }
                 partners.put(id, byEnd.computeIfAbsent(end, _ -> new ArrayList<>()));

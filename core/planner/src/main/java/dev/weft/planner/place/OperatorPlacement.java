@@ -1,6 +1,5 @@
 package dev.weft.planner.place;
 
-import dev.weft.planner.layout.FirstProducts;
 import dev.weft.language.Cancellation;
 import dev.weft.language.Operator;
 import dev.weft.language.Shape;
@@ -8,6 +7,7 @@ import dev.weft.language.Slot;
 import dev.weft.planner.frame.Frame;
 import dev.weft.planner.frame.ValueProperties;
 import dev.weft.planner.layout.Anchor;
+import dev.weft.planner.layout.FirstProducts;
 import dev.weft.planner.layout.Layout;
 import dev.weft.planner.layout.Tile;
 import dev.weft.planner.layout.TilingGroups;
@@ -39,7 +39,7 @@ public final class OperatorPlacement {
     private final Map<Slot, List<Tile>> imports;
     private final TilingGroups tilingGroups;
     private final ValueProperties properties;
-private final FirstProducts firstProducts;
+    private final FirstProducts firstProducts;
     private final boolean[] free;
     private final List<List<Integer>> consumers = new ArrayList<>();
     private final Map<Integer, List<Tile>> groupTiles = new HashMap<>();
@@ -63,7 +63,7 @@ private final FirstProducts firstProducts;
             }
         }
         this.tilingGroups = new TilingGroups(operators, writes);
-this.firstProducts = new FirstProducts(operators);
+        this.firstProducts = new FirstProducts(operators);
         for (int id = 0; id < operators.size(); id++) {
             Cancellation.pass();
             survey(id);
@@ -236,13 +236,21 @@ this.firstProducts = new FirstProducts(operators);
     private void placeLightWeight(int id, Operator.Product product) {
         Shape weight = shape(product.right());
         for (Operator.Product partner : firstProducts.partnersOf(id)) {
-    List<Tile> placed = groupTiles.get(tilingGroups.head(partner.right()));
-    if (placed != null) {
-        adopt(product.right(), lastRows(placed, shape(partner.right())).stream().map(tile -> new Tile(new Rect(Span.of(weight.rows()), tile.rect().cols()), tile.node())).toList());
-        return;
-    }
-}
-if (!free[product.left()] && !firstProducts.isLookedUp(product.left())) {
+            List<Tile> placed = groupTiles.get(tilingGroups.head(partner.right()));
+            if (placed != null) {
+                adopt(
+                        product.right(),
+                        lastRows(placed, shape(partner.right())).stream()
+                                .map(tile -> new Tile(
+                                        new Rect(
+                                                Span.of(weight.rows()),
+                                                tile.rect().cols()),
+                                        tile.node()))
+                                .toList());
+                return;
+            }
+        }
+        if (!free[product.left()] && !firstProducts.isLookedUp(product.left())) {
             adopt(
                     product.right(),
                     lastRows(tiles(product.left()), shape(product.left())).stream()

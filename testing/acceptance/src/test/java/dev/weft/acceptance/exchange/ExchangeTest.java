@@ -115,9 +115,10 @@ final class ExchangeTest {
                         export("embedding", "embedding.safetensors").toString())
                 .orThrow();
         assertThat(predict("imported", "")).isEqualTo(predict("embedding", ""));
-        sql.execute("TRAIN MODEL imported FOR 1 ITERATION WITH (nodes = 2)");
-        assertThat(sql.doubleValue("SELECT loss FROM imported.history WHERE iteration = 1"))
-                .isLessThan(sql.doubleValue("SELECT loss FROM embedding.history WHERE iteration = 1") / 2);
+        // A job that learns nothing must write back the very vectors that it loaded.
+        sql.execute("ALTER MODEL imported SET (learning_rate = 0)");
+        sql.execute("TRAIN MODEL imported FOR 2 ITERATIONS WITH (nodes = 2)");
+        assertThat(predict("imported", "")).isEqualTo(predict("embedding", ""));
     }
 
     @Test

@@ -1,0 +1,61 @@
+# Keys without a map
+
+## The problem
+
+A model could tell only 256 customers apart, and never learned a new one. A table of vectors has to be larger than a node, be committed
+every minute, and keep the five promises, yet an iteration touches a few thousand of its rows. Everything else in the executor assumes the
+opposite: that state is immutable, has a fixed shape, and is rewritten whole by each iteration and each commit.
+
+## From a key to its row
+
+| Option | Against it |
+|---|---|
+| A stored map from keys to dense row numbers | Each job begins with a `GROUP BY` of the whole source, and sampling needs a join with the map. The table's shape changes between jobs, and the map must be committed, backed up and restored with every version |
+| A hash into a fixed number of rows | Keys share vectors, and the size must be guessed for ever |
+| **A row for every 64-bit hash, stored only once it is met** | Text keys collide with a chance of n² / 2⁶⁵, and the text is not kept |
+
+We chose the last on paper and did not build the others. It has no step that finds new keys, at any size of source. In the language it is
+just a matrix with `key_space` rows, so `GRADIENT` and `MINIMIZE` needed no new rule: an inner join with a scattered sum is a sparse update.
+`KeyedLowering` takes those matrices out of each step, and leaves a `Lookup` operator and a rule for rows.
+
+The price shows in ONNX, which takes the hash of a text key in place of the text.
+
+## Where the rows live
+
+We worked three layouts out on paper. Cutting a table by columns fits the dataflow as it is and has no hot keys, but every node would hold
+every key, and 32 columns feed at most 32 nodes. Passing dense partial sums along a chain of owners keeps messages of a fixed shape, but
+sends the whole batch to every node. So rows are divided by ranges of the hash, and `KeyExchange` sends messages of its own: the distinct
+keys to each owner, a whole iteration ahead, then their vectors back, then their sums.
+
+A product's sum is one chain over the inner index ([chained sums](chained-sums.md)). For a scattered sum that would send the owner of a hot
+key one row for each of its examples, or else gather the whole batch on one node. The sum is therefore defined in blocks of 128 examples.
+Any node can sum a block, and the hottest key of a batch of 4,096 costs its owner 32 rows.
+
+## Commits
+
+Rows are updated in place. A version that is being saved keeps a copy of each of its rows that is overwritten before it has been written.
+A commit writes the changed rows as a sorted run, and merges into it the latest runs that are at most twice as large. The fingerprint is a
+sum over rows, so it is kept up by subtracting and adding the rows that change.
+
+Sharing files between versions had two consequences that we did not see at first. A lost run would lose every version, with none left to
+compute it from, so runs get three copies at once. And the service that gives versions their third copy must leave runs where they are,
+since a running job refers to them in its next commit. Before each commit the node asks who still has its runs, and writes again any that is
+on fewer than two machines.
+
+## How vectors start
+
+One pass over 4 million rows with two Zipf keys of 1 and 5 million values, vectors of 32, one hidden layer of 128, Adam; one seed each:
+
+| Vectors start at | Scale of the weights that they feed | Held-out AUC |
+|---|---|---|
+| **Zero** | 0.06, 0.18, 0.5 | 0.7879, 0.7881, 0.7884 |
+| Normal, deviation 0.05 | 0.18 | 0.7844 |
+| Normal, deviation 1, as in PyTorch | 0.18 | 0.7268 |
+
+Most keys are met once or twice, and a random start is then mostly noise. Zero is also the sensible vector for a key that was never met.
+
+## One product or several
+
+At first each embedded column had weights of its own, and the products were added. The planner gave each of those thin matrices a stage of
+the pipeline, so their wide results travelled to meet: 28 MB an iteration on two nodes, for the network of `freight`. Now the vectors lie
+side by side before one product, and `FirstProducts` lays out any first products whose results meet as if they were one matrix.
