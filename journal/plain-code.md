@@ -30,6 +30,7 @@ the tables of [the overrides](../docs/trino.md) against a running engine and aga
 | Three classes and a loop that each called many nodes at once | `FanOut`, with one method for each need: all must succeed, every answer that can be had, or enough answers |
 | Three lists of nodes or links to avoid for a while | `BanList` |
 | Three equal retry delays between driver and agent | One constant. The state machine's two delays stay, since they time other things |
+| Two switches that computed an operator from whole matrices, in the interpreter and in scoring | `WholeOperator`. The two loops around it stay, since only scoring frees memory as it goes and streams stored weights |
 | A reader for vector columns without an index or hashes | Deleted. 93ebad7 already wrote every such column with both |
 
 The store's simulation and that of training both stay. The first injects faults that the second lacks, such as failed syncs and rotten copies, and folding it into the

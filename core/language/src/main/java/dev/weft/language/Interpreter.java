@@ -3,12 +3,7 @@ package dev.weft.language;
 import dev.weft.language.Operator.BatchPart;
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Rect;
-import dev.weft.tensor.ShiftedColumns;
 import dev.weft.tensor.Span;
-import dev.weft.tensor.elementwise.Elementwise;
-import dev.weft.tensor.fold.Folds;
-import dev.weft.tensor.product.Products;
-import dev.weft.tensor.product.Transposes;
 import dev.weft.tensor.sparse.SparseRows;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -74,57 +69,13 @@ public record Interpreter(
                                         Span.of(shape.cols()).shift(first))));
             }
             case Operator.Lookup lookup -> keyed.lookUp(lookup, keys.apply(lookup.input()));
-            case Operator.Product(
-                    var shape,
-                    int left,
-                    boolean transposeLeft,
-                    int right,
-                    boolean transposeRight,
-                    var summation) -> {
-                Matrix out = allocate(shape);
-                Products.multiply(
-                        values.apply(left),
-                        transposeLeft,
-                        values.apply(right),
-                        transposeRight,
-                        out,
-                        false,
-                        summation,
-                        0);
-                yield out;
-            }
-            case Operator.Apply(var shape, var formula, var inputs, var parameters) -> {
-                Matrix out = allocate(shape);
-                Matrix[] operands = inputs.stream().map(values::apply).toArray(Matrix[]::new);
-                double[] numbers = parameters.stream()
-                        .mapToDouble(parameter -> parameter.at(iteration))
-                        .toArray();
-                Elementwise.compile(formula).apply(operands, numbers, out, 0, 0);
-                yield out;
-            }
-            case Operator.Reduce(var shape, var fold, var over, int input) -> {
-                Matrix out = allocate(shape);
-                switch (over) {
-                    case ROWS -> Folds.rows(fold, values.apply(input), out, false);
-                    case COLS -> Folds.cols(fold, values.apply(input), out, false);
-                }
-                yield out;
-            }
-            case Operator.Columns(var shape, int input, int offset) -> {
-                Matrix out = allocate(shape);
-                ShiftedColumns.copy(values.apply(input), offset, out);
-                yield out;
-            }
-            case Operator.Transpose(var shape, int input) -> {
-                Matrix out = allocate(shape);
-                Transposes.copy(values.apply(input), out);
+            default -> {
+                Matrix out =
+                        Matrix.zeros(operator.shape().rows(), operator.shape().cols());
+                WholeOperator.of(operator).compute(iteration, values, out);
                 yield out;
             }
         };
-    }
-
-    private static Matrix allocate(Shape shape) {
-        return Matrix.zeros(shape.rows(), shape.cols());
     }
 
     private static Matrix given(Object name, Shape shape, Matrix matrix) {

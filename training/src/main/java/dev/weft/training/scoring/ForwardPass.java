@@ -4,12 +4,8 @@ import dev.weft.language.Operator;
 import dev.weft.language.Shape;
 import dev.weft.language.Slot;
 import dev.weft.language.Step;
+import dev.weft.language.WholeOperator;
 import dev.weft.tensor.Matrix;
-import dev.weft.tensor.ShiftedColumns;
-import dev.weft.tensor.elementwise.Elementwise;
-import dev.weft.tensor.fold.Folds;
-import dev.weft.tensor.product.Products;
-import dev.weft.tensor.product.Transposes;
 import dev.weft.tensor.sparse.SparseRows;
 import dev.weft.training.model.ModelException;
 import java.lang.foreign.Arena;
@@ -36,7 +32,8 @@ final class ForwardPass {
 
     private final List<Operator> operators;
     private final int result;
-    private final Elementwise[] kernels;
+    /** Null for the operators that read the state or the examples. */
+    private final WholeOperator[] computed;
 
     /** The last operator that needs each value in memory, or -1 if none does. */
     private final int[] lastUse;
@@ -44,7 +41,7 @@ final class ForwardPass {
     ForwardPass(Step step) {
         operators = step.operators();
         result = step.result().orElseThrow();
-        kernels = new Elementwise[operators.size()];
+        computed = new WholeOperator[operators.size()];
         lastUse = new int[operators.size()];
         Arrays.fill(lastUse, -1);
         lastUse[result] = operators.size();
@@ -74,8 +71,10 @@ final class ForwardPass {
                     "PREDICT needs a %d x %d matrix on one node; a large matrix may only be the right side of a product",
                     operator.shape().rows(), operator.shape().cols());
         }
-        if (operator instanceof Operator.Apply apply) {
-            kernels[position] = Elementwise.compile(apply.formula());
+        if (!(operator instanceof Operator.Read
+                || operator instanceof Operator.Batch
+                || operator instanceof Operator.Lookup)) {
+            computed[position] = WholeOperator.of(operator);
         }
         boolean byStored =
                 operator instanceof Operator.Product product && stored(product).isPresent();
@@ -162,35 +161,12 @@ final class ForwardPass {
             case Operator.Lookup lookup ->
                 weights.vectors().lookUp(lookup.slot(), examples.keys(lookup.input(), out.rows()), out);
             case Operator.Read read -> weights.read(read.slot(), out);
-            case Operator.Columns columns -> ShiftedColumns.copy(values[columns.input()], columns.offset(), out);
-            case Operator.Transpose transpose -> Transposes.copy(values[transpose.input()], out);
-            case Operator.Product product ->
-                stored(product)
-                        .ifPresentOrElse(
-                                right ->
-                                        weights.multiply(values[product.left()], right.slot(), right.transposed(), out),
-                                () -> Products.multiply(
-                                        values[product.left()],
-                                        product.transposeLeft(),
-                                        values[product.right()],
-                                        product.transposeRight(),
-                                        out,
-                                        false));
-            case Operator.Apply apply ->
-                kernels[position].apply(
-                        apply.inputs().stream().map(input -> values[input]).toArray(Matrix[]::new),
-                        apply.parameters().stream()
-                                .mapToDouble(parameter -> parameter.at(iteration))
-                                .toArray(),
-                        out,
-                        0,
-                        0);
-            case Operator.Reduce reduce -> {
-                switch (reduce.over()) {
-                    case ROWS -> Folds.rows(reduce.fold(), values[reduce.input()], out, false);
-                    case COLS -> Folds.cols(reduce.fold(), values[reduce.input()], out, false);
-                }
+            case Operator.Product product
+            when stored(product).isPresent() -> {
+                Stored right = stored(product).orElseThrow();
+                weights.multiply(values[product.left()], right.slot(), right.transposed(), out);
             }
+            default -> computed[position].compute(iteration, input -> values[input], out);
         }
     }
 
