@@ -10,17 +10,23 @@ public sealed interface Formula {
 
     record Constant(float value) implements Formula {}
 
-    /** A number given with each call, such as Adam's correction for this iteration. */
+    /** A number that is given with each call, such as Adam's correction for this iteration. */
     record Parameter(int index) implements Formula {}
 
-    /** A pure function of the key in the given parameter and of the element's row and column in the whole matrix. */
+    /**
+     * A random number that is a pure function of the key in the given parameter and of the element's row and column in
+     * the whole matrix.
+     */
     record Random(Distribution distribution, int keyParameter) implements Formula {}
 
     record Unary(UnaryFunction function, Formula operand) implements Formula {}
 
     record Binary(BinaryFunction function, Formula left, Formula right) implements Formula {}
 
-    /** Whole powers up to 64 are repeated products, and 1/2 is a root. Any other is exp(exponent * ln(base)). */
+    /**
+     * Returns a formula for a power. Whole powers up to 64 are repeated products, 1/2 is a square root, and any other
+     * is exp(exponent * ln(base)).
+     */
     static Formula power(Formula base, double exponent) {
         if (exponent == 0) {
             return new Constant(1);
@@ -45,7 +51,7 @@ public sealed interface Formula {
     }
 
     enum Distribution {
-        /** In [0, 1). */
+        /** Uniform in [0, 1). */
         UNIFORM,
         NORMAL
     }
@@ -58,7 +64,7 @@ public sealed interface Formula {
         EXP,
         LN,
         RELU,
-        /** 1 above zero, otherwise 0. */
+        /** Gives 1 above zero, and otherwise 0. */
         STEP,
         SIGMOID,
         TANH,
@@ -76,7 +82,9 @@ public sealed interface Formula {
         DIVIDE,
         MAX,
         MIN,
-        /** The left value where the right is above zero, otherwise +0. It is what {@code x * step(y)} means. */
+        /**
+         * Gives the left value where the right is above zero, and otherwise +0. It is what {@code x * step(y)} means.
+         */
         GATE
     }
 }

@@ -24,12 +24,15 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Gets the kernels compiled, and times them. */
+/** Runs the kernels until the JIT has compiled them, and measures their speed. */
 public final class KernelCalibration {
     private static final long WARM_UP_LIMIT_NANOS = Duration.ofSeconds(60).toNanos();
     private static final long MEASURE_NANOS = Duration.ofMillis(50).toNanos();
 
-    /** Until C2 has compiled a loop, each vector in it is an object. So no garbage means compiled, on any machine. */
+    /**
+     * Until C2 has compiled a loop, each vector in it is an object. So a kernel that allocates less than this has been
+     * compiled, on any machine.
+     */
     private static final int GARBAGE_BYTES_MAX = 4096;
 
     private static final Formula NORMAL = new Formula.Random(Formula.Distribution.NORMAL, 0);
@@ -54,8 +57,8 @@ public final class KernelCalibration {
     }
 
     /**
-     * The floating-point operations a second of this core in a product that fits its cache. It is the median of 50 ms of
-     * short products, so that it matters little what else runs on the core.
+     * Returns the floating-point operations a second that this core reaches in a product that fits its cache. It is the
+     * median of 50 ms of short products, so that it matters little what else runs on the core.
      */
     public static double measureFlops() {
         warmUp();
@@ -93,7 +96,10 @@ public final class KernelCalibration {
                         "Warmed up the kernels for %d ms; %d are still slow".formatted(millis, waiting.size()));
     }
 
-    /** The shapes are ragged, because a branch that was never taken is left out of compiled code, and undoes it later. */
+    /**
+     * Returns calls that exercise the kernels. Their shapes are ragged, because the JIT leaves out a branch that was
+     * never taken, and has to compile again when it is.
+     */
     private static List<Runnable> exercises() {
         Matrix x = apply(NORMAL, 17, 150);
         Matrix out = Matrix.zeros(17, 150);

@@ -1,2 +1,2 @@
-/** Gets every kernel compiled before it is needed, and times the product. */
+/** Has the JIT compile every kernel before it is needed, and measures the speed of products. */
 package dev.weft.tensor.calibration;

@@ -97,13 +97,13 @@ final class KernelWriter {
         return slot;
     }
 
-    /** A copy of a long variable, made in such a way that accesses near that address need no bounds check. */
+    /** Copies a long variable into a new one, in such a way that accesses near that address need no bounds check. */
     int address(int variable) {
         code.lload(variable);
         return keepAddress();
     }
 
-    /** A copy of an {@link #address}, rounded down to a multiple of four in such a way that the JIT knows it. */
+    /** Copies an {@link #address}, rounded down to a multiple of four in such a way that the JIT knows it. */
     int alignedAddress(int address) {
         code.lload(address).loadConstant((long) -Integer.BYTES).land();
         return keepAddress();
@@ -115,7 +115,7 @@ final class KernelWriter {
         return slot;
     }
 
-    /** A variable for {@code base + index * stride}, where the base and the stride are long variables. */
+    /** Returns a new variable for {@code base + index * stride}, where the base and the stride are long variables. */
     int rowAddress(int base, int index, int stride) {
         code.lload(base).lload(stride).loadConstant((long) index).lmul().ladd();
         return keepAddress();
@@ -194,7 +194,7 @@ final class KernelWriter {
         return slots;
     }
 
-    /** Pushes those lanes of two vectors, numbered through both, that a vector of ints names. */
+    /** Pushes the lanes that a vector of ints selects from two vectors, whose lanes are numbered consecutively. */
     void pushPicked(int picks, int first, int second) {
         code.aload(picks);
         code.aload(first).invokevirtual(FLOAT_VECTOR, "reinterpretAsInts", MethodTypeDesc.of(INT_VECTOR));

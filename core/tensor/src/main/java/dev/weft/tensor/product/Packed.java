@@ -14,7 +14,9 @@ public record Packed(MemorySegment data, int outer, int inner, Side side) {
         RIGHT
     }
 
-    /** For planning: it holds on any processor, and loads no kernel. */
+    /**
+     * Returns a bound on the packed size, for the planner. It holds on any processor, and computing it loads no kernel.
+     */
     public static long bytesAtMost(Side side, int outer, int inner) {
         return switch (side) {
             case LEFT ->

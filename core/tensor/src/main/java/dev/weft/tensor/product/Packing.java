@@ -21,13 +21,19 @@ final class Packing {
 
     static final int PANEL_ROW_BYTES = PANEL * Float.BYTES;
 
-    /** Rows of zeros after each left slab, for tiles that reach past its end. */
+    /** The number of rows of zeros after each left slab, for tiles that reach past its end. */
     private static final int SPARE_ROWS = Products.ROW_ALIGN - 1;
 
-    /** The source of a right operand is read along so many rows at once, which the processor can still foresee. */
+    /**
+     * The source of a right operand is read along this many rows at once, which the processor's prefetcher can still
+     * follow.
+     */
     private static final int BAND_ROWS = 8;
 
-    /** Products of values this large are never subnormal, which would be over a hundred times slower. */
+    /**
+     * Smaller magnitudes are packed as +0. Products of larger values are never subnormal, which would be over a hundred
+     * times slower.
+     */
     static final float SMALLEST = 0x1p-50f;
 
     private Packing() {}
@@ -40,12 +46,14 @@ final class Packing {
         return (long) Math.ceilDiv(cols, PANEL) * inner * PANEL_ROW_BYTES;
     }
 
-    /** Where a row starts in the slab that begins at inner index {@code k}. */
+    /** Returns where a row starts in the slab that begins at inner index {@code k}. */
     static long leftOffset(int rows, int k, int row) {
         return ((long) (k / DEPTH) * (rows + SPARE_ROWS) + row) * LEFT_ROW_BYTES;
     }
 
-    /** Where the panel with first column {@code col} starts in the slab that begins at inner index {@code k}. */
+    /**
+     * Returns where the panel with first column {@code col} starts in the slab that begins at inner index {@code k}.
+     */
     static long rightOffset(int inner, int cols, int k, int col) {
         return rightBytes(k, cols) + (long) col * Math.min(DEPTH, inner - k) * Float.BYTES;
     }

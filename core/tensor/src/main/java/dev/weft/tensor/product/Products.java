@@ -69,7 +69,10 @@ public final class Products {
         multiply(left, rows, right, cols, c, accumulate, Summation.FLOAT32, 0);
     }
 
-    /** The same for sums that may be rounded on the way, of which {@code firstTerm} terms come before these operands. */
+    /**
+     * Multiplies packed operands, and rounds the sums as {@code summation} says. {@code firstTerm} terms of each sum
+     * come before these operands.
+     */
     public static void multiply(
             Packed left,
             Span rows,
@@ -106,7 +109,10 @@ public final class Products {
         multiply(a, ta, b, tb, c, accumulate, Summation.FLOAT32, 0);
     }
 
-    /** The same for sums that may be rounded on the way, of which {@code firstTerm} terms come before these operands. */
+    /**
+     * Multiplies unpacked operands, and rounds the sums as {@code summation} says. {@code firstTerm} terms of each sum
+     * come before these operands.
+     */
     public static void multiply(
             Matrix a,
             boolean ta,

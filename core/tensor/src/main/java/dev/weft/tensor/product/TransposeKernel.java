@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
  * log2(lanes) times leaves each of its columns in one vector.
  */
 interface TransposeKernel {
-    /** Picks lanes from two vectors in turn. */
+    /** Lane numbers that pick from two vectors in turn. */
     MemorySegment ALTERNATING = Arena.global()
             .allocateFrom(
                     ValueLayout.JAVA_INT,

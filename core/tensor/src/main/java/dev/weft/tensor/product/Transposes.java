@@ -6,9 +6,9 @@ import dev.weft.tensor.Matrix;
 import dev.weft.tensor.raw.Raw;
 import java.lang.ref.Reference;
 
-/** Swaps rows and columns. */
+/** Transposes matrices. */
 public final class Transposes {
-    /** The rows whose values fill a cache line of the result. */
+    /** The number of rows whose values fill a cache line of the result. */
     private static final int BAND_ROWS = Matrix.ALIGNMENT / Float.BYTES;
 
     private static final TransposeKernel SQUARE = TransposeKernel.generate();

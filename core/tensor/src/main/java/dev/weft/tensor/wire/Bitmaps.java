@@ -19,7 +19,7 @@ import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorMask;
 
-/** Splits a matrix into a bitmap, with whole 64-bit words for each row, and the values that are not +0; and back. */
+/** Codes a matrix as a bitmap, with whole 64-bit words for each row, followed by the values that are not +0. */
 final class Bitmaps {
     /** A vector of positive numbers, which stands in for a missing gate. */
     private static final long OPEN = Arena.global()
@@ -41,7 +41,7 @@ final class Bitmaps {
         return count;
     }
 
-    /** Returns the end of the values, after which it may have overwritten one more vector. */
+    /** Encodes a matrix and returns the end of its values. One more vector after that may have been overwritten. */
     static long encode(Matrix in, Matrix gate, long bitmap) {
         long from = Raw.address(in);
         long gates = gate == null ? 0 : Raw.address(gate);

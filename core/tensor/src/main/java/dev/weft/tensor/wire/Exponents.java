@@ -35,12 +35,17 @@ final class Exponents {
 
     private Exponents() {}
 
-    /** Levels are only used where they save, so this is the length with none, and a little for their padding. */
+    /**
+     * Returns the longest encoding. Levels are only used where they save bytes, so this is the length with none, and a
+     * little for their padding.
+     */
     static long maxBytes(int count) {
         return Math.ceilDiv(count, Byte.SIZE) + (long) count + 2 + Math.min(count, SYMBOL_BITS + 1);
     }
 
-    /** The working memory for the bits that mark unclaimed values, a long for each vector of them. */
+    /**
+     * Returns the size of the working memory for the bits that mark unclaimed values, a long for each vector of them.
+     */
     static long pendingBytes(int count) {
         return (long) Math.ceilDiv(count, VECTOR_BYTES) * Long.BYTES;
     }
@@ -82,7 +87,7 @@ final class Exponents {
         return to;
     }
 
-    /** Returns the end of what it read, which is at most {@code end}. */
+    /** Decodes the top bytes, and returns the end of what it read, which is at most {@code end}. */
     static long decode(long from, long end, long tops, int count, long pending) {
         MatrixCodec.requireRoom(from + 1, end);
         boolean signed = ALL.get(BYTE, from++) != 0;
@@ -141,7 +146,10 @@ final class Exponents {
         }
     }
 
-    /** Climbs down from the largest of the first few symbols, which avoids the long tail of tiny values. */
+    /**
+     * Finds the commonest symbol. It climbs down from the largest of the first few symbols, which avoids the long tail
+     * of tiny values.
+     */
     private static int mode(long tops, int count) {
         int symbol = 0;
         for (int i = 0; i < 4; i++) {
@@ -176,7 +184,7 @@ final class Exponents {
             long bits = Long.compress(hits, open);
             word |= bits << filled;
             ALL.set(LONG, to, word);
-            // No branch, because whether the word is full cannot be predicted.
+            // This has no branch, because the processor cannot predict whether the word is full.
             int total = filled + Long.bitCount(open);
             long full = -(total >> 6);
             word = (word & ~full) | (bits >>> 1 >>> (63 - filled));

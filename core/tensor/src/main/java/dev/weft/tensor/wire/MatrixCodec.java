@@ -17,7 +17,7 @@ import java.lang.ref.Reference;
 public final class MatrixCodec {
     /** How much processor time to spend on saving bytes. The order is part of the format. */
     public enum Effort {
-        /** A copy, unless there is a gate. */
+        /** Copies the values, unless there is a gate. */
         PLAIN,
         /** Leaves out zeros. */
         SPARSE,
@@ -35,7 +35,7 @@ public final class MatrixCodec {
 
     private MatrixCodec() {}
 
-    /** The room that {@link #encode} needs. The tight form has the longest worst case. */
+    /** Returns the room that {@link #encode} needs. The tight form has the longest worst case. */
     public static long maxBytes(int rows, int cols) {
         return HEADER_BYTES + TightRows.maxBytes(rows, cols) + SLACK_BYTES;
     }

@@ -60,7 +60,7 @@ final class ShortValues {
         return false;
     }
 
-    /** The length of all but the top bytes. */
+    /** Returns the encoded length of all but the top bytes. */
     static long bytes(int quarterBytes, int planes) {
         return quarterBytes + (long) planes * Math.ceilDiv(quarterBytes, Byte.SIZE);
     }

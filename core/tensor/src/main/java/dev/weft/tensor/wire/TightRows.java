@@ -25,7 +25,7 @@ import jdk.incubator.vector.IntVector;
  * in the upper bits of its first byte.
  */
 final class TightRows {
-    /** Ends a message, so that the decoder can read whole vectors of any width. */
+    /** The padding at the end of a message, which lets the decoder read whole vectors of any width. */
     static final int PADDING_BYTES = 64;
 
     private static final byte NONE = 0;
@@ -47,7 +47,7 @@ final class TightRows {
                 + PADDING_BYTES;
     }
 
-    /** Returns the end of the message. */
+    /** Encodes a matrix and returns the end of the message. */
     static long encode(Matrix in, Matrix gate, long to) {
         long from = Raw.address(in);
         long gates = gate == null ? 0 : Raw.address(gate);
