@@ -28,7 +28,10 @@ public record Interpreter(
         this(slots, batch, new KeyedState(List.of()), _ -> null);
     }
 
-    /** Its matrices may be the very ones that were given, since nothing is ever changed in place. */
+    /**
+     * The new state and the result of a step. Its matrices may be the very ones that were given, since nothing is ever
+     * changed in place.
+     */
     public record Outcome(SequencedMap<Slot, Matrix> state, Optional<Matrix> result) {}
 
     public static Outcome run(

@@ -14,7 +14,7 @@ import java.util.List;
 public sealed interface Operator {
     Shape shape();
 
-    /** What an earlier step or frame left in a slot. */
+    /** Reads what an earlier step or frame left in a slot. */
     record Read(Shape shape, Slot slot) implements Operator {}
 
     /**
@@ -62,7 +62,7 @@ public sealed interface Operator {
 
     enum BatchPart {
         FEATURES,
-        /** One-hot classes, or the one column of a regression's target. */
+        /** The labels: one-hot classes, or the one column of a regression's target. */
         LABELS,
         /** One column: the weight of each example's class. */
         WEIGHTS

@@ -8,7 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntUnaryOperator;
 
-/** A growing list of operators, each after its inputs, in which equal operators are one. */
+/**
+ * A growing list of operators, each after its inputs. Adding an operator that is already there returns the existing
+ * one, which eliminates common subexpressions.
+ */
 public final class OperatorGraph {
     private final List<Operator> operators = new ArrayList<>();
     private final Map<Operator, Integer> ids = new HashMap<>();
@@ -53,7 +56,7 @@ public final class OperatorGraph {
         return needed;
     }
 
-    /** The same work on other inputs. */
+    /** Makes the same operator with its inputs renumbered. */
     public static Operator rewired(Operator operator, IntUnaryOperator ids) {
         return switch (operator) {
             case Operator.Read _, Operator.Batch _, Operator.Lookup _ -> operator;

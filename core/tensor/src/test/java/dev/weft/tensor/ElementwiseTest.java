@@ -235,7 +235,10 @@ final class ElementwiseTest {
         return Math.exp(-x * x / 2) / Math.sqrt(2 * Math.PI);
     }
 
-    /** By the Taylor series near zero, and by Laplace's continued fraction in the tails. */
+    /**
+     * The normal distribution's function, by the Taylor series near zero, and by Laplace's continued fraction in the
+     * tails.
+     */
     private static double cumulative(double x) {
         double a = Math.abs(x);
         double value = 0;

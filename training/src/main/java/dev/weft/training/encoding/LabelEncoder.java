@@ -8,7 +8,7 @@ import java.util.Set;
 
 /** Reads a row's label as the position of its class, or as a regression's quantity. */
 public final class LabelEncoder {
-    /** Stands for a class that the model was not created with. */
+    /** The label of a row whose class the model was not created with. */
     public static final float UNKNOWN_CLASS = Float.NEGATIVE_INFINITY;
 
     private static final Set<String> WHOLE_NUMBERS = Set.of("tinyint", "smallint", "integer", "bigint");
@@ -18,7 +18,10 @@ public final class LabelEncoder {
     private final boolean regression;
     private final Optional<Feature.Scaling> scaling;
     private final Map<String, Integer> classes;
-    /** Every row of a scan is looked up, and most labels are small numbers, which need not become text for that. */
+    /**
+     * The positions of the classes that are small whole numbers. Every row of a scan is looked up, and these labels
+     * need not become text for that.
+     */
     private final double[] byNumber;
 
     public LabelEncoder(PredictionTarget target, List<SourceColumn> columns) {

@@ -19,19 +19,24 @@ import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /**
- * For how long each model has had work that no safe version holds, and so when it is due for a third copy. It goes by the
+ * Decides when a model is due for a third copy, by how long it has had work that no safe version holds. It goes by the
  * versions and a monotonic clock, so neither the pattern of jobs nor the time of day can put a copy off.
  */
 final class ThirdCopyPolicy {
-    /** Even if a job stood still while its model was copied, it would lose one part in this many. */
+    /**
+     * The wait is this many times as long as the last copying took. Even if a job stood still while its model was
+     * copied, it would lose only one part in this many.
+     */
     private static final int WAIT_PER_COPYING_TIME = 100;
 
     private static final int DELAYS_MAX = 6;
 
     /**
-     * @param safeVersion the last safe one, or -1
+     * A model's work that has only two copies.
+     *
+     * @param safeVersion the last version with three copies, or -1
      * @param sinceNanos when a later version was first seen
-     * @param rested when the latest will have been so for the whole delay
+     * @param rested when the latest version will have been the latest for the whole delay
      */
     private record Exposure(long safeVersion, long sinceNanos, long latestVersion, Deadline rested) {}
 

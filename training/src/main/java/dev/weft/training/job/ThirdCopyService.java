@@ -52,7 +52,9 @@ public final class ThirdCopyService implements AutoCloseable {
     private final Store store;
     private final ThirdCopyPolicy thirdCopyPolicy;
 
-    /** Not a virtual thread, which would keep a small node's only carrier from the heartbeats. */
+    /**
+     * The thread that copies files. A virtual one would keep a small node's only carrier thread from the heartbeats.
+     */
     private final ExecutorService copier = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().daemon().name("safekeeping-copy").factory());
 
@@ -66,7 +68,10 @@ public final class ThirdCopyService implements AutoCloseable {
         loop = BackgroundLoop.start("safekeeping", () -> DELAY.dividedBy(5), this::round);
     }
 
-    /** Every gateway looks, so that a new leader does not begin the wait afresh. */
+    /**
+     * Copies the models that are due, if this gateway leads. Every gateway updates its policy, so that a new leader
+     * does not begin the wait afresh.
+     */
     private void round() {
         if (!cluster.self().gateway()) {
             return;

@@ -12,7 +12,7 @@ import dev.weft.language.network.Optimization;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.locks.Lock;
 
-/** The programs that were bound last, in a bounded part of the heap. */
+/** A cache of the programs that were bound last, in a bounded part of the heap. */
 final class BoundPrograms {
     record Text(String program, Signature signature, Optimization optimization, Precision precision) {}
 
@@ -26,7 +26,10 @@ final class BoundPrograms {
             .<Text, Program>weigher((_, program) -> weightOf(program))
             .build();
 
-    /** Not the cache's own loading: nobody could stop waiting for that, and one cancellation would fail all who wait. */
+    /**
+     * Locks that keep two threads from binding one program. The cache's own loading is not used, since nobody could
+     * stop waiting for that, and one cancellation would fail all who wait.
+     */
     private static final Striped<Lock> BINDING = Striped.lazyWeakLock(1 << 16);
 
     private BoundPrograms() {}
@@ -70,7 +73,9 @@ final class BoundPrograms {
         }
     }
 
-    /** One that was created on a gateway with a larger heap is kept too, though alone. */
+    /**
+     * A program's weight in the cache. One that was created on a gateway with a larger heap is kept too, though alone.
+     */
     private static int weightOf(Program program) {
         return Math.clamp(program.heapBytes() * WEIGHT_MAX / BYTES_MAX, WEIGHT_MAX / PROGRAMS_MAX, WEIGHT_MAX);
     }

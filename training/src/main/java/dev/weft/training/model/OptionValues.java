@@ -186,7 +186,10 @@ public final class OptionValues {
         return invalid("Option '%s' must be %s", name, expected);
     }
 
-    /** A name that contains the other, as {@code hidden_units} does, is nearer than any other. */
+    /**
+     * The known option to suggest for an unknown one. A name that contains the other, as {@code hidden_units} contains
+     * {@code hidden}, is nearer than any other.
+     */
     private static Optional<String> nearest(String name, List<String> known) {
         Predicate<String> contained = other -> other.startsWith(name) || (other.length() > 2 && name.contains(other));
         return Optional.ofNullable(SYNONYMS.get(name))

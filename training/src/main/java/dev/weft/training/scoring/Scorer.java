@@ -27,7 +27,10 @@ public final class Scorer {
     private static final int CHUNK_ROWS_MAX = 512;
     private static final int CHUNK_ROWS_MIN = 8;
 
-    /** Rows times bytes of weights. Each byte takes half an operation, so this is some tens of milliseconds. */
+    /**
+     * The work in one slice, as rows times bytes of weights. Each byte takes half an operation, so this is some tens of
+     * milliseconds.
+     */
     private static final long SLICE_WORK = 4L << 30;
 
     private static final int SLICE_ROWS_MAX = 8192;

@@ -5,7 +5,9 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * @param seconds since the end of the iteration before, on the node that computed the loss
+ * The loss of one iteration.
+ *
+ * @param seconds the time since the end of the iteration before, on the node that computed the loss
  * @param heldOut the loss of the held-out rows, if they were scored after this iteration
  */
 @JsonInclude(JsonInclude.Include.NON_ABSENT)

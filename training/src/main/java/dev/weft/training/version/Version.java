@@ -107,7 +107,7 @@ public record Version(
                 .or(() -> heldOut.flatMap(HeldOut::loss));
     }
 
-    /** Whether it outlives any two disks. */
+    /** Whether the version outlives the loss of any two disks. */
     @JsonIgnore
     public boolean isSafe() {
         return minCopies >= SAFE_COPIES;

@@ -13,7 +13,7 @@ import java.util.Optional;
 
 /** Where a model's versions, and the recipes that made them, are in the catalog. */
 public final class Versions {
-    /** It is void once the lease has ended. */
+    /** Keeps a version from being dropped. It is void once the lease has ended. */
     private record Hold(long version, String lease) {}
 
     private Versions() {}
@@ -22,7 +22,7 @@ public final class Versions {
         return snapshot.last(prefix(model)).map(entry -> entry.as(Version.class));
     }
 
-    /** -1 for a model that has never been trained. */
+    /** The latest version's number, or -1 for a model that has never been trained. */
     public static long latestNumber(Snapshot snapshot, Model model) {
         return latest(snapshot, model).map(Version::number).orElse(-1L);
     }
@@ -72,7 +72,7 @@ public final class Versions {
                 .toList();
     }
 
-    /** Those that are kept, oldest first. */
+    /** The versions that are kept, oldest first. */
     public static List<Version> all(Snapshot snapshot, Model model) {
         return snapshot.scan(prefix(model), Version.class);
     }

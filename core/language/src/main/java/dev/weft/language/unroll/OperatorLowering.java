@@ -23,7 +23,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.Function;
 
-/** Turns the instances of an era into operators, and checks their shapes on the way. */
+/** Turns the template instances of a range of iterations into operators, and checks their shapes on the way. */
 final class OperatorLowering {
     /** @param training whether dropout is on */
     record Mode(Signature signature, int rows, boolean training) {}
@@ -82,7 +82,7 @@ final class OperatorLowering {
         return backwardPasses.values();
     }
 
-    /** Whatever it reads in its iteration must have been lowered already. */
+    /** Lowers one table. Whatever it reads in its iteration must have been lowered already. */
     void lower(TemplateInstance instance) {
         Template template = instance.template();
         int before = matrixGraphBuilder.graph().size();

@@ -38,7 +38,10 @@ public sealed interface Work {
 
     record Copy() implements Work {}
 
-    /** Touches nothing. It keeps the next task that writes its view from starting before the view that it reads is made. */
+    /**
+     * Only orders other tasks. It keeps the next task that writes its view from starting before the view that it reads
+     * is made.
+     */
     record Await() implements Work {}
 
     /**

@@ -41,7 +41,7 @@ record Trainee(Client client, String name) {
         client.rows("STOP TRAINING " + name);
     }
 
-    /** That of the latest job, whether or not it has ended. */
+    /** The iteration of the latest job, whether or not that has ended. */
     long iteration() {
         List<List<Object>> jobs =
                 client.rows("SELECT iteration FROM system.jobs WHERE model = '%s' ORDER BY started_at DESC LIMIT 1"
@@ -49,7 +49,7 @@ record Trainee(Client client, String name) {
         return jobs.isEmpty() ? 0 : (Long) jobs.getFirst().getFirst();
     }
 
-    /** Over the committed iterations in a range, or NaN if there are none. */
+    /** The speed over the committed iterations in a range, or NaN if there are none. */
     double samplesPerSecond(long after, long last) {
         return (Double) client.rows("""
                 SELECT coalesce(sum(samples_per_second * seconds) / sum(seconds), nan()) FROM %s.history

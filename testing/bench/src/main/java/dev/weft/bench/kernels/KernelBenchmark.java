@@ -193,7 +193,7 @@ public final class KernelBenchmark implements Runnable {
         System.out.printf("%-18s %4d x %4d %6.3f ns an element%n", name, matrix.rows(), matrix.cols(), nanos);
     }
 
-    /** The first half of the runs, by time, is left to the JIT. */
+    /** The median time of the work. The first half of the runs, by time, is left to the JIT. */
     private static double medianNanos(Runnable work) {
         for (long end = System.nanoTime() + RUN_NANOS; System.nanoTime() < end; ) {
             work.run();

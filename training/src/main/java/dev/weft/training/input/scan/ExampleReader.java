@@ -11,7 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
 
-/** Sees rows as training examples. For one thread. */
+/** Reads rows as training examples. It is not thread-safe. */
 public final class ExampleReader {
     private final ExampleWriter examples;
     private final Optional<LabelEncoder> labels;
@@ -36,7 +36,9 @@ public final class ExampleReader {
         return Double.isFinite(label(rowPage, row)) && (holdout.isEmpty() || fallsInHoldout(rowPage, row));
     }
 
-    /** A row with an id goes by that alone, so that it stays on its side when it is updated. */
+    /**
+     * Whether a row is held out. A row with an id goes by that alone, so that it stays on its side when it is updated.
+     */
     private boolean fallsInHoldout(RowPage rowPage, int row) {
         if (holdout.isEmpty()) {
             return false;

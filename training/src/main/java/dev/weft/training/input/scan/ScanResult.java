@@ -66,7 +66,7 @@ public final class ScanResult implements AutoCloseable {
         });
     }
 
-    /** Has some nodes of a draw put their pieces in the store. */
+    /** Tells some nodes of a draw to put their pieces in the store. */
     public List<SpoolPiece> seal(Collection<String> nodes, Lease lease) {
         List<SpoolPiece> pieces = new CopyOnWriteArrayList<>();
         var request = new SourceScanner.SealRequest(scan, lease);
@@ -104,7 +104,10 @@ public final class ScanResult implements AutoCloseable {
         return List.copyOf(files);
     }
 
-    /** A node that falls silent would otherwise hold the scan up until its call timed out. */
+    /**
+     * Calls each node, and fails as soon as one is known to be down. A node that falls silent would otherwise hold the
+     * scan up until its call timed out.
+     */
     private void onEach(Collection<String> nodes, Consumer<Member> call) {
         Set<String> awaited = ConcurrentHashMap.newKeySet();
         awaited.addAll(nodes);

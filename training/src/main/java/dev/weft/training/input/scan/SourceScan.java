@@ -30,7 +30,7 @@ public record SourceScan(String id, Task task) {
         /** The names of the columns to read, in the order in which the rows must have them. */
         List<String> columns();
 
-        /** Whether it needs only the hashes of most rows. */
+        /** Whether the task needs only the hashes of most rows. */
         default boolean encodesFewRows() {
             return false;
         }
@@ -72,7 +72,7 @@ public record SourceScan(String id, Task task) {
             double censusRate,
             long rowsMax)
             implements Task {
-        /** Where a larger share of the rows is drawn, nearly every page has one of them. */
+        /** A draw counts as few rows up to one in this many. With a larger share, nearly every page has one of them. */
         private static final int FEW_IS_ONE_IN = 8;
 
         @Override

@@ -24,7 +24,7 @@ import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** A node's part in scans. */
+/** Runs this node's part of every scan, and keeps the result until the scan's gateway asks for it. */
 public final class SourceScanner {
     static final Endpoint<ReportRequest, Void> REPORT = new Endpoint<>("feed.report", ReportRequest.class, Void.class);
     static final Endpoint<SealRequest, SpoolPiece> SEAL =
@@ -34,12 +34,15 @@ public final class SourceScanner {
             new Endpoint<>("holdout.seal", HoldRequest.class, FileRef[].class);
     static final Endpoint<String, Void> DROP = new Endpoint<>("feed.drop", String.class, Void.class);
 
-    /** A gateway that dies cannot drop its scans. A live one may wait this long for its slowest node. */
+    /**
+     * How long an unused scan is kept. A gateway that dies cannot drop its scans, but a live one may wait this long for
+     * its slowest node.
+     */
     private static final Duration ABANDONED_AFTER = Duration.ofHours(1);
 
     private static final int SCANS_MAX = 64;
 
-    /** A second copy costs little beside the scan that it can save. */
+    /** Pieces get two copies, since the second costs little beside the scan that it can save. */
     private static final CopyPlacement PLACEMENT = CopyPlacement.upTo(2);
 
     /** @param rows how many rows the query handed to this node */
@@ -115,7 +118,10 @@ public final class SourceScanner {
         };
     }
 
-    /** The count shows whether this node has forgotten rows, or has taken some twice from a repeated query. */
+    /**
+     * Reports a scan's result, after checking the count of its rows. That shows whether this node has forgotten rows,
+     * or has taken some twice from a repeated query.
+     */
     private byte[] report(ReportRequest request) {
         Share share = share(request.scan());
         if (share.rows().get() != request.rows()) {

@@ -39,7 +39,10 @@ public final class Agents implements AutoCloseable {
     private final Map<Long, Agent> byJob = new ConcurrentHashMap<>();
     private final Map<Long, Long> bytesByJob = new ConcurrentHashMap<>();
 
-    /** So that an assignment that was held up on its way cannot revive an attempt. */
+    /**
+     * The latest attempt of each job that has been closed, so that an assignment that was held up on its way cannot
+     * revive it.
+     */
     private final Map<Long, Long> closedAttemptByJob = CacheBuilder.newBuilder()
             .maximumSize(JOBS_REMEMBERED)
             .<Long, Long>build()

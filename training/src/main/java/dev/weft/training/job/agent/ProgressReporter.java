@@ -18,14 +18,20 @@ import java.util.OptionalDouble;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
-/** Gathers a node's news and tells the driver: at once if it is waiting for them, and otherwise a few times a second. */
+/**
+ * Gathers a node's progress and reports it to the driver: at once if the driver is waiting for it, and otherwise a few
+ * times a second.
+ */
 final class ProgressReporter {
     private static final Duration GATHERING = Duration.ofMillis(100);
     private static final Duration HEARTBEAT = Duration.ofSeconds(2);
     private static final Duration PROFILE_GAP = Duration.ofSeconds(1);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
 
-    /** By then the driver has given up on this node, or another driver has taken over. */
+    /**
+     * How long to go on without an answer. By then the driver has given up on this node, or another driver has taken
+     * over.
+     */
     private static final Duration ORPHANED_AFTER = Duration.ofSeconds(15);
 
     private final ClusterNode cluster;
@@ -70,12 +76,12 @@ final class ProgressReporter {
         hasten(after(Duration.ZERO));
     }
 
-    /** A failure that another node in this one's place might not have. */
+    /** Reports a failure that another node in this one's place might not have. */
     void failedHere(NodeFailure.Kind kind, String message) {
         failed(new NodeFailure(kind, message, Optional.of(cluster.self().id())));
     }
 
-    /** Returns when the driver says that the run is over, or has not been heard from for too long. */
+    /** Sends reports until the driver says that the run is over, or has not been heard from for too long. */
     void reportWhileWanted(Supplier<RunProfile> profiles, Supplier<WorkCounters> exertions)
             throws InterruptedException {
         Deadline orphaned = after(ORPHANED_AFTER);
@@ -105,7 +111,9 @@ final class ProgressReporter {
         }
     }
 
-    /** A saved version may be the job's last, so its news never goes without the profile. */
+    /**
+     * Composes the next report. A saved version may be the job's last, so a report of one always carries the profile.
+     */
     private synchronized ProgressReport compose(
             Supplier<RunProfile> profiles, boolean profileDue, WorkCounters workCounters) {
         due = after(HEARTBEAT);

@@ -69,7 +69,7 @@ record ResumePoint(TrainingRecipe recipe, Optional<Version> from, Optional<Versi
         return new ResumePoint(recipe, Optional.empty(), lost, firstLoss);
     }
 
-    /** Held-out losses so far. They count on from run to run, until the tables or the options change. */
+    /** The held-out losses so far. They count on from run to run, until the tables or the options change. */
     Optional<HoldoutTrend> trend(Snapshot snapshot) {
         return from.filter(version -> version.trend().isPresent() && restoring.isEmpty())
                 .filter(version ->

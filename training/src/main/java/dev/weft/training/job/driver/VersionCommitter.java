@@ -33,7 +33,10 @@ import java.util.OptionalLong;
 final class VersionCommitter {
     private static final Logger LOG = Logger.get(VersionCommitter.class);
 
-    /** The manifest and the history are small, and all of the version hangs on them. */
+    /**
+     * The placement of the manifest and the history. They get three copies, since they are small and all of the version
+     * depends on them.
+     */
     private static final CopyPlacement SMALL_FILES =
             new CopyPlacement(3, Jobs.MACHINES_PER_BLOCK_MIN, OptionalLong.empty());
 
@@ -74,7 +77,7 @@ final class VersionCommitter {
                 .orElse(LossHistory.EMPTY);
     }
 
-    /** If this throws, the version may or may not be committed, and the attempt must end. */
+    /** Commits a version. If this throws, the version may or may not be committed, and the attempt must end. */
     void commit(Commit commit, Lease lease) {
         if (resumePoint
                 .restoring()
@@ -141,8 +144,9 @@ final class VersionCommitter {
     }
 
     /**
-     * A version is scored before it is committed, so that its record can hold the verdict. No fault can then leave a
-     * version unscored, or let a later one be committed after the one that should have been the last.
+     * Scores the held-out rows, if that is due. A version is scored before it is committed, so that its record can hold
+     * the verdict. No fault can then leave a version unscored, or let a later one be committed after the one that
+     * should have been the last.
      */
     private Optional<Float> validate(Commit commit, List<StoredTile> tiles, Lease lease) {
         Optional<ValidationOptions> rules =

@@ -4,24 +4,29 @@ import dev.weft.cluster.rpc.Endpoint;
 import java.time.Duration;
 
 public final class JobCalls {
-    /** Driver to agent. Answers false if the agent has seen a later attempt, or the end of this one. */
+    /**
+     * The driver starts an agent. The answer is false if the agent has seen a later attempt, or the end of this one.
+     */
     public static final Endpoint<AttemptAssignment.Packed, Boolean> START =
             new Endpoint<>("job.start", AttemptAssignment.Packed.class, Boolean.class);
 
-    /** Driver to agent. Answers false if the agent does not have the run. */
+    /** The driver gives an agent a grant. The answer is false if the agent does not have the run. */
     public static final Endpoint<LeasedGrant, Boolean> PERMIT =
             new Endpoint<>("job.permit", LeasedGrant.class, Boolean.class);
 
-    /** Driver to agent. */
+    /** The driver tells an agent that the attempt is over. */
     public static final Endpoint<RunId, Void> CLOSE = new Endpoint<>("job.close", RunId.class, Void.class);
 
-    /** Driver to all agents at once. Answers what one core does in a second, or 0 if that cannot be told yet. */
+    /**
+     * The driver asks all agents at once for their speed. The answer is what one core does in a second, or 0 if that
+     * cannot be told yet.
+     */
     public static final Endpoint<Void, Double> MEASURE = new Endpoint<>("job.measure", Void.class, Double.class);
 
     /** From any node that reads {@code system.trace} to an agent. */
     public static final Endpoint<Void, NodeTrace> TRACE = new Endpoint<>("job.trace", Void.class, NodeTrace.class);
 
-    /** Agent to driver. Answers false if the run is over. */
+    /** An agent reports to the driver. The answer is false if the run is over. */
     public static final Endpoint<ProgressReport, Boolean> REPORT =
             new Endpoint<>("job.report", ProgressReport.class, Boolean.class);
 

@@ -23,7 +23,7 @@ public record Job(
         Optional<TrainingRecipe> recipe,
         Optional<Ending> ending) {
     /**
-     * What never changes.
+     * The facts about a job that never change.
      *
      * @param startVersion the latest when the job began, or -1
      * @param target empty if the job has a deadline instead
@@ -57,12 +57,15 @@ public record Job(
         return ending.isEmpty();
     }
 
-    /** Making version 0 does not count as one. */
+    /** How many iterations the job has run when it reaches the version. Making version 0 does not count as one. */
     public long iterationsUpTo(long version) {
         return Math.max(0, version - Math.max(0, terms.startVersion));
     }
 
-    /** Nodes may remember attempts that a recovery of the catalog has lost, so the first one after it leaps ahead. */
+    /**
+     * The number of the next attempt. Nodes may remember attempts that a recovery of the catalog has lost, so the first
+     * one after a recovery leaps ahead.
+     */
     public long nextAttempt(Snapshot snapshot) {
         return Math.max(attempt, Lineage.startOf(snapshot.revision())) + 1;
     }

@@ -18,7 +18,7 @@ import java.util.function.UnaryOperator;
 public final class ModelChanges {
     private ModelChanges() {}
 
-    /** Replaces any model of the same name, and drops its versions. */
+    /** Creates a model. It replaces any model of the same name, and drops that model's versions. */
     public static Transaction.Builder create(Snapshot snapshot, Model model) {
         Transaction.Builder transaction = Models.find(snapshot, model.name())
                 .map(replaced -> drop(snapshot, replaced))

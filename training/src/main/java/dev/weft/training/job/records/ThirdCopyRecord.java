@@ -16,7 +16,10 @@ import java.util.OptionalLong;
 
 /** How a version's third copy is recorded. */
 public final class ThirdCopyRecord {
-    /** The three new copies, and as much again for a running job's next versions. */
+    /**
+     * The free space that copying needs, in versions: the three new copies, and as much again for a running job's next
+     * versions.
+     */
     private static final int ROOM_IN_VERSIONS = 2 * Version.SAFE_COPIES;
 
     private ThirdCopyRecord() {}
@@ -30,7 +33,7 @@ public final class ThirdCopyRecord {
         return transaction.build();
     }
 
-    /** A spare copy must never be what fills a disk. */
+    /** Refuses if a disk is short of room, since a spare copy must never be what fills one. */
     public static void requireRoom(StoreStatus status, Version version) {
         var disks = status.nodes().stream().filter(node -> node.files() > 0).toList();
         if (disks.stream().anyMatch(disk -> disk.freeBytes() < ROOM_IN_VERSIONS * version.bytes() / disks.size())) {

@@ -12,8 +12,9 @@ import java.util.Locale;
 import java.util.Optional;
 
 /**
- * A model's standing order, in the catalog. The transaction that starts a run also moves {@code due} on, and requires
- * that nobody else has; so each time that comes starts one job at most, however many gateways think that they lead.
+ * A model's schedule, as the catalog records it. The transaction that starts a run also moves {@code due} on, and
+ * requires that nobody else has; so each time that comes starts one job at most, however many gateways think that they
+ * lead.
  *
  * @param order as of when the schedule was set
  * @param due the next time, or one that has come and has not been dealt with
@@ -29,7 +30,7 @@ public record TrainingSchedule(
         return snapshot.scan(PREFIX, TrainingSchedule.class);
     }
 
-    /** Replaces any that the model has. */
+    /** Sets a model's schedule, in place of any that it has. */
     public static Transaction set(Snapshot snapshot, Model model, CronTimetable timetable, TrainRequest order) {
         if (order.extent() instanceof TrainRequest.ToVersion) {
             throw ModelException.invalid(
@@ -47,7 +48,10 @@ public record TrainingSchedule(
         return transaction.requireUnchanged(Models.key(model.name())).delete(key(model.name()));
     }
 
-    /** An interval counts from when it was due, so that a late start does not run into the day. Empty if it is over. */
+    /**
+     * The request for a run that starts now. An interval counts from when it was due, so that a late start does not run
+     * into the day; if the interval is over, the result is empty.
+     */
     public Optional<TrainRequest> orderAt(Instant now) {
         TrainRequest.Extent extent = order.extent();
         if (extent instanceof TrainRequest.For(var time)) {
@@ -68,7 +72,7 @@ public record TrainingSchedule(
                 .isPresent();
     }
 
-    /** To be added to the transaction that records the job. */
+    /** Notes that the run has started, in the transaction that records its job. */
     public Transaction.Builder started(Transaction.Builder transaction, Instant now) {
         return advance(
                 transaction, new Firing(due, Optional.of(Jobs.nextId(transaction.snapshot())), Optional.empty()), now);
@@ -79,7 +83,7 @@ public record TrainingSchedule(
                 .build();
     }
 
-    /** Times that have passed meanwhile are not made up for. */
+    /** Moves the schedule on to its next time. Times that have passed meanwhile are not made up for. */
     private Transaction.Builder advance(Transaction.Builder transaction, Firing firing, Instant now) {
         if (!standsIn(transaction.snapshot())) {
             throw new FencedException("The schedule of model '%s' has moved on".formatted(model));

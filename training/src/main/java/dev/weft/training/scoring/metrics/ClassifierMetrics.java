@@ -21,7 +21,7 @@ public final class ClassifierMetrics implements Metrics {
 
     private static final int RANKING_BINS_MAX = 1 << 17;
 
-    /** Keeps one confident mistake from making the log loss infinite. */
+    /** A floor on probabilities, which keeps one confident mistake from making the log loss infinite. */
     private static final double PROBABILITY_MIN = 1e-15;
 
     private static final int NO_GUESS = -1;
@@ -38,7 +38,7 @@ public final class ClassifierMetrics implements Metrics {
     @JsonProperty
     private long[][] confusion;
 
-    /** One for each class, or only for the second of two. */
+    /** One ranking for each class, or only for the second of two. */
     @JsonProperty
     private List<Ranking> rankings;
 

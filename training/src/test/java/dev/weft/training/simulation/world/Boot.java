@@ -125,7 +125,7 @@ public final class Boot implements ClusterNode {
                 try {
                     step.run();
                 } catch (ClusterException _) {
-                    // A chore tries again.
+                    // A periodic task tries again.
                 }
             }
         });
