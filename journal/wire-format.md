@@ -38,7 +38,7 @@ value, and the bitmap only in rows that have both zeros and other values. Each r
 magnitude below another's.
 
 The bytes do not depend on vector width (`SameBitsTest`). A message carries its version, shape and length, and the
-decoder checks every length before it reads (`WireTest` cuts and damages a message at every byte). It has no checksum.
+decoder checks every length before it reads (`MatrixCodecTest` cuts and damages a message at every byte). It has no checksum.
 
 ## Left on the table
 

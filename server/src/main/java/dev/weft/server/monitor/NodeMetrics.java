@@ -180,7 +180,7 @@ public record NodeMetrics(
                 "Schedules whose last run was skipped; SHOW SCHEDULES says why.",
                 TrainingSchedule.all(snapshot).stream()
                         .filter(schedule -> schedule.last()
-                                .flatMap(TrainingSchedule.Firing::skippedBecause)
+                                .flatMap(TrainingSchedule.Occurrence::skippedBecause)
                                 .isPresent())
                         .count());
     }

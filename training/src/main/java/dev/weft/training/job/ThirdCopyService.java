@@ -56,7 +56,7 @@ public final class ThirdCopyService implements AutoCloseable {
      * The thread that copies files. A virtual one would keep a small node's only carrier thread from the heartbeats.
      */
     private final ExecutorService copier = Executors.newSingleThreadExecutor(
-            Thread.ofPlatform().daemon().name("safekeeping-copy").factory());
+            Thread.ofPlatform().daemon().name("third-copy").factory());
 
     private final BackgroundLoop loop;
 
@@ -65,7 +65,7 @@ public final class ThirdCopyService implements AutoCloseable {
         this.store = store;
         this.thirdCopyPolicy = new ThirdCopyPolicy(cluster.clock(), DELAY);
         cluster.rpc().handle(COPY, copy -> copier.submit(() -> rewrite(copy)).get());
-        loop = BackgroundLoop.start("safekeeping", () -> DELAY.dividedBy(5), this::round);
+        loop = BackgroundLoop.start("third-copy-check", () -> DELAY.dividedBy(5), this::round);
     }
 
     /**

@@ -70,8 +70,8 @@ public final class Scorer {
     }
 
     /** Whether so many rows take this node a moment, and other nodes nothing. */
-    public boolean isBrief(long rowPage) {
-        return rowPage <= briefRows && weights.holders().isEmpty();
+    public boolean isBrief(long rows) {
+        return rows <= briefRows && weights.holders().isEmpty();
     }
 
     public Encoding encoding() {
@@ -145,10 +145,10 @@ public final class Scorer {
         }
     }
 
-    private ForwardPass forward(int rowPage) {
+    private ForwardPass forward(int rows) {
         return byRows.computeIfAbsent(
-                rowPage,
-                _ -> new ForwardPass(program.scoring(version, rowPage)
+                rows,
+                _ -> new ForwardPass(program.scoring(version, rows)
                         .orElseThrow(() -> ModelException.invalid(
                                 "The model's program has no PREDICT clause, so it cannot score"))));
     }

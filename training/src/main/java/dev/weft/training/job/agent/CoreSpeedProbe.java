@@ -23,7 +23,7 @@ final class CoreSpeedProbe implements AutoCloseable {
     private volatile double flops;
 
     CoreSpeedProbe(BooleanSupplier idle) {
-        thread = Thread.ofPlatform().daemon().name("speedometer").start(() -> measure(idle));
+        thread = Thread.ofPlatform().daemon().name("core-speed-probe").start(() -> measure(idle));
     }
 
     /**
@@ -43,7 +43,7 @@ final class CoreSpeedProbe implements AutoCloseable {
             return 0;
         }
         List<CompletableFuture<Double>> cores = Stream.generate(() -> CompletableFuture.supplyAsync(
-                        CoreSpeedProbe::sustain, Thread.ofPlatform().daemon().name("speedometer")::start))
+                        CoreSpeedProbe::sustain, Thread.ofPlatform().daemon().name("core-speed-probe")::start))
                 .limit(threads)
                 .toList();
         return cores.stream().mapToDouble(CompletableFuture::join).average().orElseThrow();

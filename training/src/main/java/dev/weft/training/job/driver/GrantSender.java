@@ -34,12 +34,12 @@ import java.util.stream.Stream;
 final class GrantSender implements AutoCloseable {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
 
-    private interface Errand {
+    private interface Interruptible {
         void run() throws InterruptedException;
     }
 
     /** What is on its way to one node. Only the latest grant matters, but every change of shares must arrive. */
-    private record Route(LatestValue<LeasedGrant> permits, Queue<Change> changes) {}
+    private record Route(LatestValue<LeasedGrant> grants, Queue<Change> changes) {}
 
     private final ClusterNode cluster;
     private final AttemptAssignment assignment;
@@ -74,18 +74,18 @@ final class GrantSender implements AutoCloseable {
                 Route route = new Route(new LatestValue<>(), new ConcurrentLinkedQueue<>());
                 routes.add(route);
                 threads.add(Thread.ofVirtual()
-                        .name("courier-" + assignment.run())
+                        .name("assign-" + assignment.run())
                         .start(untilClosed(() -> deliver(node, route))));
             }
             // On a virtual thread, planning would keep a small gateway's only carrier thread from the heartbeats.
             threads.add(Thread.ofPlatform()
                     .daemon()
-                    .name("permits-" + assignment.run())
-                    .start(untilClosed(() -> issuePermits(routes))));
+                    .name("grants-" + assignment.run())
+                    .start(untilClosed(() -> issueGrants(routes))));
         }
     }
 
-    private void issuePermits(List<Route> routes) throws InterruptedException {
+    private void issueGrants(List<Route> routes) throws InterruptedException {
         try {
             long fixed = RunSpec.lastFixedIteration(assignment.fromVersion());
             while (true) {
@@ -97,7 +97,7 @@ final class GrantSender implements AutoCloseable {
                 }
                 LeasedGrant leasedGrant =
                         new LeasedGrant(assignment.run(), grant, leases.cover(grant.keep()), List.of());
-                routes.forEach(route -> route.permits.put(leasedGrant));
+                routes.forEach(route -> route.grants.put(leasedGrant));
             }
         } catch (RuntimeException e) {
             events.accept(new DriverEvent.NotCommitted(assignment.run().attempt(), e.getMessage()));
@@ -116,13 +116,13 @@ final class GrantSender implements AutoCloseable {
     private void deliver(Peer node, Route route) throws InterruptedException {
         String reason = "has lost its share of the job";
         try {
-            boolean willing = insist(node, JobCalls.START, packed);
-            while (willing) {
-                LeasedGrant leasedGrant = route.permits.take();
+            boolean accepted = callUntilAnswered(node, JobCalls.START, packed);
+            while (accepted) {
+                LeasedGrant leasedGrant = route.grants.take();
                 List<Change> changes = Stream.generate(route.changes::poll)
                         .takeWhile(Objects::nonNull)
                         .toList();
-                willing = insist(
+                accepted = callUntilAnswered(
                         node,
                         JobCalls.PERMIT,
                         new LeasedGrant(leasedGrant.run(), leasedGrant.grant(), leasedGrant.leases(), changes));
@@ -137,7 +137,8 @@ final class GrantSender implements AutoCloseable {
      * Repeats a call until it is answered. Only the state machine gives up on a silent node, which ends in an
      * interrupt.
      */
-    private <Q> boolean insist(Peer node, Endpoint<Q, Boolean> endpoint, Q request) throws InterruptedException {
+    private <Q> boolean callUntilAnswered(Peer node, Endpoint<Q, Boolean> endpoint, Q request)
+            throws InterruptedException {
         while (true) {
             try {
                 return cluster.rpc().call(node, endpoint, request, CALL_TIMEOUT);
@@ -147,10 +148,10 @@ final class GrantSender implements AutoCloseable {
         }
     }
 
-    private static Runnable untilClosed(Errand errand) {
+    private static Runnable untilClosed(Interruptible work) {
         return () -> {
             try {
-                errand.run();
+                work.run();
             } catch (InterruptedException _) {
                 // The attempt is closed.
             }

@@ -20,11 +20,11 @@ import java.util.Optional;
  * @param due the next time, or one that has come and has not been dealt with
  */
 public record TrainingSchedule(
-        String model, CronTimetable timetable, TrainRequest order, Instant due, Optional<Firing> last) {
+        String model, CronTimetable timetable, TrainRequest order, Instant due, Optional<Occurrence> last) {
     private static final String PREFIX = "schedule/";
 
     /** What became of a time that came: a job, or the reason why there is none. */
-    public record Firing(Instant due, Optional<Long> job, Optional<String> skippedBecause) {}
+    public record Occurrence(Instant due, Optional<Long> job, Optional<String> skippedBecause) {}
 
     public static List<TrainingSchedule> all(Snapshot snapshot) {
         return snapshot.scan(PREFIX, TrainingSchedule.class);
@@ -75,23 +75,25 @@ public record TrainingSchedule(
     /** Notes that the run has started, in the transaction that records its job. */
     public Transaction.Builder started(Transaction.Builder transaction, Instant now) {
         return advance(
-                transaction, new Firing(due, Optional.of(Jobs.nextId(transaction.snapshot())), Optional.empty()), now);
+                transaction,
+                new Occurrence(due, Optional.of(Jobs.nextId(transaction.snapshot())), Optional.empty()),
+                now);
     }
 
     public Transaction skipped(Snapshot snapshot, String reason, Instant now) {
-        return advance(Transaction.on(snapshot), new Firing(due, Optional.empty(), Optional.of(reason)), now)
+        return advance(Transaction.on(snapshot), new Occurrence(due, Optional.empty(), Optional.of(reason)), now)
                 .build();
     }
 
     /** Moves the schedule on to its next time. Times that have passed meanwhile are not made up for. */
-    private Transaction.Builder advance(Transaction.Builder transaction, Firing firing, Instant now) {
+    private Transaction.Builder advance(Transaction.Builder transaction, Occurrence occurrence, Instant now) {
         if (!standsIn(transaction.snapshot())) {
             throw new FencedException("The schedule of model '%s' has moved on".formatted(model));
         }
         Instant next = timetable.after(now.isAfter(due) ? now : due);
         return transaction
                 .requireUnchanged(key(model))
-                .put(key(model), new TrainingSchedule(model, timetable, order, next, Optional.of(firing)));
+                .put(key(model), new TrainingSchedule(model, timetable, order, next, Optional.of(occurrence)));
     }
 
     private static String key(String model) {

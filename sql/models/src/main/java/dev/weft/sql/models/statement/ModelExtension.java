@@ -41,7 +41,7 @@ public final class ModelExtension implements Extension {
     }
 
     private final DefiningStatements defining;
-    private final TrainingStatements trainingService;
+    private final TrainingStatements trainingStatements;
     private final ScheduleStatements schedules;
     private final Explanations explanations;
     private final List<TableProvider> tables;
@@ -52,9 +52,9 @@ public final class ModelExtension implements Extension {
         this.guard = new ModelGuard(access);
         PlanningLimits limits = new PlanningLimits();
         this.defining = new DefiningStatements(cluster, store, feeds, access, limits);
-        this.trainingService = new TrainingStatements(trainingService, limits);
+        this.trainingStatements = new TrainingStatements(trainingService, limits);
         this.schedules = new ScheduleStatements(cluster.catalog(), access);
-        this.explanations = new Explanations(trainingService, this.trainingService, limits);
+        this.explanations = new Explanations(trainingService, this.trainingStatements, limits);
         this.tables = List.of(new ModelTables(store), new JobTables(cluster.catalog(), store, trainingService, access));
     }
 
@@ -94,9 +94,9 @@ public final class ModelExtension implements Extension {
             case ModelStatement.ShowCreateModel show ->
                 new ModelCommand(DefiningStatements.TEXT, context -> defining.showCreate(show, context));
             case ModelStatement.Train train ->
-                new ModelCommand(TrainingStatements.RESULT, context -> trainingService.train(train, context));
+                new ModelCommand(TrainingStatements.RESULT, context -> trainingStatements.train(train, context));
             case ModelStatement.StopTraining stop ->
-                new ModelCommand(TrainingStatements.RESULT, context -> trainingService.stop(stop, context));
+                new ModelCommand(TrainingStatements.RESULT, context -> trainingStatements.stop(stop, context));
             case ModelStatement.Explain explain ->
                 new ModelCommand(Explanations.PLAN, context -> explanations.explain(explain, context));
         };

@@ -65,9 +65,11 @@ record ScheduleStatements(Catalog catalog, Access access) {
                 schedule.timetable().timeZone(),
                 describe(schedule.order().extent()),
                 schedule.due(),
-                schedule.last().map(TrainingSchedule.Firing::due).orElse(null),
-                schedule.last().flatMap(TrainingSchedule.Firing::job).orElse(null),
-                schedule.last().flatMap(TrainingSchedule.Firing::skippedBecause).orElse(null));
+                schedule.last().map(TrainingSchedule.Occurrence::due).orElse(null),
+                schedule.last().flatMap(TrainingSchedule.Occurrence::job).orElse(null),
+                schedule.last()
+                        .flatMap(TrainingSchedule.Occurrence::skippedBecause)
+                        .orElse(null));
     }
 
     private static String describe(TrainRequest.Extent extent) {

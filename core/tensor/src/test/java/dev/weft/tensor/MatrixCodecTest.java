@@ -14,7 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-final class WireTest {
+final class MatrixCodecTest {
     private final Random random = new Random(1);
     private final List<Samples.Values> kinds = List.of(
             (_, _) -> (float) random.nextGaussian(),
