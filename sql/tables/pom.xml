@@ -29,10 +29,6 @@
     </dependency>
     <dependency>
       <groupId>io.airlift</groupId>
-      <artifactId>security</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.airlift</groupId>
       <artifactId>stats</artifactId>
     </dependency>
     <dependency>

@@ -9,14 +9,22 @@ import java.nio.channels.SocketChannel;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Optional;
 
 /**
- * Opens a link on a blocking channel: each side proves that it knows the cluster's secret, by signing the other's
- * challenge, and says who it is. It reads no byte beyond its own. After a failure the caller closes the channel.
+ * Opens a link on a blocking channel: each side says who it is, and proves that it knows the cluster's secret by signing
+ * the other's challenge. That turns strangers away cheaply, and tells a node that is set up wrongly what is wrong. An
+ * encrypted link then goes on to TLS, which proves both ends' names anew and takes nothing from these proofs. After a
+ * failure the caller closes the channel.
  */
 public final class Handshake {
     private static final int MAGIC = 0x57454654;
     private static final int VERSION = 3;
+    private static final byte CLEAR = 0;
+
+    /** 1 stood for records of our own. */
+    private static final byte TLS = 2;
+
     private static final int NONCE_BYTES = 16;
     private static final int ID_BYTES = 40;
     private static final int HELLO_BYTES = 2 * Integer.BYTES + 1 + NONCE_BYTES + ID_BYTES;
@@ -26,7 +34,7 @@ public final class Handshake {
 
     private final Secret secret;
     private final String selfId;
-    private final boolean encrypt;
+    private final Optional<LinkTls> tls;
 
     /** The other side is not who it should be. Trying again will not help. */
     public static final class Refused extends IOException {
@@ -47,7 +55,7 @@ public final class Handshake {
         }
         this.secret = secret;
         this.selfId = selfId;
-        this.encrypt = encrypt;
+        this.tls = encrypt ? Optional.of(new LinkTls(secret, selfId)) : Optional.empty();
     }
 
     /**
@@ -65,8 +73,7 @@ public final class Handshake {
             }
             write(channel, sign('C', mine, theirs));
             verify(read(channel, PROOF_BYTES), sign('S', mine, theirs));
-            return new PeerConnection(
-                    id, channel, encrypt ? new RecordCipher(sign('>', mine, theirs), sign('<', mine, theirs)) : null);
+            return connection(channel, true, id);
         }
     }
 
@@ -82,9 +89,13 @@ public final class Handshake {
             // A stranger learns that it was refused, but gets no signature to guess the secret from.
             write(channel, MessageDigest.isEqual(offered, expected) ? sign('S', theirs, mine) : new byte[PROOF_BYTES]);
             verify(offered, expected);
-            return new PeerConnection(
-                    id, channel, encrypt ? new RecordCipher(sign('<', theirs, mine), sign('>', theirs, mine)) : null);
+            return connection(channel, false, id);
         }
+    }
+
+    private PeerConnection connection(SocketChannel channel, boolean initiating, String peerId) throws IOException {
+        return new PeerConnection(
+                peerId, channel, tls.isPresent() ? tls.get().open(channel, initiating, peerId) : null);
     }
 
     private byte[] hello() {
@@ -93,7 +104,7 @@ public final class Handshake {
         return ByteBuffer.allocate(HELLO_BYTES)
                 .putInt(MAGIC)
                 .putInt(VERSION)
-                .put((byte) (encrypt ? 1 : 0))
+                .put(tls.isPresent() ? TLS : CLEAR)
                 .put(nonce)
                 .put(selfId.getBytes(UTF_8))
                 .array();
@@ -108,17 +119,20 @@ public final class Handshake {
         if (version != VERSION) {
             throw new Refused("it speaks protocol version %d, and this node %d".formatted(version, VERSION));
         }
-        if ((buffer.get() != 0) != encrypt) {
+        byte encryption = buffer.get();
+        if (tls.isEmpty() && encryption != CLEAR) {
+            throw new Refused("it encrypts, and this node does not");
+        }
+        if (tls.isPresent() && encryption != TLS) {
             throw new Refused(
-                    encrypt ? "it does not encrypt, and this node does" : "it encrypts, and this node does not");
+                    encryption == CLEAR
+                            ? "it does not encrypt, and this node does"
+                            : "it encrypts as another release does; stop all nodes before starting this one");
         }
         return new String(hello, HELLO_BYTES - ID_BYTES, ID_BYTES, UTF_8).trim();
     }
 
-    /**
-     * Derives a proof or a key from the two greetings. The letter for its use is signed too, so that a proof cannot be
-     * reflected, and tells nothing of a key.
-     */
+    /** Derives a proof from the two greetings. The letter for its use is signed too, so that it cannot be reflected. */
     private byte[] sign(char use, byte[] clientHello, byte[] serverHello) {
         return secret.sign(ByteBuffer.allocate(1 + 2 * HELLO_BYTES)
                 .put((byte) use)

@@ -13,13 +13,13 @@ import java.nio.channels.SocketChannel;
 public final class PeerConnection implements ByteChannel, GatheringByteChannel {
     private final String peerId;
     private final SocketChannel socket;
-    /** The cipher, or null if the link is not encrypted. */
-    private final RecordCipher recordCipher;
+    /** Null if the link is not encrypted. */
+    private final TlsChannel tls;
 
-    PeerConnection(String peerId, SocketChannel socket, RecordCipher recordCipher) {
+    PeerConnection(String peerId, SocketChannel socket, TlsChannel tls) {
         this.peerId = peerId;
         this.socket = socket;
-        this.recordCipher = recordCipher;
+        this.tls = tls;
     }
 
     public String peerId() {
@@ -32,19 +32,17 @@ public final class PeerConnection implements ByteChannel, GatheringByteChannel {
 
     @Override
     public int read(ByteBuffer into) throws IOException {
-        return recordCipher == null ? socket.read(into) : recordCipher.read(socket, into);
+        return tls == null ? socket.read(into) : tls.read(into);
     }
 
     @Override
     public int write(ByteBuffer from) throws IOException {
-        return recordCipher == null ? socket.write(from) : recordCipher.write(socket, new ByteBuffer[] {from}, 0, 1);
+        return tls == null ? socket.write(from) : tls.write(new ByteBuffer[] {from}, 0, 1);
     }
 
     @Override
     public long write(ByteBuffer[] parts, int offset, int length) throws IOException {
-        return recordCipher == null
-                ? socket.write(parts, offset, length)
-                : recordCipher.write(socket, parts, offset, length);
+        return tls == null ? socket.write(parts, offset, length) : tls.write(parts, offset, length);
     }
 
     @Override

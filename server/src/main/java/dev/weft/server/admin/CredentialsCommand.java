@@ -1,7 +1,7 @@
 package dev.weft.server.admin;
 
+import dev.weft.cluster.rpc.ClusterCertificate;
 import dev.weft.cluster.rpc.Secret;
-import dev.weft.sql.tables.access.ClusterCertificate;
 import dev.weft.sql.tables.access.Logins;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;

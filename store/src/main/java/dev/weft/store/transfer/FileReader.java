@@ -40,6 +40,12 @@ public final class FileReader {
      */
     private static final Duration HASTY_TIMEOUT = Duration.ofSeconds(1);
 
+    /**
+     * Liveness is only a hint, so even a holder that is said to be down is asked, once and briefly. A statement waits
+     * this long for each such holder each time that it is restarted.
+     */
+    private static final Duration DOWN_TIMEOUT = Duration.ofMillis(300);
+
     private static final Duration PATIENT_TIMEOUT = Duration.ofSeconds(8);
     private static final int PATIENT_PASSES_MAX = 3;
 
@@ -123,11 +129,16 @@ public final class FileReader {
 
     private boolean tryHolders(
             Snapshot snapshot, Range range, ByteBuffer into, Duration timeout, Map<Holder, Miss> misses) {
+        Map<Holder, Miss> earlier = Map.copyOf(misses);
         misses.clear();
         for (Holder holder : likeliestFirst(snapshot, range.file())) {
             Optional<Member> member = Member.in(snapshot, holder.node());
-            // Liveness is only a hint, so even a node that is said to be down is asked, briefly.
-            Duration limit = cluster.membership().isAlive(holder.node()) ? timeout : HASTY_TIMEOUT;
+            boolean alive = cluster.membership().isAlive(holder.node());
+            if (member.isPresent() && !alive && earlier.get(holder) == Miss.SILENT) {
+                misses.put(holder, Miss.SILENT);
+                continue;
+            }
+            Duration limit = alive ? timeout : DOWN_TIMEOUT;
             Optional<Miss> miss = member.isEmpty() ? Optional.of(Miss.GONE) : ask(member.get(), range, into, limit);
             if (miss.isEmpty()) {
                 return true;

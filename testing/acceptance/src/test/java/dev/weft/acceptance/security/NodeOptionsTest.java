@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.cluster.rpc.Address;
+import dev.weft.cluster.rpc.ClusterCertificate;
 import dev.weft.cluster.rpc.Secret;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
-import dev.weft.sql.tables.access.ClusterCertificate;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -11,7 +11,6 @@ import dev.weft.fuzz.Pipe;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -57,27 +56,5 @@ final class CallsFuzzTest {
                                 .answer(RpcFrame.readFrom(new Pipe(input)))
                                 .name())
                         .isIn("ok", "failed", "unserved"));
-    }
-
-    @Test
-    void encryptedRecordsOpenOnlyAsTheyWereSent() throws Exception {
-        byte[] key = new byte[32];
-        byte[] plain = "what one node tells another, which is nobody else's business".getBytes(StandardCharsets.UTF_8);
-        Pipe sound = new Pipe();
-        RecordCipher sender = new RecordCipher(key, key);
-        for (int from = 0; from < plain.length; from += 20) {
-            sender.write(sound, new ByteBuffer[] {ByteBuffer.wrap(plain, from, 20)}, 0, 1);
-        }
-        Fuzzer.of("encrypted records", List.of(sound.written()))
-                .refusingWith(List.of(IOException.class))
-                .run(input -> {
-                    RecordCipher receiver = new RecordCipher(key, key);
-                    Pipe link = new Pipe(input);
-                    ByteBuffer opened = ByteBuffer.allocate(2 * plain.length);
-                    while (receiver.read(link, opened) >= 0) {
-                        assertThat(opened.slice(0, opened.position()))
-                                .isEqualTo(ByteBuffer.wrap(plain, 0, opened.position()));
-                    }
-                });
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.hash.Hashing;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.Transaction;
+import dev.weft.cluster.rpc.ClusterCertificate;
 import dev.weft.cluster.rpc.Secret;
 import dev.weft.sql.tables.accounts.Account;
 import dev.weft.sql.tables.accounts.Accounts;

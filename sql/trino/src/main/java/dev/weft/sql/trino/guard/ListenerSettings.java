@@ -3,7 +3,7 @@ package dev.weft.sql.trino.guard;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.membership.Member;
-import dev.weft.sql.tables.access.ClusterCertificate;
+import dev.weft.cluster.rpc.ClusterCertificate;
 import io.airlift.security.pem.PemReader;
 import io.airlift.security.pem.PemWriter;
 import io.trino.spi.HostAddress;

@@ -1,0 +1,235 @@
+package dev.weft.cluster.rpc;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.primitives.Bytes;
+import io.airlift.security.pem.PemReader;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.ByteChannel;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Path;
+import java.security.Security;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.function.UnaryOperator;
+import javax.net.ssl.SSLException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+final class EncryptedLinkTest {
+    private static final Secret SECRET = Secret.of("the secret of the cluster in this test");
+    private static final LinkTls SENDER = new LinkTls(SECRET, "sender");
+    private static final LinkTls RECEIVER = new LinkTls(SECRET, "receiver");
+
+    private final SocketChannel near;
+    private final SocketChannel far;
+    private final Tap tap = new Tap();
+    private TlsChannel sender;
+    private TlsChannel receiver;
+
+    EncryptedLinkTest() throws IOException {
+        try (var port = ServerSocketChannel.open().bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))) {
+            near = SocketChannel.open(port.getLocalAddress());
+            far = port.accept();
+        }
+    }
+
+    @AfterEach
+    void close() throws IOException {
+        near.close();
+        far.close();
+    }
+
+    @Test
+    void theTextArrivesButCannotBeReadOnTheWay() throws Exception {
+        connect(SENDER, "sender");
+        send("the weights of layer 3");
+
+        assertThat(receive()).isEqualTo("the weights of layer 3");
+        assertThat(tap.seen.toString(ISO_8859_1)).doesNotContain("weights", "sender");
+    }
+
+    @Test
+    void aChangedRecordIsRefused() throws Exception {
+        connect(SENDER, "sender");
+        tap.tampering = record -> {
+            record[8] ^= 1;
+            return record;
+        };
+        send("first");
+        assertThatThrownBy(this::receive).isInstanceOf(SSLException.class);
+    }
+
+    @Test
+    void aRepeatedRecordIsRefused() throws Exception {
+        connect(SENDER, "sender");
+        tap.tampering = record -> Bytes.concat(record, record);
+        send("first");
+        assertThat(receive()).isEqualTo("first");
+        assertThatThrownBy(this::receive).isInstanceOf(SSLException.class);
+    }
+
+    @Test
+    void aRecordAfterAMissingOneIsRefused() throws Exception {
+        connect(SENDER, "sender");
+        tap.tampering = _ -> new byte[0];
+        send("first");
+        tap.tampering = UnaryOperator.identity();
+        send("second");
+        assertThatThrownBy(this::receive).isInstanceOf(SSLException.class);
+    }
+
+    @Test
+    void bytesArriveWhateverTheSizesOfWritesAndReads() throws Exception {
+        connect(SENDER, "sender");
+        transfer(20 << 20);
+    }
+
+    @Test
+    void aCertificateOfAnotherClusterIsRefused() {
+        var foreign = new LinkTls(Secret.of("the secret of quite another cluster, too"), "sender");
+        assertThatThrownBy(() -> connect(foreign, "sender")).isInstanceOf(IOException.class);
+    }
+
+    @Test
+    void aNodeCannotPassForAnother() {
+        assertThatThrownBy(() -> connect(SENDER, "gateway")).hasMessage("its certificate is not that of node gateway");
+    }
+
+    @Test
+    void eachCertificateHasAKeyOfItsOwnAndCannotSignAnother() throws Exception {
+        var cluster = new ClusterCertificate(SECRET);
+        X509Certificate authority = new ClusterCertificate(SECRET).authorityCertificate();
+        List<X509Certificate> issued = List.of(
+                cluster.issueForLinks("a").certificate(),
+                cluster.issueForLinks("a").certificate(),
+                PemReader.readCertificateChain(cluster.issueTo("a")).getFirst());
+
+        assertThat(issued)
+                .map(X509Certificate::getPublicKey)
+                .doesNotHaveDuplicates()
+                .doesNotContain(authority.getPublicKey());
+        for (X509Certificate certificate : issued) {
+            certificate.verify(authority.getPublicKey());
+            assertThat(certificate.getBasicConstraints()).isEqualTo(-1);
+        }
+    }
+
+    /** The JDK changes keys every 137 GB, which a training link carries in minutes. It reads that limit once in a process. */
+    @Test
+    void aLinkThatIsOnlyWrittenToOutlivesItsKeys() throws Exception {
+        String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+        Process child = new ProcessBuilder(
+                        java, "-cp", System.getProperty("java.class.path"), ShortLivedKeys.class.getName())
+                .redirectErrorStream(true)
+                .start();
+        String output = new String(child.getInputStream().readAllBytes(), ISO_8859_1);
+        assertThat(child.waitFor()).as(output).isZero();
+    }
+
+    static final class ShortLivedKeys {
+        static void main() throws Exception {
+            Security.setProperty("jdk.tls.keyLimits", "AES/GCM/NoPadding KeyUpdate 2^20");
+            var link = new EncryptedLinkTest();
+            link.connect(SENDER, "sender");
+            link.transfer(20 << 20);
+            assertThat(link.near.socket().getInputStream().available())
+                    .as("replies to changes of keys")
+                    .isPositive();
+        }
+    }
+
+    private void connect(LinkTls initiator, String claimedId) throws Exception {
+        Future<TlsChannel> initiated = inBackground(() -> {
+            try {
+                return initiator.open(tap, true, "receiver");
+            } catch (IOException e) {
+                near.close();
+                throw e;
+            }
+        });
+        receiver = RECEIVER.open(far, false, claimedId);
+        sender = initiated.get();
+    }
+
+    private void transfer(int length) throws Exception {
+        byte[] bytes = new byte[length];
+        new Random(1).nextBytes(bytes);
+        Future<?> sent = inBackground(() -> {
+            var sizes = new Random(2);
+            for (int from = 0; from < length; ) {
+                int head = Math.min(length - from, sizes.nextInt(50));
+                int body = Math.min(length - from - head, sizes.nextInt(1 << sizes.nextInt(20)));
+                ByteBuffer[] parts = {ByteBuffer.wrap(bytes, from, head), ByteBuffer.wrap(bytes, from + head, body)};
+                from += sender.write(parts, 0, 2);
+            }
+            return near.shutdownOutput();
+        });
+        var sizes = new Random(3);
+        ByteBuffer arrived = ByteBuffer.allocateDirect(length + 1);
+        while (receiver.read(arrived.limit(
+                        Math.min(length + 1, arrived.position() + 1 + sizes.nextInt(1 << sizes.nextInt(20)))))
+                >= 0) {
+            assertThat(arrived.position()).isLessThanOrEqualTo(length);
+        }
+        sent.get();
+        assertThat(arrived.flip().mismatch(ByteBuffer.wrap(bytes))).isEqualTo(-1);
+    }
+
+    private void send(String text) throws IOException {
+        sender.write(new ByteBuffer[] {ISO_8859_1.encode(text)}, 0, 1);
+    }
+
+    private String receive() throws IOException {
+        ByteBuffer text = ByteBuffer.allocate(100);
+        receiver.read(text);
+        return ISO_8859_1.decode(text.flip()).toString();
+    }
+
+    private static <T> Future<T> inBackground(Callable<T> work) {
+        var task = new FutureTask<>(work);
+        Thread.startVirtualThread(task);
+        return task;
+    }
+
+    /** Stands on the wire, on the sender's side. */
+    private final class Tap implements ByteChannel {
+        final ByteArrayOutputStream seen = new ByteArrayOutputStream();
+        UnaryOperator<byte[]> tampering = UnaryOperator.identity();
+
+        @Override
+        public int write(ByteBuffer from) throws IOException {
+            byte[] bytes = new byte[from.remaining()];
+            from.get(bytes);
+            seen.writeBytes(bytes);
+            near.write(ByteBuffer.wrap(tampering.apply(bytes)));
+            return bytes.length;
+        }
+
+        @Override
+        public int read(ByteBuffer into) throws IOException {
+            return near.read(into);
+        }
+
+        @Override
+        public boolean isOpen() {
+            return near.isOpen();
+        }
+
+        @Override
+        public void close() throws IOException {
+            near.close();
+        }
+    }
+}
