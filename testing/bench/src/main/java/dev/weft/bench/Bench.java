@@ -13,6 +13,9 @@ import picocli.CommandLine;
         scope = CommandLine.ScopeType.INHERIT,
         subcommands = {
             Training.class,
+            FreightJob.class,
+            SmallJobs.class,
+            Flights.class,
             Planning.class,
             Peak.class,
             Queries.class,

@@ -44,12 +44,8 @@ enum Peer {
         if (hidden.stream().distinct().count() != 1) {
             throw new Failure("its hidden layers must be equally wide");
         }
-        String python = Stream.of("python3", "/usr/bin/python3")
-                .filter(name -> Command.run("env", name, "-c", "import torch").exitCode() == 0)
-                .findFirst()
-                .orElseThrow(() -> new Failure("it is not installed (apt-get install python3-torch libopenblas0)"));
         List<String> words = new ArrayList<>(List.of(
-                python,
+                pythonWith("torch"),
                 Resources.file("peers/pytorch.py").toString(),
                 name().toLowerCase(Locale.ROOT),
                 "--ranks=" + ranks,
@@ -61,6 +57,15 @@ enum Peer {
             words.addAll(List.of("--replicas=" + (ranks % 2 == 0 ? 2 : 1), "--micro-batches=16"));
         }
         return words;
+    }
+
+    static String pythonWith(String module) {
+        return Stream.of("python3", "/usr/bin/python3")
+                .filter(name ->
+                        Command.run("env", name, "-c", "import " + module).exitCode() == 0)
+                .findFirst()
+                .orElseThrow(() -> new Failure(
+                        "it is not installed (apt-get install python3-%s libopenblas0-openmp)".formatted(module)));
     }
 
     private static List<String> spark(int cores, List<Integer> hidden, int batch) {
@@ -89,7 +94,7 @@ enum Peer {
         return words;
     }
 
-    private static String lastLine(Command command) {
+    static String lastLine(Command command) {
         if (command.exitCode() != 0) {
             throw new Failure(lastLine(command.out() + command.err()));
         }

@@ -5,8 +5,13 @@ import static java.util.concurrent.TimeUnit.DAYS;
 import java.time.LocalDate;
 import java.util.List;
 
-/** A freight company's year 2026. At scale 1 it has a million shipments. */
-public record Freight(double scale, long seed) {
+/**
+ * A freight company's year 2026. At scale 1 it has a million shipments.
+ *
+ * @param customers how many there are, or 0 for a number that suits the scale; and likewise {@code lanes}
+ * @param keyRisk how much of its own risk each customer and each lane has, which no other column shows
+ */
+public record Freight(double scale, long seed, long customers, long lanes, double keyRisk) {
     static final long YEAR_START_MICROS = DAYS.toMicros(LocalDate.of(2026, 1, 1).toEpochDay());
     static final long DAY_MICROS = DAYS.toMicros(1);
 
@@ -54,6 +59,8 @@ public record Freight(double scale, long seed) {
 
     public Freight {
         Dataset.require(scale > 0 && scale <= 1e9, "scale must be above 0 and at most 1e9");
+        Dataset.require(customers >= 0 && lanes >= 0, "customers and lanes must not be negative");
+        Dataset.require(keyRisk >= 0 && keyRisk <= 100, "key_risk must be from 0 to 100");
     }
 
     long shipmentCount() {
@@ -61,11 +68,11 @@ public record Freight(double scale, long seed) {
     }
 
     long customerCount() {
-        return Math.max(100, Math.round(scale * 20_000));
+        return customers > 0 ? customers : Math.max(100, Math.round(scale * 20_000));
     }
 
     long laneCount() {
-        return Math.max(100, Math.round(Math.sqrt(scale) * 2_000));
+        return lanes > 0 ? lanes : Math.max(100, Math.round(Math.sqrt(scale) * 2_000));
     }
 
     static String city(RowRandom rowRandom) {
@@ -98,10 +105,17 @@ public record Freight(double scale, long seed) {
                 + 1.3 * farness
                 + 0.8 * heaviness
                 + 1.5 * farness * heaviness;
-        boolean late = rowRandom.chance(1 / (1 + StrictMath.exp(-1.5 * risk)));
+        double luck = rowRandom.uniform();
+        long customer = rowRandom.zipf(customerCount());
+        if (keyRisk > 0) {
+            risk += keyRisk
+                    * (new RowRandom(seed, "customer risks", customer).bell()
+                            + new RowRandom(seed, "lane risks", lane).bell());
+        }
+        boolean late = luck < 1 / (1 + StrictMath.exp(-1.5 * risk));
         return new Shipment(
                 YEAR_START_MICROS + second * 1_000_000,
-                rowRandom.zipf(customerCount()),
+                customer,
                 lane,
                 CARRIERS.get(carrier),
                 rowRandom.chance(0.02) ? null : SERVICES.get(service),

@@ -28,9 +28,18 @@ public final class Generators implements Extension {
     private static <D extends Dataset> TableFunction freight(Class<D> type, Function<Freight, D> table) {
         return new GeneratorFunction<>(
                 type,
-                List.of(optional("SCALE", DOUBLE, 1.0), SEED),
+                List.of(
+                        optional("SCALE", DOUBLE, 1.0),
+                        SEED,
+                        optional("CUSTOMERS", BIGINT, 0L),
+                        optional("LANES", BIGINT, 0L),
+                        optional("KEY_RISK", DOUBLE, 0.0)),
                 given -> table.apply(new Freight(
-                        given.get("SCALE").doubleValue(), given.get("SEED").longValue())));
+                        given.get("SCALE").doubleValue(),
+                        given.get("SEED").longValue(),
+                        given.get("CUSTOMERS").longValue(),
+                        given.get("LANES").longValue(),
+                        given.get("KEY_RISK").doubleValue())));
     }
 
     private static TableFunction examples() {

@@ -1,0 +1,244 @@
+package dev.weft.bench;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.weft.bench.SinglePeer.Code;
+import dev.weft.bench.SinglePeer.Columns;
+import dev.weft.cluster.base.Json;
+import dev.weft.harness.LocalCluster;
+import dev.weft.harness.Sql;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import picocli.CommandLine;
+import picocli.CommandLine.Option;
+
+/** The nightly job on the columns that shipments really have: a join of four tables, with categories, times and two keys. */
+@CommandLine.Command(
+        name = "freight",
+        description = "Trains on joined tables with embedded keys, and compares with PyTorch on the same cores.")
+final class FreightJob implements Callable<Integer> {
+    private static final List<Integer> HIDDEN = List.of(1024, 512, 256);
+    private static final int BATCH = 4096;
+    private static final int EMBEDDING_SIZE = 32;
+
+    /** Each customer and each lane has a risk of its own, which only an embedding can learn. */
+    private static final double KEY_RISK = 0.7;
+
+    private static final String TRAINED = "freight_examples WHERE shipment_id % 100 <> 0";
+    private static final String HELD_OUT = "freight_examples WHERE shipment_id % 100 = 0";
+    private static final String EXAMPLES = """
+            CREATE OR REPLACE VIEW freight_examples AS
+            SELECT shipment_id, shipped_at, customer_id, lane_id, carrier, service, weight_kg, pieces, segment, city, since,
+                origin, destination, mode, distance_km, temperature_c, humidity_pct, shock_g, was_late
+            FROM freight_shipments
+            JOIN freight_customers USING (customer_id)
+            JOIN freight_lanes USING (lane_id)
+            JOIN (SELECT shipment_id, avg(temperature_c) AS temperature_c, avg(humidity_pct) AS humidity_pct, max(shock_g) AS shock_g
+                  FROM freight_sensors GROUP BY shipment_id) USING (shipment_id)""";
+
+    @CommandLine.Spec
+    CommandLine.Model.CommandSpec command;
+
+    @Option(names = "--server", description = "A gateway's URL. Without it, the nodes are started here.")
+    URI server;
+
+    @Option(names = "--nodes", description = "For a local cluster (default: ${DEFAULT-VALUE}).")
+    int nodes = 2;
+
+    @Option(names = "--cores-per-node", description = "For a local cluster (default: ${DEFAULT-VALUE}).")
+    int coresPerNode = 4;
+
+    @Option(names = "--memory", description = "Of each local node (default: ${DEFAULT-VALUE}).")
+    String memory = "16G";
+
+    @Option(names = "--millions", description = "Of shipments (default: ${DEFAULT-VALUE}).")
+    double millions = 20;
+
+    @Option(names = "--customers", description = "Default: ${DEFAULT-VALUE}.")
+    long customers = 1_000_000;
+
+    @Option(names = "--lanes", description = "Default: ${DEFAULT-VALUE}.")
+    long lanes = 5_000_000;
+
+    @Option(names = "--seconds", description = "How long each system trains (default: ${DEFAULT-VALUE}).")
+    int seconds = 240;
+
+    @Option(names = "--seed", description = "Of the data and the model (default: a fresh one).")
+    long seed = RandomGenerator.getDefault().nextInt(1, 1_000_000);
+
+    @Option(names = "--keep-tables", description = "With --server: use the tables of an earlier run.")
+    boolean keepTables;
+
+    @Option(names = "--no-peer", description = "Do not run PyTorch. It never runs with --server.")
+    boolean noPeer;
+
+    @CommandLine.Mixin
+    ResultFile resultFile;
+
+    private final Map<String, Object> figures = new LinkedHashMap<>();
+
+    @Override
+    public Integer call() {
+        figures.put("precision", "float32");
+        figures.put("seed", seed);
+        if (server != null) {
+            try (Sql sql = Sql.connect("jdbc:trino://" + server.getAuthority() + "/weft/main", "bench")) {
+                train(sql);
+            }
+        } else {
+            runLocally();
+        }
+        resultFile.write("freight", command.commandLine(), figures);
+        return 0;
+    }
+
+    private void runLocally() {
+        List<Integer> allowed = Peak.allowedCores();
+        if (allowed.size() < nodes * coresPerNode) {
+            throw new CommandLine.ParameterException(
+                    command.commandLine(), "The workload needs " + nodes * coresPerNode + " cores, or --server");
+        }
+        List<Integer> cores = allowed.subList(0, nodes * coresPerNode);
+        figures.put("peak_gigaflops", Peak.gigaflops(cores));
+        SinglePeer peer;
+        try (LocalCluster cluster = LocalCluster.of(nodes)
+                        .coresPerNode(coresPerNode)
+                        .memory(memory)
+                        .start();
+                Sql sql = cluster.connect()) {
+            train(sql);
+            if (noPeer) {
+                return;
+            }
+            peer = new SinglePeer(sql, peerColumns(sql), TRAINED, Optional.of(HELD_OUT));
+        }
+        try (peer) {
+            SinglePeer.Report report = peer.runPyTorch(cores, cores.size(), HIDDEN, BATCH, "--seconds=" + seconds);
+            double rate = report.iterations() * BATCH / report.seconds();
+            figures.put("samples_per_second_pytorch", rate);
+            figures.put("auc_pytorch", report.auc().orElseThrow());
+            print(
+                    "PyTorch, with its examples in memory: %,.0f samples/s, AUC %.4f; our whole statement is %.2f times that",
+                    rate, report.auc().orElseThrow(), (double) figures.get("samples_per_second_whole") / rate);
+        } catch (Peer.Failure e) {
+            print("PyTorch did not run: %s", e.getMessage());
+        }
+    }
+
+    private void train(Sql sql) {
+        if (!keepTables) {
+            timed("tables", () -> makeTables(sql));
+        }
+        timed("CREATE MODEL", () -> sql.execute("""
+                CREATE OR REPLACE MODEL freight WITH (label = 'was_late', id = 'shipment_id', hidden = ARRAY%s, batch_size = %d,
+                    embed = ARRAY['customer_id', 'lane_id'], embedding_size = %d, seed = %d)
+                AS SELECT * FROM %s""".formatted(HIDDEN, BATCH, EMBEDDING_SIZE, seed, TRAINED)));
+        long start = System.nanoTime();
+        JsonNode run = Json.read(
+                (String) sql.value("EXPLAIN ANALYZE (FORMAT JSON) TRAIN MODEL freight FOR INTERVAL '%d' SECOND"
+                        .formatted(seconds)),
+                JsonNode.class);
+        report(sql, run, (System.nanoTime() - start) / 1e9);
+    }
+
+    private long makeTables(Sql sql) {
+        String arguments = "scale => %s, seed => %d, customers => %d, lanes => %d, key_risk => %s"
+                .formatted(millions, seed, customers, lanes, KEY_RISK);
+        for (String table : List.of("shipments", "sensors", "customers", "lanes")) {
+            sql.execute("CREATE OR REPLACE TABLE freight_%s AS SELECT * FROM TABLE(generate_%1$s(%s))"
+                    .formatted(table, arguments));
+        }
+        return sql.execute(EXAMPLES);
+    }
+
+    private void report(Sql sql, JsonNode run, double elapsed) {
+        long done = sql.longValue("SELECT max(version) FROM freight.versions");
+        double steadySeconds =
+                sql.doubleValue("SELECT avg(seconds) FROM freight.history WHERE iteration > " + done / 4);
+        double afterFirstBatch = sql.doubleValue("SELECT sum(seconds) FROM freight.history WHERE iteration > 1");
+        double waiting = run.path("measured_input_wait_share").asDouble();
+        double auc = sql.doubleValue(
+                "SELECT auc FROM TABLE(evaluate(model => 'freight', input => TABLE(SELECT * FROM " + HELD_OUT + ")))");
+        double whole = done * BATCH / elapsed;
+        figures.put("seconds", elapsed);
+        figures.put("first_batch_seconds", elapsed - afterFirstBatch);
+        figures.put("expected_sampling_seconds", run.path("sampling_seconds").asDouble());
+        figures.put("version", done);
+        figures.put("samples_per_second_whole", whole);
+        figures.put("samples_per_second_steady", BATCH / steadySeconds);
+        figures.put("share_whole", shareOfPeak(sql, whole));
+        figures.put("share_steady", shareOfPeak(sql, BATCH / steadySeconds));
+        figures.put("input_wait_share", waiting);
+        figures.put("auc", auc);
+        print(
+                "TRAIN: %.1f s, of which %.1f s before the first batch and after the last (%.1f s of sampling expected); %s layout on %d nodes",
+                elapsed,
+                elapsed - afterFirstBatch,
+                run.path("sampling_seconds").asDouble(),
+                run.path("layout").asText(),
+                run.path("nodes").asInt());
+        print(
+                "steady: %,.0f samples/s (%,.0f expected); waiting for input %.1f%% of the time after the first batch",
+                BATCH / steadySeconds, run.path("samples_per_second").asDouble(), 100 * waiting);
+        print("whole statement: %,.0f samples/s, %,d iterations, held-out AUC %.4f", whole, done, auc);
+    }
+
+    /** Looking up a key counts as no arithmetic. Null on a cluster whose peak is not known. */
+    private Double shareOfPeak(Sql sql, double samplesPerSecond) {
+        long parameters = 2L * EMBEDDING_SIZE * HIDDEN.getFirst()
+                + sql.longValue("SELECT sum(matrix_rows(block) * matrix_cols(block)) FROM freight.weights");
+        return figures.get("peak_gigaflops") instanceof Double peak
+                ? 6e-9 * parameters * samplesPerSecond / peak
+                : null;
+    }
+
+    private Columns peerColumns(Sql sql) {
+        List<String> numbers = new ArrayList<>(
+                List.of("weight_kg", "pieces", "distance_km", "temperature_c", "humidity_pct", "shock_g"));
+        String shipped = "to_unixtime(shipped_at) / 86400";
+        String since = "date_diff('day', DATE '1970-01-01', since)";
+        numbers.addAll(List.of(shipped, since));
+        numbers.addAll(SinglePeer.waves(shipped, 1, 7, 365.2425));
+        numbers.addAll(SinglePeer.waves(since, 7, 365.2425));
+        List<Code> categories = List.of(
+                category(sql, "shipments", "carrier"),
+                category(sql, "shipments", "service"),
+                category(sql, "customers", "segment"),
+                category(sql, "customers", "city"),
+                category(sql, "lanes", "origin"),
+                category(sql, "lanes", "destination"),
+                category(sql, "lanes", "mode"));
+        List<Code> keys = List.of(new Code("customer_id - 1", customers), new Code("lane_id - 1", lanes));
+        return new Columns(new Code("was_late", 2), numbers, categories, List.of(), keys);
+    }
+
+    /** Code 0 is for NULL. */
+    private static Code category(Sql sql, String table, String column) {
+        List<String> values =
+                sql
+                        .column("SELECT DISTINCT %s FROM freight_%s WHERE %1$s IS NOT NULL".formatted(column, table))
+                        .stream()
+                        .map("'%s'"::formatted)
+                        .toList();
+        return new Code("coalesce(array_position(ARRAY%s, %s), 0)".formatted(values, column), values.size() + 1);
+    }
+
+    private void timed(String label, Supplier<Long> statement) {
+        long start = System.nanoTime();
+        statement.get();
+        double elapsed = (System.nanoTime() - start) / 1e9;
+        figures.put(label.toLowerCase(Locale.ROOT).replace(' ', '_') + "_seconds", elapsed);
+        print("%s: %.1f s", label, elapsed);
+    }
+
+    private static void print(String format, Object... arguments) {
+        System.out.println(String.format(Locale.ROOT, format, arguments));
+    }
+}
