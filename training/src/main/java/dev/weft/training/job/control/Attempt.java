@@ -237,6 +237,7 @@ final class Attempt {
                         number(),
                         grantPolicy.granted(),
                         grantPolicy.lastNeeded(openedAttempt.iterationMillis(), now),
+                        grantPolicy.iterationMillis(),
                         now)
                 .ifPresent(commands::add);
     }

@@ -9,9 +9,14 @@ import java.util.Optional;
 final class SpoolPrefetch {
     private static final long RETRY_MILLIS = 1_000;
 
+    /** A scan that shares the cores with training takes longer than the first did, and may draw more rows. */
+    private static final int SLOWDOWN_BESIDE_TRAINING = 5;
+
     private final List<Spool> spools = new ArrayList<>();
     private long fed;
     private boolean sampling;
+    private long askedAt;
+    private long scanMillis;
     private long retryAt;
     private Optional<String> trouble = Optional.empty();
 
@@ -20,13 +25,23 @@ final class SpoolPrefetch {
         this.fed = Math.max(0, from);
     }
 
-    /** Asks for the next spool once the nodes are halfway through the last, since making one scans the whole source. */
-    Optional<DriverCommand> replenish(long attempt, long granted, long end, long now) {
-        boolean plenty = !spools.isEmpty() && granted < (spools.getLast().firstIteration() + fed) / 2;
+    /**
+     * Asks for the next spool once the nodes are halfway through the last, since making one scans the whole source. It asks
+     * sooner if that scan might otherwise not be done in time, but not before the nodes have reached the last spool.
+     *
+     * @param iterationMillis zero until it has been measured
+     */
+    Optional<DriverCommand> replenish(long attempt, long granted, long end, double iterationMillis, long now) {
+        scanMillis = sampling ? now - askedAt : scanMillis;
+        boolean urgent = spools.size() == 1
+                && iterationMillis > 0
+                && (fed - granted) * iterationMillis < SLOWDOWN_BESIDE_TRAINING * scanMillis;
+        boolean plenty = !spools.isEmpty() && granted < (spools.getLast().firstIteration() + fed) / 2 && !urgent;
         if (sampling || plenty || fed >= end || now < retryAt) {
             return Optional.empty();
         }
         sampling = true;
+        askedAt = now;
         return Optional.of(new DriverCommand.Sample(attempt, fed + 1, end));
     }
 

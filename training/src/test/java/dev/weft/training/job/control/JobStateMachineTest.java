@@ -27,6 +27,18 @@ final class JobStateMachineTest {
         assertThat(world.millisWithoutGrant).isEqualTo(atFirst);
     }
 
+    /** A spool lasts 200 seconds here, so asking for the next halfway through would be too late. */
+    @Test
+    void aSlowScanIsBegunInTime() {
+        World world = new World(3, ENDLESS);
+        world.iterationMillis = 2;
+        world.scanMillis = 150_000;
+        world.runUntil(() -> world.iteration > 20);
+        long atFirst = world.millisWithoutGrant;
+        world.runFor(700_000);
+        assertThat(world.millisWithoutGrant).isEqualTo(atFirst);
+    }
+
     @Test
     void commitsTakeAboutThreePercentOfTheTime() {
         assertThat(gapsBetweenCommits(300, 100)).allMatch(gap -> gap > 9_000 && gap < 11_000);

@@ -39,6 +39,7 @@ final class World {
     final List<Long> looks = new ArrayList<>();
     final List<Commit> commits = new ArrayList<>();
     long iterationMillis = 10;
+    long scanMillis = 50;
     long commitMillis = 20;
     long bytesPerNode = 1000;
     boolean loseNextCommitsAnswer;
@@ -121,7 +122,7 @@ final class World {
             case DriverCommand.Steer steer -> inAttempt(1, () -> permit(steer.grant()));
             case DriverCommand.Sample sample ->
                 after(
-                        50,
+                        scanMillis,
                         () -> tell(new DriverEvent.Fed(
                                 sample.attempt(), new Spool(sample.from(), sample.from() + SPOOL_ITERATIONS, null))));
             case DriverCommand.Commit commit -> after(commitMillis, () -> commit(commit));

@@ -24,6 +24,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -48,6 +49,9 @@ final class SourceDatabase implements SourceEngine {
      */
     private static final Pattern FAULTS_OF_THE_CLUSTER =
             Pattern.compile("^dev\\.weft\\.|^java\\.(io|nio|net|util\\.concurrent)\\.|Interrupted|OutOfMemory");
+
+    /** A scan of fewer stored rows is over before a node has warmed up. */
+    private static final long LONG_SCAN_ROWS = 10_000_000;
 
     private final Map<String, SourceScan> running = new ConcurrentHashMap<>();
     private volatile InternalQueries queries;
@@ -112,6 +116,9 @@ final class SourceDatabase implements SourceEngine {
                         ScanFunction.NAME,
                         scan.id(),
                         source.query().sql());
+        if (storedRows(source) >= LONG_SCAN_ROWS) {
+            awaitStartingNodes();
+        }
         running.put(scan.id(), scan);
         try {
             return counts(source, sql);
@@ -140,6 +147,15 @@ final class SourceDatabase implements SourceEngine {
                 ) AS source(%s) CROSS JOIN UNNEST(%s) AS bag(term)
                 WHERE bag.term IS NOT NULL AND %s GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT %d
                 """.formatted(text, source.query().sql(), names, terms, labelled, limit));
+    }
+
+    private void awaitStartingNodes() {
+        try {
+            queries().awaitStartingNodes();
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new CancellationException("The scan was given up");
+        }
     }
 
     private Map<String, Long> counts(FrozenQuery source, String sql) {

@@ -16,6 +16,12 @@ public interface InternalQueries {
      */
     List<List<Object>> rows(InternalQuery query);
 
+    /**
+     * Waits a bounded time if many nodes have just started and take no tasks yet. A query keeps the nodes that it begins with,
+     * so a long one ends sooner for that.
+     */
+    void awaitStartingNodes() throws InterruptedException;
+
     /** Parses a type's name, as {@link Type#getDisplayName} or a user writes it. */
     Type type(String name);
 

@@ -12,6 +12,7 @@ import dev.weft.sql.tables.connector.WeftConnector;
 import dev.weft.sql.tables.connector.scope.ConnectorScope;
 import dev.weft.sql.tables.connector.scope.OpenScopes;
 import dev.weft.sql.trino.guard.RestrictedQueries;
+import dev.weft.sql.trino.nodes.LiveNodes;
 import io.opentelemetry.api.trace.Span;
 import io.trino.Session;
 import io.trino.client.ClientCapabilities;
@@ -117,6 +118,11 @@ public final class GatewayQueries implements InternalQueries {
             }
         });
         return rows;
+    }
+
+    @Override
+    public void awaitStartingNodes() throws InterruptedException {
+        trino.getInstance(LiveNodes.class).awaitStartingNodes();
     }
 
     @Override

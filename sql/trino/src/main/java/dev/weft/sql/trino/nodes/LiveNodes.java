@@ -1,6 +1,7 @@
 package dev.weft.sql.trino.nodes;
 
 import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.base.Listeners;
 import dev.weft.cluster.base.Registration;
 import dev.weft.cluster.membership.Member;
@@ -17,6 +18,7 @@ import io.trino.spi.NodeVersion;
 import java.net.InetAddress;
 import java.net.URI;
 import java.net.UnknownHostException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -30,6 +32,8 @@ import java.util.stream.Collectors;
 /** Trino's list of nodes on a gateway: the live members whose engines have said that they are up. */
 public final class LiveNodes implements InternalNodeManager {
     private static final String REPORT = "sql";
+    private static final int MANY_IS_ONE_IN = 4;
+    private static final Duration LOOK_GAP = Duration.ofMillis(100);
 
     private final ClusterNode node;
     private final ListenerSettings listenerSettings;
@@ -40,6 +44,7 @@ public final class LiveNodes implements InternalNodeManager {
     private final Map<Consumer<AllNodes>, Registration> registrations = new ConcurrentHashMap<>();
     private volatile Map<String, String> bootIds = Map.of();
     private volatile AllNodes view;
+    private volatile boolean manyAreStarting;
 
     public LiveNodes(ClusterNode node, ListenerSettings listenerSettings, NodeVersion version, NodeWarmup nodeWarmup) {
         this.version = version;
@@ -73,6 +78,14 @@ public final class LiveNodes implements InternalNodeManager {
                 && NodeTrouble.Part.QUERIES
                         .troubleOf(node.membership(), each.getNodeIdentifier())
                         .isPresent();
+    }
+
+    /** Waits while a quarter or more of the nodes that are alive take no tasks yet, but for no longer than they may warm up. */
+    public void awaitStartingNodes() throws InterruptedException {
+        Deadline deadline = Deadline.after(NodeWarmup.TIME_MAX, node.clock());
+        while (refreshNodes(true) && manyAreStarting && !deadline.passed()) {
+            node.clock().sleep(LOOK_GAP);
+        }
     }
 
     public Address self() {
@@ -114,7 +127,13 @@ public final class LiveNodes implements InternalNodeManager {
             active.remove(each);
             down.add(each);
         };
-        cold(active, boots).forEach(setAside);
+        List<InternalNode> cold = cold(active, boots);
+        long withoutEngine = computing(down).stream()
+                .filter(each -> node.membership().isAlive(each.getNodeIdentifier()))
+                .count();
+        manyAreStarting = (cold.size() + withoutEngine) * MANY_IS_ONE_IN
+                >= Math.max(1, computing(active).size() + withoutEngine);
+        cold.forEach(setAside);
         troubled(active).forEach(setAside);
         toAvoid(active).forEach(setAside);
         Set<InternalNode> gateways =
