@@ -15,6 +15,8 @@ public enum Activity {
     COMMIT,
     /** A compute thread had nothing to do. */
     WAITING,
+    /** The part of waiting, after the run's first batch, in which the node's oldest iteration was unread or not yet granted. */
+    WAITING_FOR_INPUT,
     /** A compute thread had work but no processor: links, commits, queries, the collector or the kernel had it. */
     DISPLACED,
     GARBAGE_COLLECTION;

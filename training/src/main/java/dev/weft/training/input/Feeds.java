@@ -6,6 +6,7 @@ import dev.weft.training.encoding.EncodingOptions;
 import dev.weft.training.source.FeedSpec;
 import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.SourceQuery;
+import java.util.function.LongFunction;
 
 /**
  * The way in which a node turns models' queries into batches. A {@link FeedException} is the user's to mend; any other
@@ -23,6 +24,9 @@ public interface Feeds {
 
     /** Scans the source for the number of rows that one pass of training reads. It runs on a gateway. */
     long countRows(FeedSpec spec);
+
+    /** Predicts, without a scan, the input of runs that read so many examples. It runs on a gateway. */
+    LongFunction<SamplingForecast> forecast(FeedSpec spec, int nodes, int cores);
 
     /** Opens a job's feed, on the gateway that drives the job. The feed does no work until it is asked for a spool. */
     Feed open(FeedSpec spec);

@@ -9,9 +9,11 @@ import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.rpc.Peer;
 import dev.weft.cluster.rpc.RpcException;
 import dev.weft.executor.BlockExecutor;
+import dev.weft.planner.layout.Machine;
 import dev.weft.store.PinnedSnapshot;
 import dev.weft.store.Store;
 import dev.weft.training.input.Feeds;
+import dev.weft.training.input.SamplingForecast;
 import dev.weft.training.job.agent.Agents;
 import dev.weft.training.job.control.JobStatus;
 import dev.weft.training.job.driver.Drivers;
@@ -146,10 +148,18 @@ public final class TrainingService implements AutoCloseable {
         return asked.withExtent(epochs.over(feeds.countRows(spec), spec.batchSize()));
     }
 
-    /** Without a scan, from the size that the source had when the model was created. */
-    public long expectedIterations(Model model, TrainRequest.Epochs epochs) {
-        return epochs.over(model.encoding(store).trainingRows(), model.options().batchSize())
-                .count();
+    /**
+     * Predicts the input of runs that read so many examples. It needs no scan, since it takes the source to have grown as its
+     * tables have.
+     */
+    public LongFunction<SamplingForecast> forecastSampling(Model model, List<Machine> machines) {
+        try (PinnedSnapshot pin = store.pin()) {
+            FrozenQuery source = feeds.freeze(model.definition().source(), pin.snapshot());
+            return feeds.forecast(
+                    new TrainingRecipe(0, model, source).feedSpec(store),
+                    machines.size(),
+                    machines.stream().mapToInt(Machine::cores).sum());
+        }
     }
 
     private static Optional<Receipt> alreadyOrdered(Snapshot snapshot, Model model, TrainRequest trainRequest) {

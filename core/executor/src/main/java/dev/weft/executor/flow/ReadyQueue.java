@@ -43,6 +43,10 @@ public final class ReadyQueue {
         final List<Kept> tiles = new ArrayList<>();
         OptionalDouble loss = OptionalDouble.empty();
         final long number;
+
+        /** How many reads of the batch are ready or running. */
+        int fetches;
+
         int firings;
 
         Iteration(long number) {
@@ -70,6 +74,9 @@ public final class ReadyQueue {
     private long plannedBefore;
     private long allowed = -1;
     private boolean briefIsRunning;
+    private int idleThreads;
+    private boolean hasHadInput;
+    private final ThreadTime inputWait = new ThreadTime();
 
     /** The one that was last looked up, which is nearly always the next to be. */
     private Iteration latest;
@@ -201,7 +208,11 @@ public final class ReadyQueue {
                 return queue.remove();
             }
             wakeThreads();
+            idleThreads++;
+            measureInputWait();
             computable.awaitNanos(untilDue);
+            idleThreads--;
+            measureInputWait();
         }
     }
 
@@ -230,6 +241,10 @@ public final class ReadyQueue {
     private void finish(ReadyOperation readyOperation) {
         if (readyOperation.work() instanceof Work.Import) {
             readyOperation.cell().unclaim();
+        } else if (readyOperation.work() instanceof Work.Fetch) {
+            iteration(readyOperation.iteration()).fetches--;
+            hasHadInput = true;
+            measureInputWait();
         }
         for (Operation follower : readyOperation.operation().followers()) {
             satisfy(new ReadyOperation(readyOperation.pass(), follower));
@@ -240,6 +255,17 @@ public final class ReadyQueue {
         if (--iteration(readyOperation.iteration()).firings == 0) {
             advance();
         }
+    }
+
+    /** How long compute threads have waited for a batch or for leave to read it, in all. */
+    public long inputWaitNanos() {
+        return inputWait.nanos();
+    }
+
+    private void measureInputWait() {
+        Iteration first = iterations.get(oldest);
+        boolean starved = hasHadInput && (oldest > allowed || first != null && first.fetches > 0);
+        inputWait.setThreads(starved ? idleThreads : 0);
     }
 
     /** Holds on to a tile if its version was asked for. */
@@ -315,6 +341,7 @@ public final class ReadyQueue {
         Work work = readyOperation.work();
         if (work instanceof Work.Fetch || work instanceof Work.RequestVectors) {
             feeding.add(readyOperation);
+            iteration(readyOperation.iteration()).fetches += work instanceof Work.Fetch ? 1 : 0;
         } else {
             (readyOperation.operation().brief() ? brief : lengthy).add(readyOperation);
         }
@@ -341,6 +368,7 @@ public final class ReadyQueue {
                 .removeIf(frameExecution -> frameExecution.firstIteration
                                 + frameExecution.flow.frame().completes()
                         < oldest);
+        measureInputWait();
         progressed.signalAll();
     }
 

@@ -205,7 +205,7 @@ public final class Run implements BlockExecutor.Running, AutoCloseable {
         while (true) {
             ReadyQueue.Finished finished = reports.take();
             KeyExchange.FrozenTables rows = keys.finish(finished.iteration(), finished.tiles() != null);
-            meter.countIteration();
+            meter.countIteration(readyQueue.inputWaitNanos());
             profile = meter.profile(spec.threads(), pool.highWater(), pool.spills());
             if (finished.tiles() != null) {
                 runCallbacks.keep(freeze(finished.iteration(), finished.tiles(), rows));

@@ -132,7 +132,8 @@ final class RunMeter {
         nanos[activity.ordinal()] += spentNanos;
     }
 
-    synchronized void countIteration() {
+    synchronized void countIteration(long inputWaitNanos) {
+        nanos[Activity.WAITING_FOR_INPUT.ordinal()] = inputWaitNanos;
         iterations++;
     }
 

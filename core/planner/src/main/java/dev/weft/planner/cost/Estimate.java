@@ -33,6 +33,8 @@ public record Estimate(
                 .mapToDouble(node -> node.busySeconds() + unfilled(trip, node.deferredSeconds()))
                 .max()
                 .orElseThrow();
+        // On a single node too, no number of cores makes an iteration shorter than one micro-batch's way through it.
+        seconds = nodes.size() == 1 ? Math.max(seconds, roundTripSeconds) : seconds;
         return inFlight.window() < 1
                 ? Math.max(seconds, (QUEUEING * trip + inFlight.group() * busiestSeconds()) / inFlight.window())
                 : seconds;

@@ -29,6 +29,8 @@ public final class Estimator {
     private static final double FLOPS_PER_SPARSE_ENTRY = 2_000;
     private static final double FLOPS_PER_SPARSE_TERM = 30;
     private static final double FLOPS_PER_TASK = 1e6;
+    private static final double FLOPS_PER_BRIEF_TASK = 1.6e5;
+    private static final double FLOPS_PER_ROW_FETCHED = 15_000;
     private static final double BRIEF_FLOPS = 1.5e6;
 
     /** What the tight code takes for an exponent, with its share of each row's header. */
@@ -39,6 +41,8 @@ public final class Estimator {
         double packing;
         double network;
         double deferred;
+        double brief;
+        double fetching;
         double flops;
         double sent;
         double received;
@@ -72,8 +76,11 @@ public final class Estimator {
         for (int node = 0; node < layout.nodeCount(); node++) {
             Tally tally = estimator.tallies.get(node);
             int cores = estimator.machines.get(node).cores();
+            // One thread reads the batch, and one at a time runs the brief operations, however many cores there are.
+            double unshared =
+                    Math.max(tally.brief, tally.fetching) - (tally.arithmetic + tally.packing + tally.network) / cores;
             loads.add(new NodeLoad(
-                    tally.arithmetic / cores,
+                    tally.arithmetic / cores + Math.max(0, unshared),
                     tally.packing / cores,
                     tally.network / cores,
                     0,
@@ -98,6 +105,8 @@ public final class Estimator {
             chargeOwners(task);
         }
         double seconds = seconds(task, slices, machine);
+        tally.brief += isBrief(task, slices) ? seconds : 0;
+        tally.fetching += task.work() instanceof Work.Fetch ? seconds : 0;
         switch (task.work()) {
             case Work.Send send -> {
                 tally.network += seconds;
@@ -146,7 +155,12 @@ public final class Estimator {
 
     /** Of one core. */
     static double seconds(Task task, int slices, Machine machine) {
-        return (flops(task, slices) + FLOPS_PER_TASK * slices) / machine.flops();
+        double perOperation = isBrief(task, slices) ? FLOPS_PER_BRIEF_TASK : FLOPS_PER_TASK;
+        double perRow = task.work() instanceof Work.Fetch ? FLOPS_PER_ROW_FETCHED : 0;
+        return (flops(task, slices)
+                        + perOperation * slices
+                        + perRow * task.rows().length())
+                / machine.flops();
     }
 
     /**

@@ -2,12 +2,17 @@ package dev.weft.acceptance.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.weft.cluster.base.Json;
 import dev.weft.harness.Await;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
+import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -116,6 +121,33 @@ final class SamplingTest {
         assertThat(megabytesByScan)
                 .as("of 292")
                 .anySatisfy(megabytes -> assertThat((long) megabytes).isBetween(1L, 25L));
+    }
+
+    /** The rows' own values are a BIGINT, an INTEGER, a short text and a map of one entry: 28 bytes, and 9 kB as inputs. */
+    @Test
+    void sparseInputsAreSpooledOnceAndInTheirOwnSize() {
+        sql.execute(
+                "CREATE TABLE coded AS SELECT id, label, CAST(id % 250 AS varchar) AS city, id % 2000 AS term FROM events WHERE id % 20 = 1");
+        create("sparse", "SELECT id, label, city, MAP(ARRAY[term], ARRAY[1]) AS terms FROM coded");
+        sql.execute("INSERT INTO coded SELECT -id, label, city, term FROM coded");
+        long rows = sql.longValue("SELECT count(*) FROM coded");
+
+        JsonNode plan = Json.read(
+                (String) sql.value("EXPLAIN ANALYZE (FORMAT JSON) TRAIN MODEL sparse FOR 160 ITERATIONS"),
+                JsonNode.class);
+
+        assertThat(plan.path("source_rows").asLong()).isEqualTo(rows);
+        assertThat(plan.path("passes").asDouble()).isEqualTo(160.0 * 3000 / rows);
+        assertThat(plan.path("scans").asLong()).isEqualTo(1);
+        assertThat(plan.path("expected_seconds").asDouble())
+                .isGreaterThan(plan.path("sampling_seconds").asDouble());
+        Pattern spooled = Pattern.compile("Spooled \\d+ of %d rows, as (\\d+) bytes".formatted(rows));
+        assertThat(LocalCluster.shared().nodes().stream()
+                        .flatMap(node -> spooled.matcher(node.log()).results()))
+                .singleElement()
+                .extracting(line -> Long.parseLong(line.group(1)), InstanceOfAssertFactories.LONG)
+                .isLessThan(28 * rows)
+                .isCloseTo(plan.path("spool_bytes").asLong(), withinPercentage(50));
     }
 
     @Test

@@ -16,6 +16,7 @@ import dev.weft.training.input.BatchReader;
 import dev.weft.training.input.Feed;
 import dev.weft.training.input.FeedException;
 import dev.weft.training.input.Feeds;
+import dev.weft.training.input.SamplingForecast;
 import dev.weft.training.input.scan.ScanResult;
 import dev.weft.training.input.scan.SourceEngine;
 import dev.weft.training.input.scan.SourceScan;
@@ -34,6 +35,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 
 /** The feed on one node of a cluster. */
@@ -102,6 +104,12 @@ public final class ClusterFeeds implements Feeds {
         }
         sizes.remember(spec, rows);
         return rows;
+    }
+
+    @Override
+    public LongFunction<SamplingForecast> forecast(FeedSpec spec, int nodes, int cores) {
+        var limits = new SpoolLimits(spec.encoding(), sizes.guess(spec), nodes);
+        return new SamplingCosts(limits, sourceEngine.storedRows(spec.source()), cores)::forecast;
     }
 
     @Override

@@ -2,10 +2,8 @@ package dev.weft.training.input.spool;
 
 import dev.weft.store.OpenLease;
 import dev.weft.store.Store;
-import dev.weft.training.encoding.Feature;
 import dev.weft.training.input.Feed;
 import dev.weft.training.input.Spool;
-import dev.weft.training.input.scan.SpoolPiece;
 import dev.weft.training.source.FeedSpec;
 import io.airlift.log.Logger;
 import java.util.Comparator;
@@ -19,15 +17,6 @@ import java.util.function.Predicate;
 /** A feed that gives each spool a lease of its own. No catalog entry names a spool, so ending the lease frees it. */
 final class SpooledFeed implements Feed {
     private static final Logger LOG = Logger.get(SpooledFeed.class);
-
-    /** A spool may always hold this share of its source, which bounds the number of scans in a pass. */
-    private static final int SHARE_OF_SOURCE = 16;
-
-    private static final long BYTES_ALWAYS_ALLOWED = 2L << 30;
-    private static final long BYTES_ALLOWED_PER_NODE = 1L << 30;
-
-    /** The first spool of a source of vectors is at most this fraction of a full one. */
-    private static final int FIRST_FRACTION = 4;
 
     private final IntSupplier nodes;
     private final Store store;
@@ -78,25 +67,8 @@ final class SpooledFeed implements Feed {
         }
     }
 
-    /**
-     * A source of plain columns is read, joined and hashed in full by every scan, and spooling a row adds little to that. So
-     * it is drawn for as much of the run as the disks allow. A vector is read only if it is drawn, and then at many times the
-     * cost of passing it by. Nothing is computed until the first spool is there, so few of those are drawn at first.
-     */
     private long iterations(long from, long until) {
-        int exampleBytes = spec.encoding().typicalExampleBytes();
-        int vectorBytes = spec.encoding().features().stream()
-                .filter(Feature.Vector.class::isInstance)
-                .mapToInt(vector -> vector.spooledBytes(0))
-                .sum();
-        boolean mostlyVectors = 2L * vectorBytes > exampleBytes;
-        long bytesAllowed =
-                Math.max(BYTES_ALWAYS_ALLOWED, mostlyVectors ? 0 : nodes.getAsInt() * BYTES_ALLOWED_PER_NODE);
-        long rowsMax = Math.max(
-                sampler.rows() / SHARE_OF_SOURCE, bytesAllowed / (exampleBytes + SpoolPiece.USUAL_HEADER_BYTES));
-        if (mostlyVectors && !sampledBefore) {
-            rowsMax /= FIRST_FRACTION;
-        }
+        long rowsMax = new SpoolLimits(spec.encoding(), sampler.rows(), nodes.getAsInt()).rowsMax(!sampledBefore);
         return Math.max(1, Math.min(until - from + 1, rowsMax / spec.batchSize()));
     }
 

@@ -16,6 +16,7 @@ import dev.weft.training.encoding.EncodingOptions;
 import dev.weft.training.input.BatchReader;
 import dev.weft.training.input.Feed;
 import dev.weft.training.input.Feeds;
+import dev.weft.training.input.SamplingForecast;
 import dev.weft.training.input.Spool;
 import dev.weft.training.source.FeedSpec;
 import dev.weft.training.source.FrozenQuery;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongFunction;
 
 /** Stands in for the feed. The source is a file with one number, and a spool is a single scratch copy of it. */
 public final class ToyFeeds implements Feeds {
@@ -114,6 +116,11 @@ public final class ToyFeeds implements Feeds {
                 releaseBefore(Long.MAX_VALUE);
             }
         };
+    }
+
+    @Override
+    public LongFunction<SamplingForecast> forecast(FeedSpec spec, int nodes, int cores) {
+        throw new UnsupportedOperationException("Nothing is explained in a simulation");
     }
 
     @Override

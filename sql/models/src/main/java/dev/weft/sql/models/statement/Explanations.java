@@ -6,9 +6,11 @@ import com.google.common.base.Stopwatch;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.planner.explain.Explanation;
+import dev.weft.planner.layout.Machine;
 import dev.weft.sql.models.syntax.ModelPrinter;
 import dev.weft.sql.models.syntax.ModelStatement;
 import dev.weft.sql.spi.statement.Command.Context;
+import dev.weft.training.input.SamplingForecast;
 import dev.weft.training.job.TrainingService;
 import dev.weft.training.job.layout.ClusterPlanner;
 import dev.weft.training.job.layout.IterationSplit;
@@ -24,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongFunction;
 
 /** {@code EXPLAIN TRAIN}, which changes nothing, and {@code EXPLAIN ANALYZE TRAIN}, which trains. */
 final class Explanations {
@@ -49,12 +52,33 @@ final class Explanations {
             return List.of(List.of(logical(model, explain.train(), context)));
         }
         TrainRequest trainRequest = TrainingStatements.orderOf(explain.train(), context);
+        List<Machine> machines = trainingService.layouts().machines(explain.analyze() ? 0 : trainRequest.nodes());
+        LongFunction<SamplingForecast> sampling =
+                TrainingStatements.withSource(() -> trainingService.forecastSampling(model, machines));
+        long latest = Math.max(0, Versions.latestNumber(snapshot, model));
+        long iterations = switch (trainRequest.extent()) {
+            case TrainRequest.Iterations(long count) -> count;
+            case TrainRequest.ToVersion(long version) -> Math.max(0, version - latest);
+            case TrainRequest.Epochs epochs ->
+                epochs.over(sampling.apply(0).sourceRows(), model.options().batchSize())
+                        .count();
+            case TrainRequest.For _ -> ITERATIONS_OF_A_TIMED_RUN;
+        };
         Stopwatch planning = Stopwatch.createStarted();
         double flopsPerByte = trainingService.layouts().costs().flopsPerByte();
         Explanation explanation = limits.plan(
                 trainRequest.user(),
-                () -> plan(model, Math.max(0, Versions.latestNumber(snapshot, model)), trainRequest, explain));
+                () -> Explanation.of(
+                        model.program(),
+                        latest + 1,
+                        iterations,
+                        ClusterPlanner.geometryOf(model, trainRequest.nodes()),
+                        machines,
+                        trainingService.layouts().costs()));
         long planningMillis = planning.elapsed().toMillis();
+        RunForecast forecast = trainRequest.extent() instanceof TrainRequest.For(var time)
+                ? RunForecast.ofTime(time, explanation, planningMillis / 1e3, sampling)
+                : RunForecast.ofIterations(iterations, explanation, planningMillis / 1e3, sampling);
         Optional<Long> job = explain.analyze() ? run(model, trainRequest) : Optional.empty();
         List<NodeProfile> profiles = job.map(trainingService::profiles).orElse(List.of());
         List<IterationSplit> splits =
@@ -62,18 +86,22 @@ final class Explanations {
         if (explain.json()) {
             Map<String, Object> figures = explanation.figures(planningMillis);
             figures.put("flops_per_byte", flopsPerByte);
+            figures.putAll(forecast.figures());
             if (explain.analyze()) {
                 figures.put("measured_network_bytes_per_iteration", MeasuredRun.bytesPerIteration(profiles));
                 figures.put("measured_spilled_bytes_per_iteration", MeasuredRun.spilledBytesPerIteration(profiles));
                 figures.put(
                         "measured_recomputed_flops_per_iteration", MeasuredRun.recomputedFlopsPerIteration(profiles));
+                figures.put("measured_input_wait_share", MeasuredRun.inputWaitShare(profiles));
                 figures.put("profiles", profiles);
                 figures.put("iteration_splits", splits);
             }
             return List.of(List.of(Json.write(figures)));
         }
-        return List.of(List.of(
-                explanation.text() + MeasuredRun.text(profiles, explanation.shortage()) + MeasuredRun.text(splits)));
+        return List.of(List.of(explanation.text()
+                + forecast.text()
+                + MeasuredRun.text(profiles, explanation.shortage())
+                + MeasuredRun.text(splits)));
     }
 
     /** With {@code derived = false} the program is left as it is stored: a forward pass and MINIMIZE, if it has those. */
@@ -85,23 +113,6 @@ final class Explanations {
                         ? limits.plan(context.session().getUser(), model::derivedProgram)
                         : model.definition().program();
         return ModelPrinter.createModel(model.name(), model.definition().writtenAs(program));
-    }
-
-    private Explanation plan(Model model, long latest, TrainRequest trainRequest, ModelStatement.Explain explain) {
-        long iterations = switch (trainRequest.extent()) {
-            case TrainRequest.Iterations(long count) -> count;
-            case TrainRequest.ToVersion(long version) -> Math.max(0, version - latest);
-            case TrainRequest.Epochs epochs -> trainingService.expectedIterations(model, epochs);
-            case TrainRequest.For _ -> ITERATIONS_OF_A_TIMED_RUN;
-        };
-        ClusterPlanner clusterPlanner = trainingService.layouts();
-        return Explanation.of(
-                model.program(),
-                latest + 1,
-                iterations,
-                ClusterPlanner.geometryOf(model, trainRequest.nodes()),
-                clusterPlanner.machines(explain.analyze() ? 0 : trainRequest.nodes()),
-                clusterPlanner.costs());
     }
 
     /** Returns the id of the job, unless there was nothing to do. */

@@ -25,6 +25,7 @@ final class MeasuredRun {
             seconds("gc", Activity.GARBAGE_COLLECTION),
             seconds("displaced", Activity.DISPLACED),
             seconds("waiting", Activity.WAITING),
+            seconds("for input", Activity.WAITING_FOR_INPUT),
             new Column(
                     "busy", "%10.3f", node -> node.perIteration(node.profile().busySeconds())),
             new Column("expected", "%10.3f", node -> node.expected().busySeconds()),
@@ -89,6 +90,16 @@ final class MeasuredRun {
                 split.links(),
                 split.slowestNode(),
                 split.roundTrip());
+    }
+
+    /** Of the node that waited most, as a share of all its threads' time. */
+    static double inputWaitShare(List<NodeProfile> nodes) {
+        return nodes.stream()
+                .map(NodeProfile::profile)
+                .mapToDouble(profile -> profile.seconds(Activity.WAITING_FOR_INPUT)
+                        / Math.max(1e-9, profile.threads() * profile.elapsedSeconds()))
+                .max()
+                .orElse(0);
     }
 
     static long bytesPerIteration(List<NodeProfile> nodes) {

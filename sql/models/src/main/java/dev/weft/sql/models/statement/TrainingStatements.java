@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** {@code TRAIN MODEL} and {@code STOP TRAINING}. */
 final class TrainingStatements {
@@ -61,8 +62,13 @@ final class TrainingStatements {
     }
 
     TrainingService.Receipt submit(ModelRef model, TrainRequest trainRequest) {
+        return withSource(() -> limits.plan(trainRequest.user(), () -> trainingService.submit(model, trainRequest)));
+    }
+
+    /** Runs work that analyses a model's query. */
+    static <T> T withSource(Supplier<T> work) {
         try {
-            return limits.plan(trainRequest.user(), () -> trainingService.submit(model, trainRequest));
+            return work.get();
         } catch (PlanningLimits.Exceeded e) {
             throw e;
         } catch (TrinoException e) {

@@ -1,0 +1,22 @@
+package dev.weft.executor.flow;
+
+/** Adds up the time that a changing number of threads spend in some state. One thread at a time may change the number. */
+final class ThreadTime {
+    private int threads;
+    private long since;
+    private volatile long nanos;
+
+    void setThreads(int count) {
+        if (count != threads) {
+            long now = System.nanoTime();
+            nanos += threads * (now - since);
+            threads = count;
+            since = now;
+        }
+    }
+
+    /** As of the last change. */
+    long nanos() {
+        return nanos;
+    }
+}

@@ -1,0 +1,75 @@
+package dev.weft.training.input.spool;
+
+import dev.weft.training.input.SamplingForecast;
+import dev.weft.training.input.order.SegmentRange;
+import dev.weft.training.input.order.Shuffle;
+
+/**
+ * Predicts the scans of a run from the sizes of its source alone. The constants are nanoseconds of one core, fitted to the
+ * benchmarks. They allow for joins and aggregates, but not for a query whose expressions are costly.
+ *
+ * @param storedRows of all the tables that the source reads
+ * @param cores of all the nodes that scan
+ */
+record SamplingCosts(SpoolLimits limits, long storedRows, int cores) {
+    /** Planning the query, starting its tasks, and collecting and syncing what they have drawn. */
+    private static final double SECONDS_PER_SCAN = 0.25;
+
+    private static final double NANOS_PER_VALUE_SCANNED = 20;
+    private static final double NANOS_PER_OTHER_STORED_ROW = 150;
+    private static final double NANOS_PER_VECTOR_BYTE_SCANNED = 1.5;
+    private static final double NANOS_PER_VALUE_SPOOLED = 25;
+    private static final double NANOS_PER_BYTE_SPOOLED = 4;
+
+    /** A table is read by one thread for about this many bytes. */
+    private static final double BYTES_PER_THREAD = 32e6;
+
+    /** @param examples how many the run reads, over all its passes */
+    SamplingForecast forecast(long examples) {
+        if (examples == 0) {
+            return new SamplingForecast(limits.rows(), 0, 0, 0, 0);
+        }
+        long first = drawn(Math.min(examples, limits.rowsMax(true)));
+        long later = drawn(Math.min(examples, limits.rowsMax(false)));
+        long laterScans = servesEveryPass(first) || first >= examples
+                ? 0
+                : servesEveryPass(later) ? 1 : Math.ceilDiv(examples - first, later);
+        return new SamplingForecast(
+                limits.rows(),
+                1 + laterScans,
+                (laterScans == 0 ? first : later) * limits.recordBytes(),
+                seconds(first),
+                laterScans * seconds(later));
+    }
+
+    /** A spool is made of whole segments. */
+    private long drawn(long wanted) {
+        long length = Math.min(wanted, 2 * limits.rows());
+        return (long) ((double) limits.rows()
+                * SegmentRange.around(shuffle(), limits.rows(), 0, length, 0).size()
+                / shuffle().segments());
+    }
+
+    private boolean servesEveryPass(long drawn) {
+        return drawn >= limits.rows() && !shuffle().dealsEachPass();
+    }
+
+    private Shuffle shuffle() {
+        return Shuffle.of(0, limits.rows(), limits.encoding());
+    }
+
+    private double seconds(long drawn) {
+        long rows = limits.rows();
+        int columns = limits.encoding().columns().size();
+        // A vector that is fetched by itself brings the dozens of rows around it, so only a small draw leaves much
+        // unread.
+        double vectorsRead = Math.min(rows, 40.0 * drawn);
+        double nanos = (double) rows * columns * NANOS_PER_VALUE_SCANNED
+                + Math.max(0, storedRows - rows) * NANOS_PER_OTHER_STORED_ROW
+                + vectorsRead * limits.vectorBytes() * NANOS_PER_VECTOR_BYTE_SCANNED
+                + drawn * (columns * NANOS_PER_VALUE_SPOOLED + limits.recordBytes() * NANOS_PER_BYTE_SPOOLED);
+        double threads =
+                Math.clamp((double) Math.max(rows, storedRows) * limits.recordBytes() / BYTES_PER_THREAD, 1, cores);
+        return SECONDS_PER_SCAN + nanos / 1e9 / threads;
+    }
+}

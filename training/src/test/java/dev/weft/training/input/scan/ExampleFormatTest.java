@@ -1,0 +1,138 @@
+package dev.weft.training.input.scan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.training.encoding.CalendarCycle;
+import dev.weft.training.encoding.Cells;
+import dev.weft.training.encoding.Encoding;
+import dev.weft.training.encoding.Feature;
+import dev.weft.training.encoding.FeatureEncoder;
+import dev.weft.training.encoding.RowPage;
+import dev.weft.training.encoding.SourceColumn;
+import dev.weft.training.encoding.SourceColumn.Kind;
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.ObjDoubleConsumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+final class ExampleFormatTest {
+    private static final Feature.Scaling SCALING = new Feature.Scaling(3, 2, 3);
+    private static final List<String> NAMES =
+            IntStream.range(0, 2000).mapToObj("n%d"::formatted).toList();
+    private static final Encoding ENCODING = new Encoding(
+            List.of(
+                    new Feature.Numeric("weight", SCALING),
+                    new Feature.Category("city", NAMES.subList(0, 256)),
+                    new Feature.Moment("shipped", SCALING, List.of(CalendarCycle.values()), false),
+                    new Feature.Bag("goods", NAMES),
+                    new Feature.Numeric("pieces", SCALING)),
+            Optional.empty(),
+            Optional.empty(),
+            1,
+            0,
+            0,
+            Optional.empty(),
+            0,
+            List.of());
+    private static final List<SourceColumn> COLUMNS = List.of(
+            new SourceColumn("weight", "double", Kind.NUMBER),
+            new SourceColumn("city", "varchar", Kind.CATEGORY),
+            new SourceColumn("shipped", "timestamp(3)", Kind.TIMESTAMP),
+            new SourceColumn("goods", "map(varchar, double)", Kind.BAG),
+            new SourceColumn("pieces", "double", Kind.NUMBER));
+
+    /** An ordinary row, one of NULLs, one of unknown values, and one whose bag is empty. */
+    private static final RowPage ROWS = new RowPage(
+            4,
+            List.of(
+                    new Values(1.5, null, 3.0, -7.0),
+                    new Values("n200", null, "unknown", "n0"),
+                    new Values(20_000.25, null, -1.0, 0.0),
+                    new Values(
+                            Map.of("n1999", 1.0, "n3", 2.5, "n700", 1.0),
+                            null,
+                            Map.of("unknown", 2.0, "strange", 0.5, "n0", 0.0),
+                            Map.of()),
+                    new Values(9.0, null, 1.0, 2.0)));
+
+    @Test
+    void bothWaysOfReadingGiveTheInputsThatScoringGets() {
+        ExampleFormat format = ExampleFormat.of(ENCODING);
+        float[] dense = new float[format.width()];
+        for (int row = 0; row < ROWS.size(); row++) {
+            float[] expected = new FeatureEncoder(ENCODING, COLUMNS).encode(ROWS, row);
+            MemorySegment example = MemorySegment.ofBuffer(written(row).contents());
+
+            var cursor = new ByteCursor(example, 0);
+            assertThat(format.readLabel(cursor)).isEqualTo(row);
+            format.readFeatures(cursor, dense);
+            assertThat(dense).isEqualTo(expected);
+            assertThat(cursor.offset()).isEqualTo(example.byteSize());
+
+            cursor = new ByteCursor(example, 0);
+            format.readLabel(cursor);
+            float[] sparse = new float[format.width()];
+            format.readNonZeros(cursor, dense, (position, value) -> sparse[position] += value);
+            assertThat(sparse).isEqualTo(expected);
+        }
+    }
+
+    /** As dense floats the first row would take 9 kB. Its own values are three numbers, a text and three weighted terms. */
+    @Test
+    void aRecordIsNoLargerThanItsRowsOwnValues() {
+        var record = new ByteSink();
+        SpoolPiece.writeRecord(0, 0, written(0), record);
+        assertThat(record.size()).isLessThanOrEqualTo(3 * 8 + 4 + (5 + 2 + 4) + 3 * 8);
+    }
+
+    private static ByteSink written(int row) {
+        var out = new ByteSink();
+        new ExampleWriter(ENCODING, COLUMNS).write(ROWS, row, row, out);
+        return out;
+    }
+
+    private record Values(List<Object> values) implements Cells {
+        Values(Object... values) {
+            this(Arrays.asList(values));
+        }
+
+        @Override
+        public boolean isNull(int row) {
+            return values.get(row) == null;
+        }
+
+        @Override
+        public double number(int row) {
+            return (double) values.get(row);
+        }
+
+        @Override
+        public String text(int row) {
+            return (String) values.get(row);
+        }
+
+        @Override
+        public void terms(int row, ObjDoubleConsumer<String> consumer) {
+            ((Map<?, ?>) values.get(row)).forEach((term, weight) -> consumer.accept((String) term, (Double) weight));
+        }
+
+        @Override
+        public int length(int row) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void vector(int row, double[] into) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public long hash(int row) {
+            throw new UnsupportedOperationException();
+        }
+    }
+}
