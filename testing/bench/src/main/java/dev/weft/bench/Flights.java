@@ -74,7 +74,9 @@ final class Flights implements Runnable {
     private void train(Sql sql) {
         sql.execute("""
                 CREATE VIEW examples AS
-                SELECT date, distance, origin, destination, origin || '-' || destination AS route, delay > 15 AS late FROM flights""");
+                SELECT date, hour(date) + minute(date) / 60e0 AS hour, day_of_week(date) AS weekday, distance, origin, destination,
+                    origin || '-' || destination AS route, delay > 15 AS late
+                FROM flights""");
         long start = System.nanoTime();
         sql.execute(
                 "CREATE MODEL late WITH (label = 'late', hidden = ARRAY%s, batch_size = %d, seed = 1) AS SELECT * FROM examples%s"
@@ -88,15 +90,14 @@ final class Flights implements Runnable {
         record("Weft, CREATE MODEL and TRAIN", "", seconds, (double) scores.getFirst(), (double) scores.getLast());
     }
 
-    /** The peers get the time of day and of the week, both as waves and plainly. A trend would not hold in the last month. */
+    /** The peers get the same columns, with the date as daily and weekly waves. */
     private static SinglePeer peer(Sql sql) {
         sql.execute("""
                 CREATE TABLE coded AS
                 SELECT *, dense_rank() OVER (ORDER BY origin) - 1 AS origin_code, dense_rank() OVER (ORDER BY destination) - 1 AS destination_code,
                     dense_rank() OVER (ORDER BY route) - 1 AS route_code
                 FROM (SELECT DISTINCT origin, destination, route FROM examples)""");
-        List<String> numbers =
-                new ArrayList<>(List.of("distance", "hour(date) + minute(date) / 60e0", "day_of_week(date)"));
+        List<String> numbers = new ArrayList<>(List.of("distance", "hour", "weekday"));
         numbers.addAll(SinglePeer.waves("to_unixtime(date) / 86400", 1, 7));
         var columns = new Columns(
                 new Code("late", 2),

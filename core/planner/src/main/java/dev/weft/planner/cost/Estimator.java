@@ -104,9 +104,11 @@ public final class Estimator {
         if (task.work() instanceof Work.LookUp || task.work() instanceof Work.Scatter) {
             chargeOwners(task);
         }
-        double seconds = seconds(task, slices, machine);
+        double seconds = layout.nodeCount() == 1 ? secondsAlone(task, slices, machine) : seconds(task, slices, machine);
         tally.brief += isBrief(task, slices) ? seconds : 0;
-        tally.fetching += task.work() instanceof Work.Fetch ? seconds : 0;
+        tally.fetching += task.work() instanceof Work.Fetch
+                ? seconds + FLOPS_PER_ROW_FETCHED * task.rows().length() / machine.flops()
+                : 0;
         switch (task.work()) {
             case Work.Send send -> {
                 tally.network += seconds;
@@ -155,12 +157,16 @@ public final class Estimator {
 
     /** Of one core. */
     static double seconds(Task task, int slices, Machine machine) {
-        double perOperation = isBrief(task, slices) ? FLOPS_PER_BRIEF_TASK : FLOPS_PER_TASK;
-        double perRow = task.work() instanceof Work.Fetch ? FLOPS_PER_ROW_FETCHED : 0;
-        return (flops(task, slices)
-                        + perOperation * slices
-                        + perRow * task.rows().length())
-                / machine.flops();
+        return (flops(task, slices) + FLOPS_PER_TASK * slices) / machine.flops();
+    }
+
+    /**
+     * On a node that works alone no link threads compete for its locks and caches, and a short operation costs less to start.
+     * The price rises with the work and has no step, which a plan would exploit by cutting its tasks finer.
+     */
+    private static double secondsAlone(Task task, int slices, Machine machine) {
+        double flops = flops(task, slices);
+        return (flops + Math.min(FLOPS_PER_TASK * slices, FLOPS_PER_BRIEF_TASK * slices + flops / 8)) / machine.flops();
     }
 
     /**

@@ -27,6 +27,8 @@ args = parser.parse_args()
 # An older OpenBLAS takes a new processor for a very old one, and runs at a quarter of its speed.
 with open("/proc/cpuinfo") as processor:
     os.environ["OPENBLAS_CORETYPE"] = "SkylakeX" if "avx512f" in processor.read() else "Haswell"
+# Threads that spin at each barrier are many times slower as soon as anything else uses the cores.
+os.environ["OMP_WAIT_POLICY"] = "passive"
 
 import numpy
 from scipy import sparse
