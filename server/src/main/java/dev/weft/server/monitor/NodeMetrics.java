@@ -106,6 +106,8 @@ public record NodeMetrics(
         SqlEngine.StatementCounts statements = engine.statementCounts();
         metricsScrape.gauge("statements_running", "Statements that this gateway is running.", statements.running());
         metricsScrape.gauge("statements_queued", "Statements that wait for their turn here.", statements.queued());
+        metricsScrape.counter(
+                "statements_refused", "Statements turned away here for want of room.", statements.refused());
         metricsScrape.counter("statements_ended", "Statements that have ended here, well or not.", statements.ended());
         metricsScrape.counter("statements_failed", "Statements that have failed here.", statements.failed());
     }

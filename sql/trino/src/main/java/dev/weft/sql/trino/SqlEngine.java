@@ -12,6 +12,7 @@ import dev.weft.sql.spi.table.TableProvider;
 import dev.weft.sql.tables.access.Access;
 import dev.weft.sql.tables.connector.WeftConnector;
 import dev.weft.sql.tables.connector.scope.OpenScopes;
+import dev.weft.sql.trino.admission.Admission;
 import dev.weft.sql.trino.admission.TokenBucketQuota;
 import dev.weft.sql.trino.attach.CatalogStatements;
 import dev.weft.sql.trino.attach.Credentials;
@@ -25,10 +26,12 @@ import dev.weft.sql.trino.nodes.LiveNodes;
 import dev.weft.sql.trino.nodes.StuckThreads;
 import dev.weft.sql.trino.task.host.TaskService;
 import dev.weft.sql.trino.task.placed.RunningTasks;
+import dev.weft.sql.trino.web.SlowClients;
 import dev.weft.store.Store;
 import dev.weft.training.scoring.CpuQuota;
 import io.airlift.bootstrap.Bootstrap;
 import io.airlift.bootstrap.LifeCycleManager;
+import io.airlift.http.server.HttpServer;
 import io.airlift.log.Logger;
 import io.airlift.stats.PauseMeter;
 import io.trino.connector.CatalogStoreManager;
@@ -64,7 +67,7 @@ public final class SqlEngine implements AutoCloseable {
             Thread.ofPlatform().daemon().name("sql-nodes").factory());
 
     /** How many statements a gateway has run. Those that it runs for the database itself count too. */
-    public record StatementCounts(long running, long queued, long ended, long failed) {}
+    public record StatementCounts(long running, long queued, long refused, long ended, long failed) {}
 
     private SqlEngine(Injector trino) {
         this.trino = trino;
@@ -94,6 +97,7 @@ public final class SqlEngine implements AutoCloseable {
                 .quiet()
                 .initialize());
 
+        SlowClients.guard(engine.part(HttpServer.class));
         List<TableProvider> providers = extensions.stream()
                 .flatMap(extension -> extension.tableProviders().stream())
                 .toList();
@@ -119,7 +123,7 @@ public final class SqlEngine implements AutoCloseable {
         engine.part(TaskService.class).serve(node);
         if (node.self().gateway()) {
             engine.startGateway();
-            commands.gatewayStarted(engine.part(DispatchManager.class));
+            commands.gatewayStarted(engine.part(DispatchManager.class), engine.part(Admission.class));
             extensions.forEach(extension -> extension.gatewayStarted(engine.queries()));
         }
         // Trino turns every statement away until this is set. Any earlier, it would say that tables do not exist.
@@ -161,7 +165,8 @@ public final class SqlEngine implements AutoCloseable {
         QueryManagerStats totals = dispatcher.getStats();
         return new StatementCounts(
                 dispatcher.getRunningQueries(),
-                dispatcher.getQueuedQueries(),
+                dispatcher.getQueuedQueries() + part(Admission.class).waiting(),
+                part(Admission.class).refusals(),
                 totals.getCompletedQueries().getTotalCount(),
                 totals.getFailedQueries().getTotalCount());
     }

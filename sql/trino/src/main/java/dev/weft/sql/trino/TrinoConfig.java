@@ -115,6 +115,10 @@ final class TrinoConfig {
         set("query.min-expire-age", "10s");
         set("query.max-planning-time", Admission.WAIT_MINUTES_MAX + 10 + "m");
         set("query.client.timeout", "2m");
+        // A client may send so much on one connection before any of it has been read.
+        set("http-server.http2.session-receive-window-size", "1MB");
+        set("http-server.http2.stream-receive-window-size", "1MB");
+        set("http-server.http2.max-concurrent-streams", 128);
         set("http-server.threads.max", 200 + 16 * cores);
     }
 

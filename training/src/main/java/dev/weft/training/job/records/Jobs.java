@@ -27,6 +27,8 @@ public final class Jobs {
     public static final int MACHINES_PER_BLOCK_MIN = 2;
 
     private static final String PREFIX = "job/";
+    private static final int ACTIVE_JOBS_MAX = 64;
+    private static final int ACTIVE_JOBS_EACH_MAX = 16;
     private static final int ENDED_JOBS_KEPT = 200;
 
     private Jobs() {}
@@ -89,7 +91,21 @@ public final class Jobs {
             throw new ModelException(Reason.BUSY, "Model '%s' was changed just now; try again".formatted(model.name()));
         }
         Transaction.Builder transaction = requireIdle(Transaction.on(snapshot), model);
+        requireRoom(snapshot, job.terms().user());
         return put(Models.put(transaction, model).requireAbsent(key(job.id())), job);
+    }
+
+    /** Each job costs every node some threads and memory. When many run, only a user who has none may add one. */
+    private static void requireRoom(Snapshot snapshot, String user) {
+        List<Job> active = all(snapshot).stream().filter(Job::isActive).toList();
+        long own =
+                active.stream().filter(job -> job.terms().user().equals(user)).count();
+        if (own >= ACTIVE_JOBS_EACH_MAX || active.size() >= (own == 0 ? ACTIVE_JOBS_MAX : ACTIVE_JOBS_MAX / 2)) {
+            throw new ModelException(
+                    Reason.BUSY,
+                    "Too many jobs are running (%d, of which %d are yours); nothing was changed, and the statement can be retried"
+                            .formatted(active.size(), own));
+        }
     }
 
     /** @throws ModelException if the model is being trained */

@@ -7,6 +7,7 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.io.ByteStreams;
 import dev.weft.cluster.base.Json;
+import dev.weft.cluster.base.Heap;
 import dev.weft.sql.spi.web.WebService;
 import dev.weft.sql.tables.access.Access;
 import dev.weft.sql.tables.access.Permissions;
@@ -14,9 +15,7 @@ import dev.weft.store.CopyPlacement;
 import dev.weft.store.FileWriter;
 import dev.weft.store.OpenLease;
 import dev.weft.store.Store;
-import io.airlift.http.client.Request;
 import io.trino.spi.TrinoException;
-import jakarta.ws.rs.core.Response;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,6 +25,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 
 /**
  * The uploads under way on this gateway, version 1 of their protocol.
@@ -46,12 +47,21 @@ public final class Uploads implements WebService {
     public static final String PARTITION_COLUMN = "$partition";
 
     private static final int UPLOADS_MAX = 1000;
+    private static final int UPLOADS_EACH_MAX = 16;
+    private static final int NAME_LENGTH_MAX = 2048;
+
+    /** A staged piece takes up to about two kilobytes of the heap, with its name and its lease. One user may have half. */
+    private static final long PIECES_MAX = Heap.BYTES / 16 / 2048;
 
     /** Pieces get two copies, so that one worker's death does not cost the whole upload. */
     private static final CopyPlacement STAGING = CopyPlacement.upTo(2);
 
     private record Upload(
-            String user, OpenLease lease, Map<Long, StagedFile> files, Map<Long, Map<Long, StagedFile.Piece>> pieces) {}
+            String user,
+            OpenLease lease,
+            Map<Long, StagedFile> files,
+            Map<Long, Map<Long, StagedFile.Piece>> pieces,
+            AtomicLong piecesSent) {}
 
     private final Store store;
     private final Access access;
@@ -110,11 +120,15 @@ public final class Uploads implements WebService {
     private String begin(String user) {
         Permissions.require(
                 access.permissions(user).mayLoad(), "upload files without the right to create or fill a table");
-        if (uploads.size() >= UPLOADS_MAX) {
-            throw new IllegalStateException("This gateway has too many loads under way; try again later");
+        if (uploads.size() >= UPLOADS_MAX || uploadsOf(user).count() >= UPLOADS_EACH_MAX) {
+            throw new IllegalStateException(
+                    "Too many loads are under way on this gateway, of yours or in all; try again later");
         }
         String id = UUID.randomUUID().toString();
-        uploads.put(id, new Upload(user, store.openLease("load by " + user), new TreeMap<>(), new TreeMap<>()));
+        uploads.put(
+                id,
+                new Upload(
+                        user, store.openLease("load by " + user), new TreeMap<>(), new TreeMap<>(), new AtomicLong()));
         return id;
     }
 
@@ -122,6 +136,15 @@ public final class Uploads implements WebService {
         long file = Long.parseLong(request.parameters().get("file"));
         long start = Long.parseLong(request.parameters().get("start"));
         String[] partition = Json.read(request.parameters().getOrDefault("partition", "[]"), String[].class);
+        if (request.parameters().values().stream().mapToInt(String::length).sum() > NAME_LENGTH_MAX) {
+            throw new IllegalArgumentException("A file's name and its folders' values may have at most " + NAME_LENGTH_MAX + " characters");
+        }
+        if (pieces(uploads.asMap().values().stream()) >= PIECES_MAX
+                || pieces(uploadsOf(upload.user())) >= PIECES_MAX / 2) {
+            throw new IllegalStateException(
+                    "Too much is staged on this gateway; load fewer files at once, or try again later");
+        }
+        upload.piecesSent().incrementAndGet();
         CopyPlacement anywhere = STAGING.byKey(ThreadLocalRandom.current().nextLong());
         try (FileWriter writer = store.create(upload.lease().lease(), anywhere)) {
             if (ByteStreams.copy(ByteStreams.limit(request.body(), PIECE_BYTES_MAX + 1), writer) > PIECE_BYTES_MAX) {
@@ -136,6 +159,14 @@ public final class Uploads implements WebService {
                 upload.pieces().computeIfAbsent(file, _ -> new TreeMap<>()).put(start, piece);
             }
         }
+    }
+
+    private Stream<Upload> uploadsOf(String user) {
+        return uploads.asMap().values().stream().filter(upload -> upload.user().equals(user));
+    }
+
+    private static long pieces(Stream<Upload> some) {
+        return some.mapToLong(upload -> upload.piecesSent().get()).sum();
     }
 
     private Upload find(String id, String user) {

@@ -21,6 +21,7 @@ import dev.weft.sql.spi.statement.Command.Context;
 import dev.weft.sql.spi.syntax.Excerpt;
 import dev.weft.sql.tables.access.Access;
 import dev.weft.sql.tables.accounts.Rights;
+import dev.weft.sql.tables.catalog.CatalogQuota;
 import dev.weft.sql.tables.catalog.Tables;
 import dev.weft.store.OpenLease;
 import dev.weft.store.Store;
@@ -263,7 +264,8 @@ final class DefiningStatements {
             Model model = checked.get(snapshot);
             Model altered = model.withDefinition(model.definition().altered(alter.options()));
             bind(altered, Optional.empty());
-            return ModelChanges.alter(snapshot, altered).build();
+            return CatalogQuota.checked(
+                    snapshot, ModelChanges.alter(snapshot, altered).build());
         });
         return List.of();
     }

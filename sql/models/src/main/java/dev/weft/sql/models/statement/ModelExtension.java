@@ -27,7 +27,11 @@ public final class ModelExtension implements Extension {
         List<List<Object>> run(Command.Context context) throws InterruptedException;
     }
 
-    private record ModelCommand(List<ColumnMetadata> columns, Body body) implements Command {
+    private record ModelCommand(List<ColumnMetadata> columns, Weight weight, Body body) implements Command {
+        ModelCommand(List<ColumnMetadata> columns, Body body) {
+            this(columns, Weight.BRIEF, body);
+        }
+
         @Override
         public List<List<Object>> run(Context context) throws InterruptedException {
             try {
@@ -65,7 +69,12 @@ public final class ModelExtension implements Extension {
 
     private Command guarded(ModelStatement statement) {
         ModelCommand command = commandFor(statement);
-        return new ModelCommand(command.columns(), context -> {
+        Command.Weight weight = switch (statement) {
+            case ModelStatement.CreateModel _, ModelStatement.Explain _ -> Command.Weight.SCANNING;
+            case ModelStatement.Train _ -> Command.Weight.WAITING;
+            default -> Command.Weight.BRIEF;
+        };
+        return new ModelCommand(command.columns(), weight, context -> {
             guard.check(statement, context.scope());
             try {
                 return command.body().run(context);

@@ -14,7 +14,8 @@ final class PlanningLimits {
     private static final int LONG_PLANNINGS_MAX = 4;
 
     /** The slots for long plannings. Nobody waits for one, since a planning may hold its program's lock. */
-    private final FairQueue longOnes = new FairQueue(LONG_PLANNINGS_MAX, Integer.MAX_VALUE, Integer.MAX_VALUE);
+    private final FairQueue longOnes =
+            new FairQueue(new FairQueue.Limits(LONG_PLANNINGS_MAX, 0, 0, 0), _ -> false, System::nanoTime);
 
     private final Duration longAfter;
     private final Duration timeMax;
@@ -56,8 +57,8 @@ final class PlanningLimits {
 
         void requireIfLong(Duration spent) {
             if (spent.compareTo(longAfter) > 0) {
-                ticket = ticket.or(() -> longOnes.join(user));
-                ticket.filter(place -> place.turn().isDone()).orElseThrow(Exceeded::new);
+                ticket = ticket.or(() -> Optional.of(longOnes.join(user)));
+                ticket.filter(place -> place.turn().getNow(false)).orElseThrow(Exceeded::new);
             }
         }
 

@@ -12,6 +12,19 @@ import java.util.List;
 public interface Command {
     /** The procedure and table function that a command is translated into. */
     String ROUTINE = "run_command";
+    /** How a command counts among the statements that a gateway lets run at once. */
+    enum Weight {
+        BRIEF,
+        /** It reads a whole table, or does as much work. */
+        SCANNING,
+        /** It waits for something that has limits of its own, such as a job. */
+        WAITING
+    }
+
+    default Weight weight() {
+        return Weight.BRIEF;
+    }
+
     /** The shape of the result. With no columns, clients see a statement like CREATE TABLE rather than a query. */
     List<ColumnMetadata> columns();
 

@@ -1,76 +1,194 @@
 package dev.weft.sql.spi.statement;
 
-import java.util.ArrayList;
+import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.List;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /**
- * A few slots for running work, and a queue of those who wait for one. A free slot goes to the user who holds fewest,
- * and among those to the one who was served longest ago. No user can hold more than half, so one user alone never makes
- * another wait.
+ * A few slots, and a line for them. A free slot goes to the user who holds fewest, and among those to the one who was
+ * served longest ago. No user can hold more than half, so one user alone never makes another wait.
+ *
+ * <p>The line is only as long as the slots can serve in a few seconds, judging by how long they have lately been held.
+ * When it is too long, the user with the most tickets loses their newest, so a crowd does not push out a modest user.
  */
 public final class FairQueue {
-    private final int slots;
-    private final int waitingMax;
-    private final int waitingEachMax;
-    private final List<Ticket> waiting = new ArrayList<>();
-    private final List<Ticket> running = new ArrayList<>();
+    private static final double LINE_NANOS = 4e9;
 
-    /** When each user last got a slot. Only users who have a ticket are listed. */
-    private final Map<String, Long> lastServed = new HashMap<>();
+    /** The weight of each new holding time in their moving average. */
+    private static final double SMOOTHING = 0.1;
 
-    private long served;
+    /**
+     * @param overdueMax how many more tickets may be served while as many are {@link #markOverdue overdue}
+     * @param lineMin the line may be this long however slowly it moves
+     */
+    public record Limits(int slots, int overdueMax, int lineMin, int lineMax) {}
 
-    public record Ticket(String user, CompletableFuture<Void> turn) {}
+    /** A slot, or a place in the line. */
+    public static final class Ticket {
+        private final User user;
+        private final CompletableFuture<Boolean> turn = new CompletableFuture<>();
+        private long servedNanos;
+        private boolean overdue;
 
-    public FairQueue(int slots, int waitingMax, int waitingEachMax) {
-        this.slots = slots;
-        this.waitingMax = waitingMax;
-        this.waitingEachMax = waitingEachMax;
-    }
-
-    /** Joins the queue. The result is empty if the queue is full, or the user's share of it is. */
-    public synchronized Optional<Ticket> join(String user) {
-        if (waiting.size() >= waitingMax || count(waiting, user) >= waitingEachMax) {
-            return Optional.empty();
+        private Ticket(User user) {
+            this.user = user;
         }
-        Ticket ticket = new Ticket(user, new CompletableFuture<>());
-        waiting.add(ticket);
-        serve();
-        return Optional.of(ticket);
+
+        /** Completes with true when it gets a slot, and with false if it leaves the line or is pushed out before that. */
+        public CompletableFuture<Boolean> turn() {
+            return turn;
+        }
     }
 
-    /** Gives up a slot or a place in the queue. */
+    private static final class User {
+        final String name;
+        final Deque<Ticket> waiting = new ArrayDeque<>();
+        int running;
+        long lastServed;
+        long lastJoined;
+
+        User(String name) {
+            this.name = name;
+        }
+
+        int tickets() {
+            return running + waiting.size();
+        }
+    }
+
+    private final Limits limits;
+    private final Predicate<String> privileged;
+    private final LongSupplier clock;
+
+    /** Those who have a ticket, in the order in which they came. */
+    private final Map<String, User> users = new LinkedHashMap<>();
+
+    private final Set<Ticket> running = new HashSet<>();
+    private int overdue;
+    private int waiting;
+    private long events;
+    private double holdingNanos = 2e8;
+
+    /** @param privileged the users who get their half of the slots even if all are taken, and are never pushed out */
+    public FairQueue(Limits limits, Predicate<String> privileged, LongSupplier nanoClock) {
+        this.limits = limits;
+        this.privileged = privileged;
+        this.clock = nanoClock;
+    }
+
+    /** If the line has no room, the ticket's turn is already false. */
+    public synchronized Ticket join(String name) {
+        User user = users.computeIfAbsent(name, User::new);
+        Ticket ticket = new Ticket(user);
+        user.waiting.add(ticket);
+        user.lastJoined = ++events;
+        waiting++;
+        settle();
+        return ticket;
+    }
+
+    /** Whether a user who joined now would stay in the line. */
+    public synchronized boolean hasRoomFor(String name) {
+        return waiting < lineLimit()
+                || privileged.test(name)
+                || (ticketsOf(name) < slotsEach() && hasFreeSlot())
+                || greediest()
+                        .filter(user -> user.tickets() > ticketsOf(name) + 1)
+                        .isPresent();
+    }
+
+    public synchronized int ticketsOf(String name) {
+        return users.containsKey(name) ? users.get(name).tickets() : 0;
+    }
+
+    /** Lets others go ahead of a ticket that has held its slot for longer than expected. It still counts against its user. */
+    public synchronized void markOverdue(Ticket ticket, Duration expected) {
+        if (running.contains(ticket)
+                && !ticket.overdue
+                && clock.getAsLong() - ticket.servedNanos > expected.toNanos()) {
+            ticket.overdue = true;
+            overdue++;
+            settle();
+        }
+    }
+
+    /** Gives up a slot or a place in the line. It does no harm to leave twice. */
     public synchronized void leave(Ticket ticket) {
-        waiting.remove(ticket);
-        running.remove(ticket);
-        if (count(waiting, ticket.user()) + count(running, ticket.user()) == 0) {
-            lastServed.remove(ticket.user());
+        if (running.remove(ticket)) {
+            ticket.user.running--;
+            overdue -= ticket.overdue ? 1 : 0;
+            // One statement that ran for an hour says little about the next hundred.
+            double held = Math.min(clock.getAsLong() - ticket.servedNanos, 2 * LINE_NANOS);
+            holdingNanos += SMOOTHING * (held - holdingNanos);
+            forgetIfIdle(ticket.user);
+        } else {
+            removeFromLine(ticket);
         }
-        serve();
+        settle();
     }
 
-    private void serve() {
-        while (running.size() < slots) {
-            Optional<Ticket> next = waiting.stream()
-                    .filter(ticket -> count(running, ticket.user()) < Math.ceilDiv(slots, 2))
-                    .min(Comparator.comparingLong((Ticket ticket) -> count(running, ticket.user()))
-                            .thenComparingLong(ticket -> lastServed.getOrDefault(ticket.user(), 0L)));
-            if (next.isEmpty()) {
-                return;
-            }
-            waiting.remove(next.get());
-            running.add(next.get());
-            lastServed.put(next.get().user(), ++served);
-            next.get().turn().complete(null);
+    private void settle() {
+        for (Optional<User> next = nextToServe(); next.isPresent(); next = nextToServe()) {
+            User user = next.get();
+            Ticket ticket = user.waiting.remove();
+            waiting--;
+            user.running++;
+            user.lastServed = ++events;
+            ticket.servedNanos = clock.getAsLong();
+            running.add(ticket);
+            ticket.turn.complete(true);
+        }
+        while (waiting > lineLimit() && greediest().isPresent()) {
+            removeFromLine(greediest().get().waiting.getLast());
         }
     }
 
-    private static long count(List<Ticket> tickets, String user) {
-        return tickets.stream().filter(ticket -> ticket.user().equals(user)).count();
+    private Optional<User> nextToServe() {
+        boolean free = hasFreeSlot();
+        return users.values().stream()
+                .filter(user -> !user.waiting.isEmpty() && user.running < slotsEach())
+                .filter(user -> free || privileged.test(user.name))
+                .min(Comparator.<User>comparingInt(user -> user.running).thenComparingLong(user -> user.lastServed));
+    }
+
+    private Optional<User> greediest() {
+        return users.values().stream()
+                .filter(user -> !user.waiting.isEmpty() && !privileged.test(user.name))
+                .max(Comparator.comparingInt(User::tickets).thenComparingLong(user -> user.lastJoined));
+    }
+
+    private void removeFromLine(Ticket ticket) {
+        if (ticket.user.waiting.remove(ticket)) {
+            waiting--;
+            forgetIfIdle(ticket.user);
+            ticket.turn.complete(false);
+        }
+    }
+
+    private void forgetIfIdle(User user) {
+        if (user.tickets() == 0) {
+            users.remove(user.name);
+        }
+    }
+
+    private boolean hasFreeSlot() {
+        return running.size() < limits.slots() + Math.min(overdue, limits.overdueMax());
+    }
+
+    private int slotsEach() {
+        return Math.ceilDiv(limits.slots(), 2);
+    }
+
+    private int lineLimit() {
+        return (int) Math.clamp(limits.slots() * LINE_NANOS / holdingNanos, limits.lineMin(), limits.lineMax());
     }
 }

@@ -3,48 +3,96 @@ package dev.weft.sql.spi.statement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.sql.spi.statement.FairQueue.Ticket;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 final class FairQueueTest {
-    private final FairQueue queue = new FairQueue(2, 3, 2);
+    private static final Duration SECOND = Duration.ofSeconds(1);
+
+    private long now;
+    private FairQueue queue = queue(new FairQueue.Limits(2, 1, 3, 3));
 
     @Test
     void oneUserCannotTakeEverySlot() {
-        assertThat(join("ann").turn()).isDone();
-        assertThat(join("ann").turn()).isNotDone();
-        assertThat(join("bob").turn()).isDone();
+        assertThat(queue.join("ann").turn()).isCompletedWithValue(true);
+        assertThat(queue.join("ann").turn()).isNotDone();
+        assertThat(queue.join("bob").turn()).isCompletedWithValue(true);
     }
 
     @Test
     void aNewcomerGoesBeforeThoseWhoHaveJustBeenServed() {
-        Ticket first = join("ann");
-        join("bob");
-        Ticket again = join("ann");
-        Ticket newcomer = join("cat");
+        Ticket first = queue.join("ann");
+        queue.join("bob");
+        Ticket again = queue.join("ann");
+        Ticket newcomer = queue.join("cat");
 
         queue.leave(first);
-        assertThat(newcomer.turn()).isDone();
+        assertThat(newcomer.turn()).isCompletedWithValue(true);
         assertThat(again.turn()).isNotDone();
 
         queue.leave(newcomer);
-        assertThat(again.turn()).isDone();
+        assertThat(again.turn()).isCompletedWithValue(true);
     }
 
     @Test
-    void theLineIsBoundedForEachUserAndInAll() {
-        join("ann");
-        join("bob");
-        Ticket waiting = join("ann");
-        join("ann");
-        assertThat(queue.join("ann")).isEmpty();
-        join("bob");
-        assertThat(queue.join("cat")).isEmpty();
+    void aFullLineTurnsAwayWhoeverHasMostTickets() {
+        queue.join("ann");
+        queue.join("bob");
+        List<Ticket> anns = List.of(queue.join("ann"), queue.join("ann"), queue.join("ann"));
+        assertThat(queue.hasRoomFor("ann")).isFalse();
+        assertThat(queue.join("ann").turn()).isCompletedWithValue(false);
 
-        queue.leave(waiting);
-        assertThat(join("cat").turn()).isNotDone();
+        for (String modest : List.of("cat", "dan", "eve")) {
+            assertThat(queue.hasRoomFor(modest)).isTrue();
+            assertThat(queue.join(modest).turn()).isNotDone();
+        }
+        anns.forEach(ticket -> assertThat(ticket.turn()).isCompletedWithValue(false));
+        assertThat(queue.hasRoomFor("fay")).isFalse();
+        assertThat(queue.join("fay").turn()).isCompletedWithValue(false);
     }
 
-    private Ticket join(String user) {
-        return queue.join(user).orElseThrow();
+    @Test
+    void thePrivilegedUserGetsInWhenAllIsFull() {
+        Stream.of("ann", "bob", "cat", "dan", "eve").forEach(queue::join);
+        assertThat(queue.join("admin").turn()).isCompletedWithValue(true);
+        assertThat(queue.join("admin").turn()).isNotDone();
+    }
+
+    @Test
+    void overdueTicketsLetAFewOthersPassButNotTheirOwnUsers() {
+        List<Ticket> slow = List.of(queue.join("ann"), queue.join("bob"));
+        List<Ticket> behind = List.of(queue.join("ann"), queue.join("cat"), queue.join("dan"));
+        slow.forEach(ticket -> queue.markOverdue(ticket, SECOND));
+        assertThat(behind).noneMatch(ticket -> ticket.turn().isDone());
+
+        now += 2 * SECOND.toNanos();
+        slow.forEach(ticket -> queue.markOverdue(ticket, SECOND));
+        assertThat(behind.stream().map(ticket -> ticket.turn().isDone())).containsExactly(false, true, false);
+    }
+
+    @Test
+    void theLineIsAsLongAsCanBeServedInFourSeconds() {
+        assertThat(lineLengthWhenEachTakes(Duration.ofMillis(100))).isBetween(78L, 80L);
+        assertThat(lineLengthWhenEachTakes(SECOND)).isEqualTo(8);
+        assertThat(lineLengthWhenEachTakes(Duration.ofHours(1))).isEqualTo(3);
+    }
+
+    private long lineLengthWhenEachTakes(Duration time) {
+        queue = queue(new FairQueue.Limits(2, 0, 3, 1000));
+        for (int round = 0; round < 100; round++) {
+            Ticket ticket = queue.join("ann");
+            now += time.toNanos();
+            queue.leave(ticket);
+        }
+        return IntStream.range(0, 500).mapToObj(user -> queue.join("user" + user)).toList().stream()
+                .filter(ticket -> !ticket.turn().isDone())
+                .count();
+    }
+
+    private FairQueue queue(FairQueue.Limits limits) {
+        return new FairQueue(limits, "admin"::equals, () -> now);
     }
 }

@@ -25,13 +25,13 @@ import dev.weft.sql.tables.accounts.Accounts;
 import dev.weft.sql.tables.accounts.Rights;
 import dev.weft.sql.tables.audit.AuditEvent;
 import dev.weft.sql.tables.audit.AuditStream;
+import dev.weft.sql.tables.catalog.CatalogQuota;
 import dev.weft.sql.tables.catalog.Tables;
 import dev.weft.sql.tables.catalog.WeftError;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ColumnMetadata;
 import io.trino.spi.type.ArrayType;
-import jakarta.ws.rs.core.Context;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -181,7 +181,7 @@ public record AccessExtension(Catalog catalog, Access access) implements Extensi
             catalog.update(snapshot -> {
                 Transaction.Builder change = Transaction.on(snapshot);
                 rule.accept(access.permissions(scope.user(), snapshot), change);
-                return change.build();
+                return CatalogQuota.checked(snapshot, change.build());
             });
         } catch (CatalogUnavailable e) {
             throw WeftError.ofCommand(e);

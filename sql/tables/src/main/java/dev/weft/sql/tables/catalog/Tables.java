@@ -18,6 +18,7 @@ public final class Tables {
 
     private static final String SCHEMAS = "schema/";
     private static final String RELATIONS = "table/";
+    static final String HISTORY = "table-version/";
 
     private Tables() {}
 
@@ -38,7 +39,7 @@ public final class Tables {
     }
 
     static String historyPrefix(Table table) {
-        return "table-version/" + table.id() + "/";
+        return HISTORY + table.id() + "/";
     }
 
     /** The key under which a version is kept once it is no longer the current one. */

@@ -53,7 +53,7 @@ final class CredentialsTest {
             return change.build();
         });
         Logins logins = new Logins(catalog, SECRET, 2);
-        assertThat(logins.verify("ann", "open sésame")).isEqualTo(SignIn.CONFIRMED);
+        assertThat(logins.verify("ann", "open sésame", "here")).isEqualTo(SignIn.CONFIRMED);
 
         var turnedAway = new CountDownLatch(1);
         List<Future<Boolean>> guesses = new ArrayList<>();
@@ -61,7 +61,7 @@ final class CredentialsTest {
             while (turnedAway.getCount() > 0 && guesses.size() < 2000) {
                 guesses.add(guessers.submit(() -> {
                     try {
-                        return logins.verify("ann", "a guess") != SignIn.REFUSED;
+                        return logins.verify("ann", "a guess", "here") != SignIn.REFUSED;
                     } catch (Logins.Busy _) {
                         turnedAway.countDown();
                         return false;
@@ -69,7 +69,7 @@ final class CredentialsTest {
                 }));
             }
             assertThat(turnedAway.getCount()).isZero();
-            assertThat(logins.verify("ann", "open sésame")).isEqualTo(SignIn.CONFIRMED);
+            assertThat(logins.verify("ann", "open sésame", "here")).isEqualTo(SignIn.CONFIRMED);
         }
         assertThat(guesses).noneMatch(Future::resultNow);
     }

@@ -27,26 +27,26 @@ import java.util.function.Supplier;
  * clock, and end them all when that jumps or the node has been paused. So we take its limits over, and count {@link IdleTracker}.
  */
 public abstract sealed class AbandonedQueryReaper {
+    static final String CLIENT_IS_SILENT =
+            "The client stopped asking for results; a query can be retried, and a write may or may not have been applied";
+
     private static final java.time.Duration ROUND = java.time.Duration.ofSeconds(1);
     private static final Duration NEVER = new Duration(100 * 365, DAYS);
 
     private BackgroundLoop loop;
 
     public static final class OfStatements extends AbandonedQueryReaper {
-        private static final String REASON =
-                "The client stopped asking for results; a query can be retried, and a write may or may not have been applied";
-
         @Inject
         OfStatements(DispatchManager dispatcher, QueryManager executions) {
             // Trino tracks each statement twice.
-            takeLimitFrom(FinishedQueryCleaner.TRACKER.get(executions));
+            takeLimitFrom(StatementMemory.TRACKER.get(executions));
             QueryTracker<DispatchQuery> queries = dispatcher.getQueryTracker();
             watch(
                     takeLimitFrom(queries),
                     () -> queries.getAllQueries().stream()
                             .filter(query -> !query.isDone())
                             .collect(toMap(query -> query, DispatchQuery::getLastHeartbeat)),
-                    query -> query.fail(new TrinoException(ABANDONED_QUERY, REASON)));
+                    query -> query.fail(new TrinoException(ABANDONED_QUERY, CLIENT_IS_SILENT)));
         }
     }
 

@@ -1,113 +1,377 @@
 package dev.weft.sql.trino.admission;
 
+import static io.trino.spi.StandardErrorCode.ABANDONED_QUERY;
 import static io.trino.spi.StandardErrorCode.QUERY_QUEUE_FULL;
+import static io.trino.spi.StandardErrorCode.USER_CANCELED;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.inject.Inject;
 import com.google.inject.Provider;
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.BackgroundLoop;
+import dev.weft.cluster.base.Heap;
 import dev.weft.sql.spi.statement.FairQueue;
-import dev.weft.sql.trino.nodes.SmallStatements;
-import io.trino.Session;
-import io.trino.cost.CachingCostProvider;
-import io.trino.cost.CachingStatsProvider;
-import io.trino.cost.CostCalculator;
-import io.trino.cost.StatsCalculator;
-import io.trino.cost.TaskCountEstimator;
-import io.trino.dispatcher.DispatchManager;
+import dev.weft.sql.tables.accounts.Accounts;
 import io.trino.dispatcher.DispatchQuery;
 import io.trino.execution.QueryState;
+import io.trino.spi.QueryId;
 import io.trino.spi.TrinoException;
-import io.trino.sql.planner.optimizations.PlanOptimizer;
-import io.trino.sql.planner.plan.PlanNode;
+import jakarta.annotation.PreDestroy;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
- * The last step of planning: a client's costly statement waits here for its turn. Trino's resource groups choose a queue
- * before there is a plan, when a lookup and a cross join still look alike.
+ * The one place where a gateway decides whether a client's statement may come in, and when it may run.
+ *
+ * <ol>
+ *   <li>Before its text is read, it is {@link #open opened}, within limits on the number and bytes of open statements.
+ *   <li>Its text chooses a {@link Lane}, where it waits without a thread, a snapshot or a plan.
+ *   <li>It keeps its slot while it is parsed, planned and run, unless its plan sends it to a costlier lane.
+ * </ol>
+ *
+ * Nothing that a client leaves undone can hold a slot of the cheap lanes for long, since a sweeper takes it back. Time is
+ * counted in the sweeper's rounds, so that a pause of this node is not taken for a client's silence.
  */
-public final class Admission implements PlanOptimizer {
+public final class Admission {
     public static final int WAIT_MINUTES_MAX = 30;
 
-    /** Each waiting statement holds a thread, and Trino runs a thousand statements at most. */
-    private static final int WAITING_MAX = 300;
+    /** Trino itself runs a thousand at most, and some of those must be left for {@code admin} and for training. */
+    private static final int OPEN_MAX = 700;
 
-    private static final int WAITING_EACH_MAX = 50;
+    private static final int OPEN_EACH_MAX = 100;
 
-    private final FairQueue scans = new FairQueue(8, WAITING_MAX, WAITING_EACH_MAX);
-    private final FairQueue large = new FairQueue(2, WAITING_MAX, WAITING_EACH_MAX);
-    private final Provider<DispatchManager> dispatcher;
-    private final StatsCalculator statistics;
-    private final CostCalculator costs;
-    private final TaskCountEstimator nodes;
-    private final SmallStatements small;
+    /** Of texts and headers. Trino holds a text as up to two bytes a character, and copies it while it arrives. */
+    private static final long BYTES_MAX = Heap.BYTES / 20;
+
+    /** Shorter statements are not counted in bytes, since their number bounds them. */
+    private static final long SHORT_BYTES = 8 << 10;
+
+    private static final Duration ROUND = Duration.ofMillis(250);
+    private static final int ROUNDS_A_SECOND = 4;
+
+    /** A client that is alive asks again at once, and each of its requests is answered within a second. */
+    private static final int SILENT_ROUNDS = 2 * ROUNDS_A_SECOND;
+
+    private static final int ABANDONED_ROUNDS = 15 * ROUNDS_A_SECOND;
+
+    /** In the lane that its text chose, together with the time that it takes to parse. */
+    private static final int WAITING_ROUNDS_MAX = 120 * ROUNDS_A_SECOND;
+
+    /** As long as Trino keeps every statement that has ended, for its client to ask about. */
+    private static final int REMEMBERED_ROUNDS = 10 * ROUNDS_A_SECOND;
+
+    private final Map<Lane, FairQueue> lanes = new EnumMap<>(Lane.class);
+    private final UserShares shares = new UserShares(System::nanoTime);
+    private final Provider<StatementMemory> memory;
+    private final Map<QueryId, OpenStatement> byId = new ConcurrentHashMap<>();
+    private final Multiset<String> openByUser = HashMultiset.create();
+    private final Multiset<String> bytesByUser = HashMultiset.create();
+    private final LongAdder refusals = new LongAdder();
+    private final BackgroundLoop sweeper;
 
     @Inject
-    Admission(
-            Provider<DispatchManager> dispatcher,
-            StatsCalculator statistics,
-            CostCalculator costs,
-            TaskCountEstimator nodes,
-            SmallStatements small) {
-        this.small = small;
-        this.dispatcher = dispatcher;
-        this.statistics = statistics;
-        this.costs = costs;
-        this.nodes = nodes;
+    Admission(ClusterNode node, Provider<StatementMemory> memory) {
+        this.memory = memory;
+        for (Lane lane : Lane.values()) {
+            lanes.put(
+                    lane, new FairQueue(lane.limits.apply(node.self().cores()), Admission::isAdmin, System::nanoTime));
+        }
+        sweeper = BackgroundLoop.start(Thread.ofPlatform().daemon().name("admission"), () -> ROUND, this::sweep);
     }
 
-    @Override
-    public PlanNode optimize(PlanNode plan, Context context) {
-        Session session = context.session();
-        // EXPLAIN and SHOW STATS make a plan that is never run, and do so before this state.
-        Optional<DispatchQuery> query = dispatcher
-                .get()
-                .getQueryTracker()
-                .tryGetQuery(session.getQueryId())
-                .filter(found -> found.getState() == QueryState.PLANNING);
-        if (query.isPresent() && !QueryOrigin.isSystem(session)) {
-            UnusedPinRelease.narrow(plan);
-            small.consider(query.get(), session, plan);
-            switch (weigh(plan, context)) {
-                case LIGHT -> {}
-                case SCAN -> awaitTurn(scans, "scans", query.get());
-                case LARGE -> awaitTurn(large, "large joins, aggregations and sorts", query.get());
+    @PreDestroy
+    public void close() {
+        sweeper.close();
+    }
+
+    /** How many statements have been turned away for want of room. */
+    public long refusals() {
+        return refusals.sum();
+    }
+
+    /** How many statements are waiting in a lane. */
+    public synchronized long waiting() {
+        return byId.values().stream()
+                .filter(statement -> statement
+                        .ticket
+                        .filter(ticket -> !ticket.turn().isDone())
+                        .isPresent())
+                .count();
+    }
+
+    /** Whether it looks like a lookup, and comes from a user who has not sent many lately. */
+    public synchronized boolean isWithinShare(QueryId id) {
+        return find(id).filter(statement -> statement.withinShare).isPresent();
+    }
+
+    /** For a statement that will wait for something else, such as a job, and should not hold a slot meanwhile. */
+    public synchronized void leaveLane(QueryId id) {
+        find(id).ifPresent(this::leaveLane);
+    }
+
+    /** For a statement that turns out to be as costly as a scan, though it has no plan to show that. */
+    public void awaitScanLane(QueryId id) {
+        awaitLane(id, Lane.SCAN);
+    }
+
+    /** @param bytes the most that its text and headers can have */
+    synchronized OpenStatement open(String user, long bytes) {
+        long counted = bytes > SHORT_BYTES ? bytes : 0;
+        if (openByUser.count(user) >= OPEN_EACH_MAX) {
+            throw refusal("You have %d statements open on this gateway".formatted(OPEN_EACH_MAX));
+        }
+        if (counted > 0 && !hasBytesFor(user, counted)) {
+            throw refusal("Too many long statements have just been sent");
+        }
+        if (openByUser.size() >= OPEN_MAX && !isAdmin(user) && !dropOneAbandoned()) {
+            throw refusal("Too many statements are open on this gateway");
+        }
+        openByUser.add(user);
+        bytesByUser.add(user, (int) counted);
+        return new OpenStatement(user, counted);
+    }
+
+    /** Chooses its lane once its text has been read, and refuses it now if that lane's line is full. */
+    synchronized void chooseLane(OpenStatement statement, String text, long bytes) {
+        long counted = Math.min(statement.bytes, bytes > SHORT_BYTES ? bytes : 0);
+        bytesByUser.remove(statement.user, (int) (statement.bytes - counted));
+        statement.bytes = counted;
+        if (TextLane.of(text) == Lane.LOOKUP) {
+            statement.withinShare = shares.take(statement.user) || isAdmin(statement.user);
+            // A user beyond their share keeps one slot, so that they can always cancel what they have sent.
+            if (statement.withinShare || lanes.get(Lane.LOOKUP).ticketsOf(statement.user) == 0) {
+                statement.lane = Lane.LOOKUP;
             }
         }
-        return plan;
+        if (!lanes.get(statement.lane).hasRoomFor(statement.user)) {
+            throw lineIsFull(statement.lane);
+        }
     }
 
-    private QueryCost weigh(PlanNode plan, Context context) {
-        Session session = context.session();
-        return QueryCost.of(
-                plan,
-                context.tableStatsProvider(),
-                new CachingCostProvider(
-                        costs, new CachingStatsProvider(statistics, session, context.tableStatsProvider()), session),
-                nodes.estimateHashedTaskCount(session));
+    synchronized void register(OpenStatement statement, QueryId id) {
+        statement.id = id;
+        byId.put(id, statement);
     }
 
-    private static void awaitTurn(FairQueue queue, String what, DispatchQuery query) {
-        FairQueue.Ticket ticket = queue.join(query.getSession().getUser())
-                .orElseThrow(() -> refusal("Too many %s are waiting".formatted(what)));
-        query.addStateChangeListener(state -> {
-            if (state.isDone()) {
-                queue.leave(ticket);
+    /** For a statement of which the engine holds nothing. */
+    synchronized void discard(OpenStatement statement) {
+        end(statement);
+        bytesByUser.remove(statement.user, (int) statement.bytes);
+        statement.bytes = 0;
+        if (statement.id != null) {
+            byId.remove(statement.id);
+        }
+    }
+
+    /**
+     * Puts a statement in its lane. The result completes when the engine may take it up, or has a {@link #throwVerdict
+     * verdict} to report. The system's own statements never wait.
+     */
+    synchronized CompletableFuture<?> submit(QueryId id) {
+        return find(id).<CompletableFuture<?>>map(statement -> {
+                    statement.submitted = true;
+                    return join(statement, statement.lane).turn().thenAccept(served -> {
+                        if (!served && statement.verdict == null) {
+                            statement.verdict = lineIsFull(statement.lane);
+                        }
+                    });
+                })
+                .orElseGet(() -> CompletableFuture.completedFuture(null));
+    }
+
+    /** Throws if the statement was refused, cancelled or abandoned before the engine knew it. */
+    void throwVerdict(QueryId id) {
+        OpenStatement statement = byId.get(id);
+        if (statement != null && statement.verdict != null) {
+            throw statement.verdict;
+        }
+    }
+
+    /** Called once the engine has made a query of the statement. */
+    void track(DispatchQuery query) {
+        find(query.getQueryId()).ifPresent(statement -> {
+            synchronized (this) {
+                statement.query = Optional.of(query);
             }
+            query.addStateChangeListener(state -> {
+                if (state.isDone()) {
+                    end(statement);
+                }
+            });
         });
+    }
+
+    void heardFrom(QueryId id) {
+        find(id).ifPresent(statement -> statement.silentRounds = 0);
+    }
+
+    synchronized void cancel(QueryId id) {
+        find(id).ifPresent(statement -> stop(statement, new TrinoException(USER_CANCELED, "Query was canceled")));
+    }
+
+    /** Moves a statement to a lane, if that is costlier than its own, and returns when it has a slot there. */
+    void awaitLane(QueryId id, Lane lane) {
+        FairQueue.Ticket ticket;
+        synchronized (this) {
+            OpenStatement statement = byId.get(id);
+            if (statement == null || statement.ended || !lane.isCostlierThan(statement.lane)) {
+                return;
+            }
+            ticket = join(statement, lane);
+        }
         try {
-            ticket.turn().get(WAIT_MINUTES_MAX, TimeUnit.MINUTES);
+            if (!ticket.turn().get(WAIT_MINUTES_MAX, TimeUnit.MINUTES)) {
+                throw lineIsFull(lane);
+            }
         } catch (TimeoutException | ExecutionException e) {
-            throw refusal("Waited %d minutes behind other %s".formatted(WAIT_MINUTES_MAX, what));
+            throw refusal("Waited %d minutes behind other %s".formatted(WAIT_MINUTES_MAX, lane.description));
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new CancellationException("The statement ended while it was waiting");
         }
     }
 
-    private static TrinoException refusal(String reason) {
+    private FairQueue.Ticket join(OpenStatement statement, Lane lane) {
+        leaveLane(statement);
+        statement.lane = lane;
+        statement.ticket = Optional.of(lanes.get(lane).join(statement.user));
+        return statement.ticket.get();
+    }
+
+    private void leaveLane(OpenStatement statement) {
+        statement.ticket.ifPresent(lanes.get(statement.lane)::leave);
+        statement.ticket = Optional.empty();
+    }
+
+    private synchronized void end(OpenStatement statement) {
+        leaveLane(statement);
+        if (!statement.ended) {
+            statement.ended = true;
+            openByUser.remove(statement.user);
+        }
+    }
+
+    private void stop(OpenStatement statement, TrinoException reason) {
+        if (statement.query.isEmpty()) {
+            statement.verdict = reason;
+            leaveLane(statement);
+        }
+    }
+
+    /** One statement always fits, and {@code admin} has an allowance apart. */
+    private boolean hasBytesFor(String user, long bytes) {
+        int own = bytesByUser.count(user);
+        return (own == 0 || own + bytes <= BYTES_MAX / 2) && (isAdmin(user) || bytesByUser.size() + bytes <= BYTES_MAX);
+    }
+
+    /** Makes room at the cost of the user who has left most open, if any client has left a statement unread. */
+    private boolean dropOneAbandoned() {
+        Optional<OpenStatement> victim = byId.values().stream()
+                .filter(statement -> !statement.ended && statement.silentRounds >= SILENT_ROUNDS)
+                .max(Comparator.<OpenStatement>comparingInt(statement -> openByUser.count(statement.user))
+                        .thenComparingInt(statement -> statement.silentRounds));
+        victim.ifPresent(this::abandon);
+        return victim.isPresent();
+    }
+
+    private void abandon(OpenStatement statement) {
+        var reason = new TrinoException(ABANDONED_QUERY, AbandonedQueryReaper.CLIENT_IS_SILENT);
+        stop(statement, reason);
+        end(statement);
+        if (!statement.submitted) {
+            memory.get().forget(statement.id);
+            discard(statement);
+        }
+        statement.query.ifPresent(query -> Thread.startVirtualThread(() -> query.fail(reason)));
+    }
+
+    private void sweep() {
+        for (OpenStatement statement : byId.values()) {
+            // Outside the lock, because it takes the engine's.
+            long cpuMillis = statement.silentRounds > ROUNDS_A_SECOND ? cpuMillisOf(statement) : -1;
+            synchronized (this) {
+                if (statement.ended) {
+                    sweepEnded(statement);
+                } else {
+                    sweepOpen(statement, cpuMillis);
+                }
+            }
+        }
+        synchronized (this) {
+            shares.forgetFullBuckets();
+        }
+    }
+
+    private void sweepOpen(OpenStatement statement, long cpuMillis) {
+        statement.silentRounds++;
+        statement.idleRounds = cpuMillis >= 0 && cpuMillis == statement.cpuMillis ? statement.idleRounds + 1 : 0;
+        statement.cpuMillis = cpuMillis;
+        if (statement.query.isEmpty() && statement.silentRounds >= ABANDONED_ROUNDS) {
+            abandon(statement);
+        } else if (statement.query.isEmpty() && ++statement.waitingRounds == WAITING_ROUNDS_MAX) {
+            stop(statement, refusal("Waited two minutes behind other " + statement.lane.description));
+        } else if (!statement.lane.isCostlierThan(Lane.LIGHT)) {
+            boolean waitsForItsClient = statement.idleRounds >= ROUNDS_A_SECOND
+                    && statement.query.filter(Admission::hasStarted).isPresent();
+            if (waitsForItsClient) {
+                leaveLane(statement);
+            }
+            statement.ticket.ifPresent(
+                    ticket -> lanes.get(statement.lane).markOverdue(ticket, statement.lane.expected));
+        }
+    }
+
+    /** A long text counts for as long as the engine keeps it, which is cut short when others need the room. */
+    private void sweepEnded(OpenStatement statement) {
+        if (statement.query.isEmpty()) {
+            // It is still being parsed, and must yet meet its verdict.
+            return;
+        }
+        if (++statement.endedRounds > REMEMBERED_ROUNDS && statement.bytes > 0 && bytesByUser.size() > BYTES_MAX / 8) {
+            memory.get().forget(statement.id);
+        }
+        if (statement.bytes == 0 || !memory.get().isKept(statement.id)) {
+            discard(statement);
+        }
+    }
+
+    private long cpuMillisOf(OpenStatement statement) {
+        Optional<DispatchQuery> query;
+        synchronized (this) {
+            query = statement.ticket.flatMap(_ -> statement.query);
+        }
+        return query.map(found -> found.getTotalCpuTime().toMillis()).orElse(0L);
+    }
+
+    private static boolean hasStarted(DispatchQuery query) {
+        return query.getState().compareTo(QueryState.RUNNING) >= 0;
+    }
+
+    private Optional<OpenStatement> find(QueryId id) {
+        return Optional.ofNullable(byId.get(id));
+    }
+
+    private static boolean isAdmin(String user) {
+        return user.equals(Accounts.ADMIN);
+    }
+
+    private TrinoException lineIsFull(Lane lane) {
+        return refusal("Too many %s are waiting".formatted(lane.description));
+    }
+
+    private TrinoException refusal(String reason) {
+        refusals.increment();
         return new TrinoException(QUERY_QUEUE_FULL, reason + "; nothing was changed, and the statement can be retried");
     }
 }

@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 
 import com.google.inject.Inject;
 import com.google.inject.Provider;
+import dev.weft.language.Cancellation;
 import io.trino.Session;
 import io.trino.dispatcher.DispatchManager;
 import io.trino.dispatcher.DispatchQuery;
@@ -27,24 +28,23 @@ public final class LongStatements extends QueryPreparer {
     private static final long BUDGET_BYTES = Runtime.getRuntime().maxMemory() / 3;
     private static final long SHORT_BYTES = 512 << 10;
 
-    /** Each holds one of the fifty or more threads that also start the short statements. */
-    private static final int WAITING_MAX = 16;
-
     private static final long PATIENCE_NANOS = MINUTES.toNanos(1);
     private static final long RECHECK_MILLIS = 50;
 
     private record Share(long bytes, long sinceNanos) {}
 
     private final Provider<DispatchManager> dispatcher;
-    private final FinishedQueryCleaner finishedQueryCleaner;
+    private final StatementMemory memory;
     private final Map<QueryId, Share> shares = new HashMap<>();
-    private int waiting;
+    private final Admission admission;
 
     @Inject
-    LongStatements(SqlParser parser, Provider<DispatchManager> dispatcher, FinishedQueryCleaner finishedQueryCleaner) {
+    LongStatements(
+            SqlParser parser, Admission admission, Provider<DispatchManager> dispatcher, StatementMemory memory) {
         super(parser);
+        this.admission = admission;
         this.dispatcher = dispatcher;
-        this.finishedQueryCleaner = finishedQueryCleaner;
+        this.memory = memory;
     }
 
     @Override
@@ -52,9 +52,11 @@ public final class LongStatements extends QueryPreparer {
         if (QueryOrigin.isSystem(session)) {
             return super.prepareQuery(session, text);
         }
+        Runnable check = () -> admission.throwVerdict(session.getQueryId());
+        check.run();
         long toParse = StatementSize.ofText(text);
         reserve(session.getQueryId(), toParse);
-        PreparedQuery prepared = super.prepareQuery(session, text);
+        PreparedQuery prepared = Cancellation.during(check, () -> super.prepareQuery(session, text));
         long toPlan = StatementSize.ofTree(prepared.getStatement());
         if (toPlan > toParse) {
             reserve(session.getQueryId(), toPlan);
@@ -78,22 +80,20 @@ public final class LongStatements extends QueryPreparer {
         // Two that each waited for the other's share would wait in vain.
         shares.remove(query);
         long start = System.nanoTime();
-        waiting++;
         try {
             while (bytesHeld() + bytes > BUDGET_BYTES) {
-                if (waiting > WAITING_MAX || System.nanoTime() - start > PATIENCE_NANOS) {
+                if (System.nanoTime() - start > PATIENCE_NANOS) {
                     throw new TrinoException(
                             QUERY_QUEUE_FULL,
                             "Too many long statements are running; nothing was changed, and the statement can be retried");
                 }
+                admission.throwVerdict(query);
                 wait(RECHECK_MILLIS);
             }
             shares.put(query, new Share(bytes, System.nanoTime()));
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new CancellationException("The statement ended while it was waiting");
-        } finally {
-            waiting--;
         }
     }
 
@@ -106,7 +106,7 @@ public final class LongStatements extends QueryPreparer {
     private boolean letGo(QueryId id, Share share) {
         Optional<DispatchQuery> query = dispatcher.get().getQueryTracker().tryGetQuery(id);
         return query.isPresent()
-                ? query.get().isDone() && finishedQueryCleaner.clear(id)
+                ? query.get().isDone() && memory.clear(id)
                 : System.nanoTime() - share.sinceNanos() > PATIENCE_NANOS / 2;
     }
 }

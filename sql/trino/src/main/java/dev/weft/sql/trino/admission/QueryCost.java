@@ -3,29 +3,47 @@ package dev.weft.sql.trino.admission;
 import dev.weft.sql.spi.statement.Command;
 import dev.weft.sql.tables.connector.handle.ScanHandle;
 import dev.weft.sql.trino.attach.AttachedCatalogManager;
+import dev.weft.sql.tables.connector.read.SmallScan;
 import io.trino.cost.CostProvider;
 import io.trino.cost.TableStatsProvider;
+import io.trino.sql.planner.optimizations.PlanNodeSearcher;
 import io.trino.sql.planner.plan.JoinNode;
 import io.trino.sql.planner.plan.PlanNode;
+import io.trino.sql.planner.plan.SemiJoinNode;
 import io.trino.sql.planner.plan.TableFunctionProcessorNode;
 import io.trino.sql.planner.plan.TableScanNode;
 
-/** What a plan is expected to cost. The estimates only choose a queue; the limits on each node hold whatever they say. */
-enum QueryCost {
-    /** Lookups, small reads and writes, the system's tables, and statements such as TRAIN. */
-    LIGHT,
-    SCAN,
-    /** Its joins, groups or sorts will hold much memory. */
-    LARGE;
-
+/** Chooses a plan's lane by what it is expected to cost. The limits on each node hold whatever the estimates say. */
+final class QueryCost {
     private static final double LIGHT_ROWS = 2_000_000;
     private static final double LARGE_BYTES_PER_NODE = 32 << 20;
 
-    static QueryCost of(PlanNode plan, TableStatsProvider tables, CostProvider costs, int nodes) {
-        if (rows(plan, tables) <= LIGHT_ROWS) {
-            return LIGHT;
+    private QueryCost() {}
+
+    /** @param small whether it is known to handle so few rows that the gateway runs it alone */
+    static Lane of(PlanNode plan, boolean small, TableStatsProvider tables, CostProvider costs, int nodes) {
+        double rows = rows(plan, tables);
+        if (small || rows <= LIGHT_ROWS) {
+            boolean fewRows = small || rows <= SmallScan.ROWS_MAX || readsByKey(plan);
+            return fewRows && !combinesRows(plan) ? Lane.LOOKUP : Lane.LIGHT;
         }
-        return costs.getCost(plan).getMaxMemory() > LARGE_BYTES_PER_NODE * nodes ? LARGE : SCAN;
+        return costs.getCost(plan).getMaxMemory() > LARGE_BYTES_PER_NODE * nodes ? Lane.LARGE : Lane.SCAN;
+    }
+
+    private static boolean readsByKey(PlanNode plan) {
+        return !PlanNodeSearcher.searchFrom(plan)
+                .where(node -> node instanceof TableScanNode scan
+                        && !(scan.getTable().connectorHandle() instanceof ScanHandle handle && handle.isLookup()))
+                .matches();
+    }
+
+    private static boolean combinesRows(PlanNode plan) {
+        return PlanNodeSearcher.searchFrom(plan)
+                .where(node -> node instanceof JoinNode
+                        || node instanceof SemiJoinNode
+                        || (node instanceof TableFunctionProcessorNode function
+                                && !function.getName().equals(Command.ROUTINE)))
+                .matches();
     }
 
     /** How many rows it handles, before any filter that cannot skip files. */

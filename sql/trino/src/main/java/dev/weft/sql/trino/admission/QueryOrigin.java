@@ -2,10 +2,12 @@ package dev.weft.sql.trino.admission;
 
 import io.trino.Session;
 import java.util.Optional;
+import java.util.Set;
 
 /** Tells the system's own queries, such as the scans that feed training, from clients' on any node. */
 public final class QueryOrigin {
     private static final String SYSTEM = "weft";
+    private static final String WITHIN_SHARE = "lookup";
 
     private QueryOrigin() {}
 
@@ -13,11 +15,15 @@ public final class QueryOrigin {
         return Session.builder(session).setSource(SYSTEM);
     }
 
-    /** A client may call itself anything but that. */
-    public static Session ofClient(Session session) {
-        return isSystem(session)
-                ? Session.builder(session).setSource(SYSTEM + " (a client)").build()
-                : session;
+    /** A client may call itself anything but that, and cannot give itself the tag of a lookup. */
+    public static Session ofClient(Session session, boolean lookupWithinShare) {
+        Session.SessionBuilder marked =
+                Session.builder(session).setClientTags(lookupWithinShare ? Set.of(WITHIN_SHARE) : Set.of());
+        return (isSystem(session) ? marked.setSource(SYSTEM + " (a client)") : marked).build();
+    }
+
+    static boolean isLookupWithinShare(Session session) {
+        return session.getClientTags().contains(WITHIN_SHARE);
     }
 
     public static boolean isSystem(Session session) {

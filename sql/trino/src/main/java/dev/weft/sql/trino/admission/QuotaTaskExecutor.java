@@ -8,9 +8,12 @@ import com.google.common.util.concurrent.ListenableFuture;
 import com.google.common.util.concurrent.SettableFuture;
 import com.google.inject.Inject;
 import com.google.inject.Provider;
+import dev.weft.cluster.ClusterNode;
 import dev.weft.sql.spi.statement.CpuAccount;
 import dev.weft.sql.trino.heap.HeapGuard;
 import dev.weft.sql.trino.heap.SplitAllocation;
+import dev.weft.sql.trino.preempt.TurnRunner;
+import io.airlift.concurrent.MoreFutures;
 import io.airlift.units.Duration;
 import io.opentelemetry.api.trace.Span;
 import io.trino.Session;
@@ -48,8 +51,10 @@ public final class QuotaTaskExecutor implements TaskExecutor {
     private final Provider<SqlTaskManager> tasks;
     private final TokenBucketQuota ration;
     private final HeapGuard heap;
+    private final TurnRunner turns;
 
-    private record Task(TaskId id, TaskHandle handle, boolean rationed, long bornNanos, AtomicLong cpuNanos)
+    private record Task(
+            TaskId id, TaskHandle handle, boolean rationed, boolean lookup, long bornNanos, AtomicLong cpuNanos)
             implements TaskHandle {
         @Override
         public boolean isDestroyed() {
@@ -63,7 +68,9 @@ public final class QuotaTaskExecutor implements TaskExecutor {
             Provider<SqlTaskManager> tasks,
             TokenBucketQuota ration,
             LocalMemoryManager memory,
-            HeapGuard heap) {
+            HeapGuard heap,
+            ClusterNode node) {
+        this.turns = new TurnRunner(node.self().cores(), ration);
         this.heap = heap;
         this.memory = memory.getMemoryPool();
         this.executor = executor;
@@ -82,6 +89,7 @@ public final class QuotaTaskExecutor implements TaskExecutor {
                 id,
                 executor.addTask(id, utilization, concurrency, adjustEvery, driversMax),
                 !QueryOrigin.isSystem(session),
+                QueryOrigin.isLookupWithinShare(session),
                 System.nanoTime(),
                 new AtomicLong());
     }
@@ -127,6 +135,7 @@ public final class QuotaTaskExecutor implements TaskExecutor {
         private final SplitRunner split;
         private final SplitAllocation splitAllocation;
         private long heldNanos;
+        private volatile CompletableFuture<ListenableFuture<Void>> overrun;
 
         Turns(Task task, SplitRunner split) {
             this.task = task;
@@ -139,6 +148,9 @@ public final class QuotaTaskExecutor implements TaskExecutor {
             if (!task.rationed()) {
                 return takeTurn();
             }
+            if (overrun != null) {
+                return outcomeOf(overrun);
+            }
             boolean brief = task.cpuNanos().get() < BRIEF_TASK_NANOS;
             if (isYielding()) {
                 return nap(NAP_NANOS_MAX);
@@ -146,7 +158,7 @@ public final class QuotaTaskExecutor implements TaskExecutor {
             long age = System.nanoTime() - task.bornNanos();
             long nap = Math.min(
                     NAP_NANOS_MAX, ration.waitNanos(brief, task.cpuNanos().get(), age));
-            if (nap > 0 && heldNanos < HELD_NANOS_MAX) {
+            if (nap > 0 && !(brief && task.lookup()) && heldNanos < HELD_NANOS_MAX) {
                 heldNanos += nap;
                 return nap(nap);
             }
@@ -155,7 +167,19 @@ public final class QuotaTaskExecutor implements TaskExecutor {
                 task.cpuNanos().addAndGet(used);
                 ration.charge(used, brief);
             };
-            return account.charging(this::takeTurn);
+            return outcomeOf(turns.run(account, this::takeTurn));
+        }
+
+        /** While a turn goes on, its split counts as blocked. */
+        private ListenableFuture<Void> outcomeOf(CompletableFuture<ListenableFuture<Void>> turn) {
+            if (turn.isDone()) {
+                overrun = null;
+                return MoreFutures.getDone(turn);
+            }
+            overrun = turn;
+            SettableFuture<Void> ended = SettableFuture.create();
+            turn.whenComplete((_, _) -> ended.set(null));
+            return ended;
         }
 
         private ListenableFuture<Void> takeTurn() {
@@ -181,7 +205,7 @@ public final class QuotaTaskExecutor implements TaskExecutor {
 
         @Override
         public boolean isFinished() {
-            return split.isFinished();
+            return overrun == null && split.isFinished();
         }
 
         @Override

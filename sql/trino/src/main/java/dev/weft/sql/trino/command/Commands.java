@@ -13,6 +13,7 @@ import dev.weft.sql.tables.access.SignIn;
 import dev.weft.sql.tables.catalog.Tables;
 import dev.weft.sql.tables.connector.WeftConnector;
 import dev.weft.sql.tables.connector.scope.ConnectorScope;
+import dev.weft.sql.trino.admission.Admission;
 import dev.weft.store.Store;
 import io.trino.dispatcher.DispatchManager;
 import io.trino.dispatcher.DispatchQuery;
@@ -47,6 +48,7 @@ public final class Commands {
             CacheBuilder.newBuilder().maximumSize(10_000).build();
 
     private volatile DispatchManager dispatcher;
+    private volatile Admission admission;
 
     /** A statement's text, and the catalog and schema in which its names resolve. */
     public record Call(String id, String sql, String catalog, String schema) implements ConnectorTableFunctionHandle {
@@ -64,7 +66,8 @@ public final class Commands {
         this.store = store;
     }
 
-    public void gatewayStarted(DispatchManager gatewayDispatcher) {
+    public void gatewayStarted(DispatchManager gatewayDispatcher, Admission gatewayAdmission) {
+        admission = gatewayAdmission;
         dispatcher = gatewayDispatcher;
     }
 
@@ -164,7 +167,13 @@ public final class Commands {
         try (ConnectorScope scope = new ConnectorScope(store)) {
             SignIn.requireConfirmed(session.getIdentity().getExtraCredentials());
             scope.identify(session.getUser());
-            result.complete(parse(call.sql()).run(new Command.Context(session, call.catalog(), call.schema(), scope)));
+            Command command = parse(call.sql());
+            switch (command.weight()) {
+                case BRIEF -> {}
+                case SCANNING -> admission.awaitScanLane(new QueryId(session.getQueryId()));
+                case WAITING -> admission.leaveLane(new QueryId(session.getQueryId()));
+            }
+            result.complete(command.run(new Command.Context(session, call.catalog(), call.schema(), scope)));
         } catch (TrinoException e) {
             result.completeExceptionally(e);
         } catch (Throwable e) {

@@ -7,6 +7,7 @@ import dev.weft.cluster.base.Deadline;
 import dev.weft.language.Cancellation;
 import dev.weft.language.syntax.ParserCache;
 import dev.weft.sql.trino.heap.HeapGuard;
+import dev.weft.sql.trino.preempt.TurnThread;
 import io.trino.spi.TrinoException;
 import io.trino.sql.parser.SqlParser;
 import io.trino.sql.tree.NodeLocation;
@@ -46,12 +47,15 @@ public final class Dialect extends SqlParser {
      * Parses with a time limit. A statement cannot be cancelled until it has been parsed, and nested parentheses can
      * make that take very long.
      */
-    private static Statement inTime(Supplier<Statement> parse) {
+    private Statement inTime(Supplier<Statement> parse) {
         Runnable outer = Cancellation.current();
+        HeapGuard guard = heap.get();
         Deadline deadline = Deadline.after(PARSING_TIME_MAX);
         return Cancellation.during(
                 () -> {
                     outer.run();
+                    TurnThread.checkpoint();
+                    guard.check();
                     if (deadline.passed()) {
                         throw new TrinoException(
                                 EXCEEDED_TIME_LIMIT,
@@ -64,6 +68,8 @@ public final class Dialect extends SqlParser {
     private String translate(String sql) {
         // A view is parsed for each use, and views of views can have millions of uses.
         heap.get().check();
+        TurnThread.checkpoint();
+        Nesting.check(sql);
         Matcher prepare = PREPARE.matcher(sql);
         int start = prepare.lookingAt() ? prepare.end() : 0;
         return commands.asCall(sql.substring(start))

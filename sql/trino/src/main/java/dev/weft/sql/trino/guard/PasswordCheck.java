@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weft.sql.tables.access.Logins;
 import dev.weft.sql.tables.access.SignIn;
+import dev.weft.sql.trino.web.SlowClients;
 import io.trino.server.security.AuthenticationException;
 import io.trino.server.security.Authenticator;
 import io.trino.server.security.BasicAuthCredentials;
@@ -35,13 +36,14 @@ record PasswordCheck(Logins logins) implements Authenticator {
                 .orElseThrow(() -> new AuthenticationException("This cluster needs a password", CHALLENGE));
         String user = credentials.getUser();
         try {
-            SignIn signIn = logins.verify(user, credentials.getPassword().orElseThrow());
+            SignIn signIn =
+                    logins.verify(user, credentials.getPassword().orElseThrow(), SlowClients.addressOf(request));
             if (signIn == SignIn.REFUSED) {
                 throw new AuthenticationException("Wrong user name or password", CHALLENGE);
             }
             if (request.getMethod().equals("POST")
                     && request.getUriInfo().getPath().startsWith("v1/statement")) {
-                concealPassword(request);
+                concealPassword(request, user);
             }
             return Identity.forUser(user)
                     .withPrincipal(new BasicPrincipal(user))
@@ -53,7 +55,7 @@ record PasswordCheck(Logins logins) implements Authenticator {
         }
     }
 
-    private void concealPassword(ContainerRequestContext request) {
+    private void concealPassword(ContainerRequestContext request, String user) {
         try {
             InputStream body = request.getEntityStream();
             byte[] head = body.readNBytes(STATEMENT_BYTES_MAX);
@@ -62,7 +64,7 @@ record PasswordCheck(Logins logins) implements Authenticator {
                 return;
             }
             String sql = new String(head, UTF_8);
-            String concealed = logins.conceal(sql);
+            String concealed = logins.conceal(sql, user);
             request.setEntityStream(new ByteArrayInputStream(concealed.equals(sql) ? head : concealed.getBytes(UTF_8)));
         } catch (IOException e) {
             throw new UncheckedIOException(e);

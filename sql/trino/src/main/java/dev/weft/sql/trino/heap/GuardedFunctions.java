@@ -7,18 +7,22 @@ import static io.trino.operator.scalar.json.JsonValueFunction.JSON_VALUE_FUNCTIO
 import static java.lang.invoke.MethodType.methodType;
 
 import com.google.inject.Inject;
+import dev.weft.sql.trino.preempt.TurnThread;
 import io.airlift.slice.Slice;
 import io.trino.connector.CatalogServiceProvider;
 import io.trino.metadata.FunctionManager;
 import io.trino.metadata.GlobalFunctionCatalog;
 import io.trino.metadata.LanguageFunctionProvider;
+import io.trino.metadata.OperatorNameUtil;
 import io.trino.metadata.ResolvedFunction;
 import io.trino.spi.TrinoException;
 import io.trino.spi.block.Block;
 import io.trino.spi.block.SqlMap;
 import io.trino.spi.function.FunctionProvider;
 import io.trino.spi.function.InvocationConvention;
+import io.trino.spi.function.OperatorType;
 import io.trino.spi.function.ScalarFunctionImplementation;
+import io.trino.spi.type.FixedWidthType;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.util.HashMap;
@@ -29,7 +33,8 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * Makes every function that returns a string, an array, a map or a matrix look at the heap now and then. Trino counts
- * nothing within a batch of rows, and lambdas let a single row grow without limit.
+ * nothing within a batch of rows, and lambdas let a single row grow without limit. For the same reason,
+ * functions pass a {@link TurnThread#checkpoint}, where a cancelled query stops.
  */
 public final class GuardedFunctions extends FunctionManager {
     /** The chance of a check is in proportion to the result's size, which needs no counter for each thread. */
@@ -42,7 +47,9 @@ public final class GuardedFunctions extends FunctionManager {
     private static final ThreadLocal<RuntimeException> LAST_REFUSAL = new ThreadLocal<>();
 
     private final Map<Class<?>, MethodHandle> checks = new HashMap<>();
+    private final SearchedTexts searches = new SearchedTexts();
     private final ParsedTexts texts = new ParsedTexts();
+    private final MethodHandle checkpoint;
     private final MethodHandle refusal;
     private final MethodHandle forgetRefusal;
     private final MethodHandle repeatRefusal;
@@ -62,6 +69,7 @@ public final class GuardedFunctions extends FunctionManager {
                     lookup.findStatic(GuardedFunctions.class, "checked", methodType(type, HeapGuard.class, type))
                             .bindTo(guard));
         }
+        checkpoint = lookup.findStatic(TurnThread.class, "checkpoint", methodType(void.class));
         refusal = lookup.findStatic(GuardedFunctions.class, "refuse", methodType(Object.class, OutOfMemoryError.class));
         forgetRefusal = lookup.findStatic(GuardedFunctions.class, "forgetRefusal", methodType(void.class));
         repeatRefusal = lookup.findStatic(GuardedFunctions.class, "repeatRefusal", methodType(void.class));
@@ -71,12 +79,22 @@ public final class GuardedFunctions extends FunctionManager {
     public ScalarFunctionImplementation getScalarFunctionImplementation(
             ResolvedFunction function, InvocationConvention convention) {
         ScalarFunctionImplementation plain = super.getScalarFunctionImplementation(function, convention);
-        MethodHandle call = guarded(texts.limited(function, plain.getMethodHandle()));
+        MethodHandle call = guarded(searches.limited(function, texts.limited(function, plain.getMethodHandle())));
+        if (canTakeLong(function)) {
+            call = MethodHandles.foldArguments(call, checkpoint);
+        }
         return ScalarFunctionImplementation.builder()
                 .methodHandle(FORGIVING.contains(function.name().functionName()) ? unforgiving(call) : call)
                 .instanceFactory(plain.getInstanceFactory())
                 .lambdaInterfaces(plain.getLambdaInterfaces())
                 .build();
+    }
+
+    /** Those that take only numbers and times cannot, and neither can comparisons, which are too hot to burden. */
+    private static boolean canTakeLong(ResolvedFunction function) {
+        String name = function.name().functionName();
+        return (!OperatorNameUtil.isOperatorName(name) || OperatorNameUtil.unmangleOperator(name) == OperatorType.CAST)
+                && function.signature().getArgumentTypes().stream().anyMatch(type -> !(type instanceof FixedWidthType));
     }
 
     private MethodHandle guarded(MethodHandle call) {

@@ -2,6 +2,7 @@ package dev.weft.sql.trino.internal;
 
 import com.google.inject.Inject;
 import dev.weft.sql.tables.connector.scope.OpenScopes;
+import dev.weft.sql.trino.admission.Admission;
 import dev.weft.sql.trino.admission.QueryOrigin;
 import io.opentelemetry.api.trace.Span;
 import io.trino.Session;
@@ -11,7 +12,8 @@ import io.trino.server.SessionSupplier;
 import io.trino.spi.QueryId;
 
 /** Marks an internal query as such, and gives it the start time that it asked for. */
-public record InternalSessions(QuerySessionSupplier ordinary, OpenScopes scopes) implements SessionSupplier {
+public record InternalSessions(QuerySessionSupplier ordinary, OpenScopes scopes, Admission admission)
+        implements SessionSupplier {
     @Inject
     public InternalSessions {}
 
@@ -21,6 +23,6 @@ public record InternalSessions(QuerySessionSupplier ordinary, OpenScopes scopes)
         return scopes.internalQuery(context.getTraceToken(), session.getUser())
                 .map(query ->
                         QueryOrigin.ofSystem(session).setStart(query.start()).build())
-                .orElseGet(() -> QueryOrigin.ofClient(session));
+                .orElseGet(() -> QueryOrigin.ofClient(session, admission.isWithinShare(id)));
     }
 }

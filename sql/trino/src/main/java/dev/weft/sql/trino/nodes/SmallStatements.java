@@ -62,8 +62,8 @@ public final class SmallStatements {
         this.metadata = metadata;
     }
 
-    /** Decides whether a query is small. It is called once the plan is final, and before any node is chosen. */
-    public void consider(DispatchQuery query, Session session, PlanNode plan) {
+    /** Decides whether a query is small. It is called once the plan is final, and before any node is chosen. Returns whether the gateway will run it alone. */
+    public boolean consider(DispatchQuery query, Session session, PlanNode plan) {
         if (session.getSystemProperty(PROPERTY, Boolean.class) && isSmall(size(plan, session))) {
             running.add(query.getQueryId());
             query.addStateChangeListener(state -> {
@@ -71,7 +71,9 @@ public final class SmallStatements {
                     running.remove(query.getQueryId());
                 }
             });
+            return true;
         }
+        return false;
     }
 
     boolean contains(QueryId query) {

@@ -2,7 +2,7 @@ package dev.weft.sql.trino.plan;
 
 import com.google.inject.Inject;
 import dev.weft.sql.spi.query.InternalQuery;
-import dev.weft.sql.trino.admission.Admission;
+import dev.weft.sql.trino.admission.WeighPlans;
 import dev.weft.sql.trino.assignment.CheckAssignments;
 import io.trino.cost.CostCalculator;
 import io.trino.cost.StatsCalculator;
@@ -37,7 +37,7 @@ public final class Optimizers implements PlanOptimizersFactory {
     Optimizers(
             PlanOptimizers trinos,
             Metadata metadata,
-            Admission admission,
+            WeighPlans weighPlans,
             ViewBarriers barriers,
             PlannerContext planner,
             RuleStatsRecorder ruleStats,
@@ -60,7 +60,7 @@ public final class Optimizers implements PlanOptimizersFactory {
                 new SplitTableFunctions(),
                 new PassStubs(),
                 barriers.around(optimizers),
-                admission);
+                weighPlans);
     }
 
     private static int indexOf(String name, List<PlanOptimizer> optimizers) {

@@ -51,9 +51,9 @@ final class CatalogOutageTest {
         Secret secret = Secret.of("a secret that is the same in every run");
         Catalog cutOff = failingAt("snapshot");
         Logins logins = new Logins(cutOff, secret, 1);
-        assertThat(logins.verify("admin", "a guess")).isEqualTo(SignIn.REFUSED);
+        assertThat(logins.verify("admin", "a guess", "here")).isEqualTo(SignIn.REFUSED);
 
-        SignIn signIn = logins.verify("admin", Logins.firstPassword(secret));
+        SignIn signIn = logins.verify("admin", Logins.firstPassword(secret), "here");
         var context = new ConnectorSecurityContext(
                 new ConnectorScope("id"),
                 ConnectorIdentity.forUser("admin")

@@ -3,6 +3,8 @@ package dev.weft.sql.trino.admission;
 import com.google.inject.Inject;
 import com.google.inject.Provider;
 import dev.weft.sql.trino.reflect.PrivateField;
+import io.trino.dispatcher.DispatchManager;
+import io.trino.dispatcher.QueuedStatementResource;
 import io.trino.execution.QueryManager;
 import io.trino.execution.QueryTracker;
 import io.trino.execution.SqlQueryExecution;
@@ -11,11 +13,20 @@ import io.trino.execution.SqlTaskManager;
 import io.trino.execution.TaskStateMachine;
 import io.trino.spi.QueryId;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.atomic.AtomicReference;
 
-/** Trino keeps the analysis and the plan of its last hundred queries, and has no public way to let go of them. */
-public final class FinishedQueryCleaner {
+/** Trino keeps a statement in several places, also one that was never started, and has no public way to let go of it. */
+public final class StatementMemory {
     static final PrivateField<QueryTracker<?>> TRACKER = PrivateField.of(QueryManager.class, "queryTracker");
+
+    private static final PrivateField<?> POSTED = PrivateField.of(QueuedStatementResource.class, "queryManager");
+    private static final PrivateField<Map<QueryId, ?>> POSTED_BY_ID =
+            PrivateField.of(POSTED.field().getType(), "queries");
+    private static final PrivateField<Map<QueryId, ?>> TRACKED = PrivateField.of(QueryTracker.class, "queries");
+    private static final PrivateField<Queue<?>> ENDED = PrivateField.of(QueryTracker.class, "expirationQueue");
     private static final PrivateField<?> ANALYSIS = PrivateField.of(SqlQueryExecution.class, "analysis");
     private static final PrivateField<AtomicReference<?>> PLAN = PrivateField.of(SqlQueryExecution.class, "queryPlan");
     private static final PrivateField<TaskStateMachine> TASK_STATE = PrivateField.of(SqlTask.class, "taskStateMachine");
@@ -25,10 +36,31 @@ public final class FinishedQueryCleaner {
     private final Provider<QueryManager> queries;
     private final Provider<SqlTaskManager> tasks;
 
+    private final Provider<DispatchManager> dispatcher;
+    private final Provider<QueuedStatementResource> posted;
+
     @Inject
-    FinishedQueryCleaner(Provider<QueryManager> queries, Provider<SqlTaskManager> tasks) {
+    StatementMemory(
+            Provider<QueryManager> queries,
+            Provider<SqlTaskManager> tasks,
+            Provider<DispatchManager> dispatcher,
+            Provider<QueuedStatementResource> posted) {
+        this.dispatcher = dispatcher;
+        this.posted = posted;
         this.tasks = tasks;
         this.queries = queries;
+    }
+
+    boolean isKept(QueryId id) {
+        return dispatcher.get().isQueryRegistered(id);
+    }
+
+    /** For a statement that has ended, or was never started. A client that asks about it later is told that it is unknown. */
+    void forget(QueryId id) {
+        POSTED_BY_ID.get(POSTED.get(posted.get())).remove(id);
+        for (QueryTracker<?> tracker : List.of(dispatcher.get().getQueryTracker(), TRACKER.get(queries.get()))) {
+            Optional.ofNullable(TRACKED.get(tracker).remove(id)).ifPresent(ENDED.get(tracker)::remove);
+        }
     }
 
     /** For a query that has ended. Its text, outcome and figures stay. Returns false if its last reports are still to come. */

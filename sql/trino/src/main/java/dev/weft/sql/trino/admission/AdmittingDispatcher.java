@@ -1,0 +1,72 @@
+package dev.weft.sql.trino.admission;
+
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.ListenableFuture;
+import com.google.common.util.concurrent.MoreExecutors;
+import com.google.common.util.concurrent.SettableFuture;
+import com.google.inject.Inject;
+import io.opentelemetry.api.trace.Span;
+import io.opentelemetry.api.trace.Tracer;
+import io.trino.dispatcher.DispatchExecutor;
+import io.trino.dispatcher.DispatchManager;
+import io.trino.dispatcher.DispatchQueryFactory;
+import io.trino.dispatcher.FailedDispatchQueryFactory;
+import io.trino.event.QueryMonitor;
+import io.trino.execution.QueryIdGenerator;
+import io.trino.execution.QueryManagerConfig;
+import io.trino.execution.QueryPreparer;
+import io.trino.execution.resourcegroups.ResourceGroupManager;
+import io.trino.metadata.SessionPropertyManager;
+import io.trino.security.AccessControl;
+import io.trino.server.SessionContext;
+import io.trino.server.SessionPropertyDefaults;
+import io.trino.server.SessionSupplier;
+import io.trino.server.protocol.Slug;
+import io.trino.spi.QueryId;
+
+/** Trino's dispatcher, which takes a statement up only when {@link Admission} has given it a slot. */
+public final class AdmittingDispatcher extends DispatchManager {
+    private final Admission admission;
+
+    @Inject
+    AdmittingDispatcher(
+            Admission admission,
+            QueryIdGenerator ids,
+            QueryPreparer preparer,
+            ResourceGroupManager<?> groups,
+            DispatchQueryFactory queries,
+            FailedDispatchQueryFactory failedQueries,
+            AccessControl accessControl,
+            SessionSupplier sessions,
+            SessionPropertyDefaults defaults,
+            SessionPropertyManager properties,
+            Tracer tracer,
+            QueryManagerConfig config,
+            DispatchExecutor executor,
+            QueryMonitor monitor) {
+        super(
+                ids,
+                preparer,
+                groups,
+                queries,
+                failedQueries,
+                accessControl,
+                sessions,
+                defaults,
+                properties,
+                tracer,
+                config,
+                executor,
+                monitor);
+        this.admission = admission;
+    }
+
+    @Override
+    public ListenableFuture<Void> createQuery(QueryId id, Span span, Slug slug, SessionContext context, String text) {
+        SettableFuture<Void> created = SettableFuture.create();
+        admission.submit(id).thenRun(() -> created.setFuture(super.createQuery(id, span, slug, context, text)));
+        created.addListener(
+                () -> getQueryTracker().tryGetQuery(id).ifPresent(admission::track), MoreExecutors.directExecutor());
+        return Futures.nonCancellationPropagating(created);
+    }
+}

@@ -1,0 +1,137 @@
+package dev.weft.sql.trino.admission;
+
+import com.google.common.io.ByteStreams;
+import com.google.inject.Inject;
+import dev.weft.sql.trino.web.QueryErrors;
+import io.trino.client.QueryData;
+import io.trino.client.QueryResults;
+import io.trino.client.StatementStats;
+import io.trino.dispatcher.QueuedStatementResource;
+import io.trino.execution.QueryIdGenerator;
+import io.trino.execution.QueryState;
+import io.trino.server.ServletSecurityUtils;
+import io.trino.spi.QueryId;
+import io.trino.spi.TrinoException;
+import jakarta.ws.rs.container.ContainerRequestContext;
+import jakarta.ws.rs.container.ContainerRequestFilter;
+import jakarta.ws.rs.container.ContainerResponseContext;
+import jakarta.ws.rs.container.ContainerResponseFilter;
+import jakarta.ws.rs.core.HttpHeaders;
+import jakarta.ws.rs.core.MediaType;
+import jakarta.ws.rs.core.Response;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.OptionalDouble;
+import java.util.OptionalLong;
+
+/** Shows {@link Admission} each statement that a client posts, before Trino keeps any of it, and each later request about it. */
+public final class StatementGate implements ContainerRequestFilter, ContainerResponseFilter {
+    /** Room for Trino's million characters, unless most of them take several bytes. */
+    private static final int BYTES_MAX = 2_000_000;
+
+    private static final String STATEMENT = OpenStatement.class.getName();
+
+    private final Admission admission;
+    private final QueryIdGenerator ids;
+
+    @Inject
+    StatementGate(Admission admission, QueryIdGenerator ids) {
+        this.admission = admission;
+        this.ids = ids;
+    }
+
+    @Override
+    public void filter(ContainerRequestContext request) throws IOException {
+        if (!request.getMethod().equals("POST")
+                || request.getUriInfo().getMatchedResources().stream()
+                        .noneMatch(QueuedStatementResource.class::isInstance)) {
+            return;
+        }
+        try {
+            admit(request);
+        } catch (TrinoException refusal) {
+            turnAway(request, Response.ok(failure(request, refusal), MediaType.APPLICATION_JSON_TYPE));
+        }
+    }
+
+    private void admit(ContainerRequestContext request) throws IOException {
+        String user = ServletSecurityUtils.authenticatedIdentity(request)
+                .orElseThrow()
+                .getUser();
+        long headerBytes = request.getHeaders().values().stream()
+                .flatMap(List::stream)
+                .mapToLong(String::length)
+                .sum();
+        int declared = request.getLength();
+        boolean known = declared >= 0 && request.getHeaderString(HttpHeaders.CONTENT_ENCODING) == null;
+        OpenStatement statement =
+                admission.open(user, headerBytes + (known ? Math.min(declared, BYTES_MAX) : BYTES_MAX));
+        try {
+            byte[] text = request.getEntityStream().readNBytes(BYTES_MAX + 1);
+            if (text.length > BYTES_MAX) {
+                turnAway(
+                        request,
+                        Response.status(Response.Status.REQUEST_ENTITY_TOO_LARGE)
+                                .type(MediaType.TEXT_PLAIN)
+                                .entity("The statement is too long; split it, or use weft load"));
+                return;
+            }
+            request.setEntityStream(new ByteArrayInputStream(text));
+            admission.chooseLane(statement, new String(text, StandardCharsets.ISO_8859_1), headerBytes + text.length);
+            request.setProperty(STATEMENT, statement);
+        } finally {
+            if (request.getProperty(STATEMENT) == null) {
+                admission.discard(statement);
+            }
+        }
+    }
+
+    @Override
+    public void filter(ContainerRequestContext request, ContainerResponseContext response) {
+        if (request.getProperty(STATEMENT) instanceof OpenStatement statement) {
+            request.removeProperty(STATEMENT);
+            if (response.getEntity() instanceof QueryResults results) {
+                admission.register(statement, new QueryId(results.getId()));
+            } else {
+                admission.discard(statement);
+            }
+        } else if (response.getStatusInfo().getFamily() == Response.Status.Family.SUCCESSFUL
+                && request.getUriInfo().getPath().startsWith("v1/statement/")) {
+            // Success shows that the client knows the statement's secret.
+            String id = request.getUriInfo().getPathParameters().getFirst("queryId");
+            if (id != null && request.getMethod().equals("DELETE")) {
+                admission.cancel(new QueryId(id));
+            } else if (id != null) {
+                admission.heardFrom(new QueryId(id));
+            }
+        }
+    }
+
+    private QueryResults failure(ContainerRequestContext request, TrinoException refusal) {
+        return new QueryResults(
+                ids.createNextQueryId().id(),
+                request.getUriInfo().getBaseUri(),
+                null,
+                null,
+                null,
+                QueryData.NULL,
+                StatementStats.builder()
+                        .setState(QueryState.FAILED.name())
+                        .setProgressPercentage(OptionalDouble.empty())
+                        .setRunningPercentage(OptionalDouble.empty())
+                        .build(),
+                QueryErrors.of(refusal::getErrorCode, refusal.getMessage()),
+                List.of(),
+                null,
+                OptionalLong.empty());
+    }
+
+    private static void turnAway(ContainerRequestContext request, Response.ResponseBuilder response)
+            throws IOException {
+        // A client that is cut off while it sends would never read the reason.
+        ByteStreams.exhaust(ByteStreams.limit(request.getEntityStream(), 32L * BYTES_MAX));
+        request.abortWith(response.build());
+    }
+}

@@ -1,0 +1,189 @@
+package dev.weft.acceptance.analysts;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.harness.Await;
+import dev.weft.harness.Command;
+import dev.weft.harness.LocalCluster;
+import dev.weft.harness.LocalNode;
+import dev.weft.harness.Sql;
+import dev.weft.harness.hostile.Attack;
+import dev.weft.harness.hostile.Siege;
+import dev.weft.harness.hostile.Target;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Whatever clients send to the smallest of gateways, it stays up, serves the others, and its job keeps its attempt. */
+final class HostileClientsTest {
+    private static final String JOIN = "SELECT count(DISTINCT b.n) FROM numbers a JOIN numbers b ON a.n = b.n";
+
+    private static LocalCluster cluster;
+    private static Sql admin;
+
+    @BeforeAll
+    static void start() {
+        cluster = LocalCluster.of(2).gateways(1).threads(1).memory("1536M").start();
+        admin = as("admin");
+        admin.execute("CREATE TABLE numbers AS SELECT n, n % 2 AS odd FROM UNNEST(sequence(1, 10000)) t(n)");
+        admin.execute("CREATE MODEL parity WITH (label = 'odd', hidden = ARRAY[8]) AS SELECT * FROM numbers");
+        admin.execute("TRAIN MODEL parity FOR INTERVAL '1' HOUR WITH (wait = false, nodes = 2)");
+        awaitProgress();
+    }
+
+    @AfterEach
+    void theNodesAndTheJobAreAsTheyWere() {
+        assertThat(cluster.nodes()).allMatch(LocalNode::isRunning);
+        awaitProgress();
+        assertThat(cluster.node(0).log()).doesNotContain("closes attempt");
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    /** Each goes on for more requests than once ended a gateway or locked it. */
+    @ParameterizedTest
+    @CsvSource({
+        "JOINS, 3000",
+        "UNPOLLED_TEXTS, 600",
+        "LONG_TEXTS, 1000",
+        "LEFT_OPEN, 1500",
+        "LEFT_OPEN_BY_MANY, 2500",
+        "SLOW_BODIES, 600",
+        "ENDLESS_HEADERS, 600",
+        "UNREAD_REPLIES, 100",
+        "NESTING, 600",
+        "SPINNING, 40"
+    })
+    void othersAreServedDuringAnAttack(Attack attack, int requests) {
+        try (Siege siege = attack.start(Target.trusting(cluster.server(0), JOIN));
+                Sql modest = as("modest_" + attack)) {
+            Await.until("the attack is in full swing", () -> siege.blows() >= requests);
+            for (int key = 1; key <= 3; key++) {
+                assertThat(modest.longValue("SELECT odd FROM numbers WHERE n = " + key))
+                        .isEqualTo(key % 2);
+            }
+            assertThat(modest.value("SELECT state FROM system.jobs WHERE model = 'parity'"))
+                    .isEqualTo("running");
+            assertThat(modest.rows("SELECT max(version) FROM parity.versions")).hasSize(1);
+            assertThat(modest.rows("SELECT max(iteration) FROM parity.history")).hasSize(1);
+            assertThat(admin.longValue(JOIN)).isEqualTo(10_000);
+        }
+        Await.until(
+                "the attackers' statements have ended",
+                () -> running("user LIKE 'stranger%'").isEmpty());
+    }
+
+    @Test
+    void whatCannotBeServedSoonIsRefusedWithAdviceAndTheRestIsAnswered() {
+        List<CompletableFuture<String>> outcomes = IntStream.range(0, 300)
+                .mapToObj(user -> outcome("crowd" + user, JOIN))
+                .toList();
+        assertThat(outcomes.stream().map(CompletableFuture::join).distinct())
+                .containsExactlyInAnyOrder(
+                        "10000",
+                        "Too many small joins and scorings are waiting; nothing was changed, and the statement can be retried");
+    }
+
+    /** The first spins in a task, the second in the planner, and the third in a routine. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "",
+                "SELECT cardinality(filter(sequence(1, 9999), x -> any_match(sequence(1, 9999), y -> any_match(sequence(1, 9999), z -> z < 0))))",
+                "WITH FUNCTION spin(n bigint) RETURNS bigint BEGIN WHILE n > 0 DO SET n = n % 7 + 1; END WHILE; RETURN n; END"
+                        + " SELECT sum(spin(n)) FROM numbers"
+            })
+    void aKilledQueryStopsUsingProcessors(String text) {
+        double before = queryCpuSeconds();
+        CompletableFuture<String> spinning = outcome("spinner", text.isEmpty() ? Attack.SPIN : text);
+        Await.until("it spins", () -> queryCpuSeconds() > before + 1.5);
+        running("user = 'spinner'")
+                .forEach(id -> admin.execute("CALL system.runtime.kill_query('%s', 'Enough')".formatted(id)));
+        assertThat(spinning.join()).contains("Enough");
+
+        Await.until(
+                "no thread is in its code",
+                Duration.ofSeconds(30),
+                () -> cluster.nodes().stream()
+                        .noneMatch(node -> threads(node).contains("io.trino.$gen.")
+                                || threads(node).contains("IrExpressionOptimizer")));
+    }
+
+    @Test
+    void nestingAndSearchesHaveLimits() {
+        assertThatThrownBy(() -> admin.run("SELECT " + "(".repeat(501) + "1" + ")".repeat(501)))
+                .hasMessageContaining("at most 500 deep");
+        assertThat(admin.value("SELECT length('%1$s') -- %1$s".formatted("(".repeat(600))))
+                .isEqualTo(600L);
+        assertThatThrownBy(() -> admin.run(
+                        "SELECT max(strpos(rpad('', 1000000 + n, 'a'), rpad('', 500000, 'a') || 'b')) FROM numbers"))
+                .hasMessageContaining("too long to search");
+    }
+
+    @Test
+    void oneUserCannotFillTheCatalog() {
+        try (Sql hoarder = as("hoarder")) {
+            hoarder.execute("CREATE SCHEMA hoard");
+            String view = "CREATE VIEW hoard.v%d COMMENT '" + "x".repeat(800_000) + "' AS SELECT 1 one";
+            assertThatThrownBy(() -> IntStream.range(0, 850).forEach(each -> hoarder.execute(view.formatted(each))))
+                    .hasMessageContaining("hoarder owns more of the catalog than is left");
+            try (Sql other = as("other")) {
+                other.execute("CREATE TABLE still_possible AS SELECT 1 one");
+            }
+            hoarder.execute("DROP SCHEMA hoard CASCADE");
+            hoarder.execute("CREATE VIEW possible_again AS SELECT 1 one");
+        }
+    }
+
+    private static CompletableFuture<String> outcome(String user, String query) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    try (Sql own = as(user)) {
+                        return String.valueOf(own.value(query));
+                    } catch (Sql.Failure e) {
+                        return e.getMessage();
+                    }
+                },
+                Thread.ofVirtual()::start);
+    }
+
+    private static String threads(LocalNode node) {
+        String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
+        return Command.run(jcmd, String.valueOf(node.pid()), "Thread.print")
+                .orThrow()
+                .out();
+    }
+
+    private static double queryCpuSeconds() {
+        return cluster.nodes().stream()
+                .mapToDouble(node -> node.cpuSecondsOfThreads("turn") + node.cpuSecondsOfThreads("Query-"))
+                .sum();
+    }
+
+    private static List<Object> running(String condition) {
+        return admin.column("SELECT query_id FROM system.runtime.queries WHERE \"end\" IS NULL AND " + condition);
+    }
+
+    private static void awaitProgress() {
+        String iteration = "SELECT coalesce(max(iteration), 0) FROM system.jobs WHERE model = 'parity'";
+        long reached = admin.longValue(iteration);
+        Await.until("the job goes on", () -> admin.longValue(iteration) > reached + 1);
+    }
+
+    private static Sql as(String user) {
+        return Sql.connect(cluster.jdbcUrl(0), user);
+    }
+}
