@@ -26,7 +26,7 @@ final class TrinoConfig {
         config.failures();
         config.planning(self.computes());
         if (self.gateway()) {
-            config.gateway(self.cores());
+            config.gateway(self.cores(), heapBytes);
         }
         config.properties.putAll(settings.overrides());
         return config.properties;
@@ -107,7 +107,7 @@ final class TrinoConfig {
         set("redistribute-writes", false);
     }
 
-    private void gateway(int cores) {
+    private void gateway(int cores, long heapBytes) {
         set("catalog.store", "memory");
         // Catalogs are rarely dropped, so one stays on the workers until they restart, and nobody asks them about it.
         set("catalog.prune.enabled", false);
@@ -115,6 +115,9 @@ final class TrinoConfig {
         set("query.min-expire-age", "10s");
         set("query.max-planning-time", Admission.WAIT_MINUTES_MAX + 10 + "m");
         set("query.client.timeout", "2m");
+        // Prepared statements travel in headers, compressed. Trino allows 2 MB, which a few hundred connections make a
+        // heap.
+        setBytes("http-server.max-request-header-size", Math.clamp(heapBytes / 8192, 64 << 10, 256 << 10));
         // A client may send so much on one connection before any of it has been read.
         set("http-server.http2.session-receive-window-size", "1MB");
         set("http-server.http2.stream-receive-window-size", "1MB");

@@ -223,6 +223,10 @@ final class TrinoModules {
         binder.bind(AbandonedQueryReaper.OfStatements.class).in(Singleton.class);
         binder.bind(StatementMemory.class).in(Singleton.class);
         binder.bind(QueryPreparer.class).to(LongStatements.class).in(Singleton.class);
+        // Trino's own pool starts a new thread for every task until it has a thousand. Admission bounds this one.
+        binder.bind(ExecutorService.class)
+                .annotatedWith(ForQueryExecution.class)
+                .toInstance(Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("query-execution-", 0).factory()));
         binder.bind(DispatchManager.class).to(AdmittingDispatcher.class).in(Singleton.class);
         jaxrsBinder(binder).bind(StatementGate.class);
         binder.bind(RestartYoungestQuery.class).in(Singleton.class);

@@ -25,8 +25,11 @@ public enum Attack {
 
     SLOW_BODIES(300, (siege, user) -> siege.stall(siege.head("POST", "/v1/statement", user, 5000) + "\r\nSELECT", " ")),
 
-    ENDLESS_HEADERS(
-            300, (siege, user) -> siege.stall(siege.head("GET", "/v1/info", user, 0) + "X: " + Texts.LONG, "x")),
+    /** Half of them stay within the limit for one request. */
+    ENDLESS_HEADERS(600, (siege, user) -> {
+        String filling = Texts.LONG.substring(0, ThreadLocalRandom.current().nextBoolean() ? 60_000 : 1_900_000);
+        siege.stall(siege.head("GET", "/v1/info", user, 0) + "X: " + filling, "x");
+    }),
 
     /** Each asks forty times for a page of several megabytes, and reads none of the replies. */
     UNREAD_REPLIES(6, (siege, user) -> {

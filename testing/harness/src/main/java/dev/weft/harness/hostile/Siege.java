@@ -19,6 +19,7 @@ import java.util.regex.Pattern;
 /** An attack under way. It speaks HTTP by hand, so that it can stop anywhere. Closing it ends its statements and connections. */
 public final class Siege implements AutoCloseable {
     private static final Pattern NEXT = Pattern.compile("\"nextUri\":\"https?://[^/]*([^\"]*)\"");
+    private static final int PIECE = 32 << 10;
     private static final Duration PAUSE = Duration.ofMillis(50);
 
     private final Target target;
@@ -151,7 +152,11 @@ public final class Siege implements AutoCloseable {
     }
 
     private static void send(Socket socket, String text) throws IOException {
-        socket.getOutputStream().write(text.getBytes(ISO_8859_1));
+        for (int at = 0; at < text.length(); at += PIECE) {
+            socket.getOutputStream()
+                    .write(text.substring(at, Math.min(text.length(), at + PIECE))
+                            .getBytes(ISO_8859_1));
+        }
     }
 
     private static void hangUp(Socket socket) {

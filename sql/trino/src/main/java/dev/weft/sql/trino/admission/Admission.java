@@ -57,8 +57,8 @@ public final class Admission {
     /** Shorter statements are not counted in bytes, since their number bounds them. */
     private static final long SHORT_BYTES = 8 << 10;
 
-    private static final Duration ROUND = Duration.ofMillis(250);
-    private static final int ROUNDS_A_SECOND = 4;
+    private static final Duration ROUND = Duration.ofMillis(100);
+    private static final int ROUNDS_A_SECOND = 10;
 
     /** A client that is alive asks again at once, and each of its requests is answered within a second. */
     private static final int SILENT_ROUNDS = 2 * ROUNDS_A_SECOND;

@@ -7,7 +7,7 @@ import java.util.function.IntFunction;
 /** The kinds of statement that wait apart from each other, from the cheapest to the costliest. */
 enum Lane {
     /** Reads or writes a few rows of one table. The slots outnumber the cores because writes mostly wait for disks. */
-    LOOKUP("lookups", Duration.ofMillis(500), cores -> new FairQueue.Limits(4 + 4 * cores, 64, 400, 400)),
+    LOOKUP("lookups", Duration.ofMillis(200), cores -> new FairQueue.Limits(4 + 4 * cores, 64, 400, 400)),
 
     /** Whatever else is expected to take a moment, such as a join of small tables or the scoring of a few rows. */
     LIGHT("small joins and scorings", Duration.ofSeconds(10), cores -> new FairQueue.Limits(4 + 2 * cores, 8, 16, 300)),
