@@ -1,6 +1,7 @@
 package dev.weft.bench;
 
 import dev.weft.bench.analysts.Analysts;
+import dev.weft.bench.analysts.Overload;
 import dev.weft.bench.kernels.CompilationSpread;
 import dev.weft.bench.kernels.KernelBenchmark;
 import dev.weft.harness.Sql;
@@ -20,6 +21,7 @@ import picocli.CommandLine;
             Peak.class,
             Queries.class,
             Analysts.class,
+            Overload.class,
             KernelBenchmark.class,
             CompilationSpread.class
         })

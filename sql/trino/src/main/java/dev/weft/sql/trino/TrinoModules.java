@@ -75,6 +75,7 @@ import io.trino.event.QueryMonitor;
 import io.trino.dispatcher.DispatchManager;
 import io.trino.eventlistener.EventListenerModule;
 import io.trino.exchange.ExchangeManagerModule;
+import io.trino.execution.ForQueryExecution;
 import io.trino.execution.QueryPreparer;
 import io.trino.execution.TableExecuteContextManager;
 import io.trino.execution.executor.TaskExecutor;
@@ -101,6 +102,8 @@ import io.trino.sql.planner.PlanOptimizersFactory;
 import io.trino.transaction.TransactionManagerModule;
 import jakarta.servlet.Filter;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.weakref.jmx.guice.MBeanModule;
 
 /** Trino's modules, with our parts in place of some of its own. */
@@ -226,7 +229,9 @@ final class TrinoModules {
         // Trino's own pool starts a new thread for every task until it has a thousand. Admission bounds this one.
         binder.bind(ExecutorService.class)
                 .annotatedWith(ForQueryExecution.class)
-                .toInstance(Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("query-execution-", 0).factory()));
+                .toInstance(Executors.newCachedThreadPool(
+                        Thread.ofPlatform().daemon().name("query-execution-", 0).factory()));
+        binder.bind(PreparedStatementEncoder.class).to(BoundedPreparedStatements.class).in(Singleton.class);
         binder.bind(DispatchManager.class).to(AdmittingDispatcher.class).in(Singleton.class);
         jaxrsBinder(binder).bind(StatementGate.class);
         binder.bind(RestartYoungestQuery.class).in(Singleton.class);

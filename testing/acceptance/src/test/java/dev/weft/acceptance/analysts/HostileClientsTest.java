@@ -97,12 +97,13 @@ final class HostileClientsTest {
                         "Too many small joins and scorings are waiting; nothing was changed, and the statement can be retried");
     }
 
-    /** The first spins in a task, the second in the planner, and the third in a routine. */
+    /** The first spins in a task, the second on constants, and the third in a routine. */
     @ParameterizedTest
     @ValueSource(
             strings = {
                 "",
-                "SELECT cardinality(filter(sequence(1, 9999), x -> any_match(sequence(1, 9999), y -> any_match(sequence(1, 9999), z -> z < 0))))",
+                "SELECT reduce(sequence(1, 9999), 0e0, (s, x) -> reduce(sequence(1, 9999), s,"
+                        + " (t, y) -> reduce(sequence(1, 9999), t, (u, z) -> u + z, u -> u), t -> t), s -> s)",
                 "WITH FUNCTION spin(n bigint) RETURNS bigint BEGIN WHILE n > 0 DO SET n = n % 7 + 1; END WHILE; RETURN n; END"
                         + " SELECT sum(spin(n)) FROM numbers"
             })
@@ -114,12 +115,9 @@ final class HostileClientsTest {
                 .forEach(id -> admin.execute("CALL system.runtime.kill_query('%s', 'Enough')".formatted(id)));
         assertThat(spinning.join()).contains("Enough");
 
-        Await.until(
-                "no thread is in its code",
-                Duration.ofSeconds(30),
-                () -> cluster.nodes().stream()
-                        .noneMatch(node -> threads(node).contains("io.trino.$gen.")
-                                || threads(node).contains("IrExpressionOptimizer")));
+        Await.until("no thread works for it", Duration.ofSeconds(30), () -> cluster.nodes().stream()
+                .map(HostileClientsTest::threads)
+                .noneMatch(stacks -> stacks.contains("TurnRunner$Turn.take") || stacks.contains("io.trino.sql.planner")));
     }
 
     @Test

@@ -47,22 +47,28 @@ final class Client implements AutoCloseable {
         }
     }
 
-    Outcome ask(Question question, long dueNanos) {
-        Optional<Failure> first = Optional.empty();
-        while (true) {
-            try {
-                List<List<Object>> rows = rows(question.sql());
-                double seconds = secondsSince(dueNanos);
-                return new Outcome(question, seconds, judge(question, rows), first);
-            } catch (Sql.Failure e) {
-                first = first.or(() -> Optional.of(new Failure(e.getMessage(), advice(e), secondsSince(dueNanos))));
-                if (question.kind() == Question.Kind.APPEND
-                        || secondsSince(dueNanos) > first.get().seconds() + RETRY_FOR_SECONDS) {
-                    return new Outcome(question, Double.POSITIVE_INFINITY, Verdict.UNANSWERED, first);
-                }
-                LockSupport.parkNanos(RETRY_PAUSE_NANOS);
-            }
+    Outcome askOnce(Question question, long dueNanos) {
+        try {
+            List<List<Object>> rows = rows(question.sql());
+            double seconds = secondsSince(dueNanos);
+            return new Outcome(question, seconds, judge(question, rows), Optional.empty());
+        } catch (Sql.Failure e) {
+            var failure = new Failure(e.getMessage(), advice(e), secondsSince(dueNanos));
+            return new Outcome(question, Double.POSITIVE_INFINITY, Verdict.UNANSWERED, Optional.of(failure));
         }
+    }
+
+    /** Sends a question that failed again, unless it is a write. The outcome keeps the first failure. */
+    Outcome ask(Question question, long dueNanos) {
+        Outcome first = askOnce(question, dueNanos);
+        Outcome last = first;
+        while (last.failure().isPresent()
+                && question.kind() != Question.Kind.APPEND
+                && secondsSince(dueNanos) <= first.failure().orElseThrow().seconds() + RETRY_FOR_SECONDS) {
+            LockSupport.parkNanos(RETRY_PAUSE_NANOS);
+            last = askOnce(question, dueNanos);
+        }
+        return new Outcome(question, last.seconds(), last.verdict(), first.failure());
     }
 
     @Override

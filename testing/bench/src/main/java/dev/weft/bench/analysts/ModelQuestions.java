@@ -79,7 +79,7 @@ final class ModelQuestions {
                         && rows.stream().allMatch(block -> (Double) block.get(2) > 0));
     }
 
-    private Question scoring(long firstId) {
+    Question scoring(long firstId) {
         Function<String, String> sql = version -> """
                 SELECT model_version, id, prediction, probabilities FROM TABLE(predict(model => '%s', %s
                     input => TABLE(SELECT * FROM TABLE(generate_examples(rows => %d, first_id => %d))))) ORDER BY id""".formatted(scored.name(), version, SCORED_ROWS, firstId);

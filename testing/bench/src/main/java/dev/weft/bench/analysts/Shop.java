@@ -58,6 +58,10 @@ final class Shop {
         return lookup("in a burst", 1);
     }
 
+    Question smallJoin(RandomGenerator random) {
+        return smallJoin(1 + random.nextLong(orders - orders / DAYS));
+    }
+
     Question scan(RandomGenerator random) {
         long first = 1 + random.nextLong(orders - orders / DAYS);
         long last = first + orders / DAYS - 1;
@@ -65,8 +69,7 @@ final class Shop {
             case 0 ->
                 new Question(Kind.SCAN, "whole table", totalsSql("channel", "", 1, orders), totalsByChannel::equals);
             case 1 -> totalsOf("large join", "tier", "accounts USING (account_id)", first, last, n -> account(n) % 5);
-            case 2, 3, 4 ->
-                totalsOf("small join", "category", "products USING (product_id)", first, last, n -> product(n) % 12);
+            case 2, 3, 4 -> smallJoin(first);
             case 5, 6 -> recentOrders();
             default -> totalsOf("range", "channel", "", first, last, n -> n % 4);
         };
@@ -80,6 +83,11 @@ final class Shop {
                 BATCH_ROWS + " rows",
                 "INSERT INTO %s.orders %s".formatted(schema, orderRows(firstOf(batch), firstOf(batch + 1) - 1)),
                 _ -> acknowledged.add(batch));
+    }
+
+    private Question smallJoin(long first) {
+        long last = first + orders / DAYS - 1;
+        return totalsOf("small join", "category", "products USING (product_id)", first, last, n -> product(n) % 12);
     }
 
     private Question lookup(String shape, long key) {

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
+import javax.net.SocketFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
@@ -27,6 +28,11 @@ public record Login(String user, String password, Path certificate) {
         return Distribution.weft("credentials", what, "--secret-file=" + secret)
                 .orThrow()
                 .out();
+    }
+
+    /** For connections that trust the gateways' certificate. */
+    public SocketFactory sockets() {
+        return trusting(new OkHttpClient()).sslSocketFactory();
     }
 
     OkHttpClient trusting(OkHttpClient client) {

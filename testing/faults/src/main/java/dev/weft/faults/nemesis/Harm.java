@@ -29,6 +29,10 @@ enum Harm {
     FAIL_DISK(Effect.CORRUPTED, true),
     /** The disk stays full until the rest of the cluster has committed a version. */
     FILL_UNTIL_COMMIT(Effect.DEGRADED, true),
+    /** Far more joins than can be served. */
+    OVERLOAD(Effect.DEGRADED, false),
+    /** Two of the attacks that have ended a gateway or locked users out, at once. */
+    BESIEGE(Effect.DEGRADED, false),
     CUT(Effect.CUT_OFF, true),
     /**
      * A cut in steps. After a plain cut the minority nearly always lacks some block, and stalls whether it is fenced
@@ -51,6 +55,10 @@ enum Harm {
     /** No other fault may come meanwhile if the operator must know which gateways run, or if a commit is expected. */
     boolean comesAlone() {
         return this == RECOVER || this == RECOVER_BEHIND || this == FILL_UNTIL_COMMIT;
+    }
+
+    boolean comesFromClients() {
+        return this == OVERLOAD || this == BESIEGE;
     }
 
     boolean isInNetwork() {

@@ -41,6 +41,8 @@ public enum Kind {
     FULL_DISK_LEADER(Harm.FILL_UNTIL_COMMIT, Victims.LEADER, 15, 25, 3),
     FAILING_DISK_LEADER(Harm.FAIL_DISK, Victims.LEADER, 15, 25, 2),
     CUT_LEADER_AND_WORKER(Harm.CUT, Victims.LEADER_AND_WORKER, 40, 50, 1),
+    OVERLOAD(Harm.OVERLOAD, Victims.ALL_GATEWAYS, 10, 20, 3),
+    HOSTILE_CLIENTS(Harm.BESIEGE, Victims.GATEWAY, 8, 16, 4),
     CLOCK_JUMP(Harm.SET_CLOCK, Victims.ANY, 8, 20, 8);
 
     final Harm harm;

@@ -8,6 +8,7 @@ import dev.weft.harness.Await;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 
 /**
@@ -42,6 +43,9 @@ public final class Nemesis {
     /** Stops after so many faults, or at the first episode's end after the deadline. */
     public void run(int faults, long deadline) throws InterruptedException {
         awaitRecovery();
+        if (lottery.stream().anyMatch(kind -> kind.harm.comesFromClients())) {
+            operator.createStrangers();
+        }
         for (int episode = 0, done = 0; done < faults && recorder.now() < deadline; episode++) {
             if (episode % EPISODES_PER_BACKUP == 0 && lottery.contains(Kind.OLD_DISK)) {
                 nodes.forEach(Node::backUp);
@@ -49,9 +53,22 @@ public final class Nemesis {
             Strike.sleep(random.nextLong(1000));
             List<Strike> strikes =
                     draw(episode, random.nextDouble() < stormShare ? random.nextInt(2, STORM_FAULTS_MAX + 1) : 1);
+            Optional<String> leader = operator.leader();
             carryOut(strikes);
+            if (strikes.stream().allMatch(strike -> strike.kind().harm.comesFromClients())) {
+                requireLeader(leader);
+            }
             done += strikes.size();
             awaitRecovery();
+        }
+    }
+
+    /** Clients alone must never bring about an election. */
+    private void requireLeader(Optional<String> before) {
+        Optional<String> after = operator.leader();
+        if (before.isPresent() && after.isPresent() && !before.equals(after)) {
+            recorder.trouble(
+                    "The lead went from %s to %s, though only clients misbehaved".formatted(before.get(), after.get()));
         }
     }
 

@@ -10,8 +10,11 @@ import dev.weft.faults.rig.Rig;
 import dev.weft.faults.workload.Operator;
 import dev.weft.faults.workload.Transfers;
 import dev.weft.harness.Await;
+import dev.weft.harness.hostile.Attack;
+import dev.weft.harness.hostile.Siege;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.locks.LockSupport;
@@ -58,6 +61,8 @@ final class Strike {
         }
         return !kind.harm.isInNetwork()
                 && !other.kind.harm.isInNetwork()
+                && !kind.harm.comesFromClients()
+                && !other.kind.harm.comesFromClients()
                 && victims.stream().anyMatch(other.victims::contains);
     }
 
@@ -104,6 +109,12 @@ final class Strike {
                 onDisks(Disk::unfill);
             }
             case FILL_UNTIL_COMMIT -> fillUntilCommit(operator);
+            case OVERLOAD -> besiege(operator, List.of(Attack.JOINS));
+            case BESIEGE -> {
+                List<Attack> attacks = new ArrayList<>(List.of(Attack.values()));
+                Collections.shuffle(attacks, random);
+                besiege(operator, attacks.subList(0, 2));
+            }
             case PAUSE -> {
                 Node.pause(victims);
                 hold(() -> {});
@@ -153,6 +164,16 @@ final class Strike {
         }
         holdFrom(start, () -> onDisks(Disk::fill));
         onDisks(Disk::unfill);
+    }
+
+    private void besiege(Operator operator, List<Attack> attacks) {
+        System.out.printf("%tT  the clients try %s%n", recorder.now(), attacks);
+        List<Siege> sieges = victims.stream()
+                .map(node -> operator.target(node.name()))
+                .flatMap(target -> attacks.stream().map(attack -> attack.start(target)))
+                .toList();
+        hold(() -> {});
+        sieges.parallelStream().forEach(Siege::close);
     }
 
     private void losePower(Runnable meanwhile) {

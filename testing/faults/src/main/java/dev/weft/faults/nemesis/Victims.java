@@ -15,6 +15,7 @@ enum Victims {
     FOLLOWER,
     LEADER,
     LEADER_AND_WORKER,
+    ALL_GATEWAYS,
     MOST_GATEWAYS,
     ALL_GATEWAYS_BUT_ONE,
     ANY,
@@ -36,6 +37,7 @@ enum Victims {
             case FOLLOWER -> gateways.filter(node -> node != leader).limit(1);
             case LEADER -> Stream.of(leader);
             case LEADER_AND_WORKER -> Stream.concat(Stream.of(leader), workers.limit(1));
+            case ALL_GATEWAYS -> gateways;
             case MOST_GATEWAYS -> gateways.limit(count / 2 + 1);
             case ALL_GATEWAYS_BUT_ONE -> gateways.limit(count - 1);
             case ANY -> shuffled.stream().limit(1);

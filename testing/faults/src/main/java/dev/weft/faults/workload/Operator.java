@@ -2,16 +2,22 @@ package dev.weft.faults.workload;
 
 import dev.weft.faults.client.Client;
 import dev.weft.faults.client.Crew;
+import dev.weft.faults.client.Gateway;
 import dev.weft.faults.client.Statement;
 import dev.weft.faults.record.Ask;
 import dev.weft.harness.Await;
+import dev.weft.harness.hostile.Target;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** What whoever injects the faults asks of the cluster. */
 public final class Operator {
     private static final String NAME = "operator";
+    private static final List<String> STRANGERS =
+            IntStream.range(0, 20).mapToObj(user -> "stranger" + user).toList();
+    private static final String STRANGERS_PASSWORD = "up-to-no-good";
 
     private final Crew crew;
     private final Client client;
@@ -84,6 +90,28 @@ public final class Operator {
     /** Runs the action while no model is created or dropped. */
     public void withoutRedefining(Runnable action) {
         crew.withoutRedefining(action);
+    }
+
+    /** Where passwords are asked, the users who misbehave need accounts, and the right to read one table. */
+    public void createStrangers() {
+        if (crew.gateways().getFirst().login().isPresent()) {
+            for (String user : STRANGERS) {
+                client.insist(
+                        aboutNodes("CREATE USER IF NOT EXISTS %s PASSWORD '%s'".formatted(user, STRANGERS_PASSWORD)));
+                client.insist(aboutNodes("GRANT SELECT ON %s TO %s".formatted(anyTable.name(), user)));
+            }
+        }
+    }
+
+    /** What the strangers need to attack a gateway. */
+    public Target target(String name) {
+        Gateway gateway = crew.gateway(name);
+        String join = "WITH SESSION small_queries_on_gateway = false"
+                + " SELECT count(DISTINCT b.label) FROM %1$s a JOIN %1$s b ON a.id = b.id".formatted(anyTable.name());
+        return gateway.login()
+                .map(login ->
+                        new Target(gateway.url(), login.sockets(), STRANGERS, Optional.of(STRANGERS_PASSWORD), join))
+                .orElseGet(() -> Target.trusting(gateway.url(), join));
     }
 
     private static Statement aboutNodes(String sql) {

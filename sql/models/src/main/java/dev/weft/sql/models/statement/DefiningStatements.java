@@ -175,6 +175,7 @@ final class DefiningStatements {
     private static Transaction.Builder owned(Transaction.Builder change, Model model, Snapshot seen) {
         Rights.claimAfresh(
                 change, Models.key(model.name()), model.definition().source().user(), seen);
+        CatalogQuota.checked(change.snapshot(), change.build());
         return change;
     }
 

@@ -28,6 +28,10 @@ public final class LongStatements extends QueryPreparer {
     private static final long BUDGET_BYTES = Runtime.getRuntime().maxMemory() / 3;
     private static final long SHORT_BYTES = 512 << 10;
 
+
+    /** A transaction outlives its statements, and so escapes their limits. Each running statement has one too. */
+    private static final int TRANSACTIONS_MAX = 2000;
+
     private static final long PATIENCE_NANOS = MINUTES.toNanos(1);
     private static final long RECHECK_MILLIS = 50;
 
@@ -37,12 +41,14 @@ public final class LongStatements extends QueryPreparer {
     private final StatementMemory memory;
     private final Map<QueryId, Share> shares = new HashMap<>();
     private final Admission admission;
+    private final TransactionManager transactions;
 
     @Inject
     LongStatements(
-            SqlParser parser, Admission admission, Provider<DispatchManager> dispatcher, StatementMemory memory) {
+            SqlParser parser, Admission admission, TransactionManager transactions, Provider<DispatchManager> dispatcher, StatementMemory memory) {
         super(parser);
         this.admission = admission;
+ this.transactions = transactions;
         this.dispatcher = dispatcher;
         this.memory = memory;
     }
@@ -57,6 +63,11 @@ public final class LongStatements extends QueryPreparer {
         long toParse = StatementSize.ofText(text);
         reserve(session.getQueryId(), toParse);
         PreparedQuery prepared = Cancellation.during(check, () -> super.prepareQuery(session, text));
+        if (prepared.getStatement() instanceof StartTransaction
+                && transactions.getAllTransactionInfos().size() >= TRANSACTIONS_MAX) {
+            throw new TrinoException(
+                    QUERY_QUEUE_FULL, "Too many transactions are open; nothing was changed, and the statement can be retried");
+        }
         long toPlan = StatementSize.ofTree(prepared.getStatement());
         if (toPlan > toParse) {
             reserve(session.getQueryId(), toPlan);

@@ -2,8 +2,8 @@ package dev.weft.sql.trino.admission;
 
 import dev.weft.sql.spi.statement.Command;
 import dev.weft.sql.tables.connector.handle.ScanHandle;
-import dev.weft.sql.trino.attach.AttachedCatalogManager;
 import dev.weft.sql.tables.connector.read.SmallScan;
+import dev.weft.sql.trino.attach.AttachedCatalogManager;
 import io.trino.cost.CostProvider;
 import io.trino.cost.TableStatsProvider;
 import io.trino.sql.planner.optimizations.PlanNodeSearcher;

@@ -1,5 +1,9 @@
 package dev.weft.sql.trino.admission;
 
+import dev.weft.sql.tables.audit.Audit;
+import java.util.Optional;
+import dev.weft.sql.trino.web.SlowClients;
+
 import com.google.common.io.ByteStreams;
 import com.google.inject.Inject;
 import dev.weft.sql.trino.web.QueryErrors;
@@ -35,9 +39,11 @@ public final class StatementGate implements ContainerRequestFilter, ContainerRes
 
     private final Admission admission;
     private final QueryIdGenerator ids;
+    private final Audit audit;
 
     @Inject
-    StatementGate(Admission admission, QueryIdGenerator ids) {
+    StatementGate(Admission admission, QueryIdGenerator ids, Audit audit) {
+ this.audit = audit;
         this.admission = admission;
         this.ids = ids;
     }
@@ -49,17 +55,16 @@ public final class StatementGate implements ContainerRequestFilter, ContainerRes
                         .noneMatch(QueuedStatementResource.class::isInstance)) {
             return;
         }
+        String user = ServletSecurityUtils.authenticatedIdentity(request).orElseThrow().getUser();
         try {
-            admit(request);
+            admit(request, user);
         } catch (TrinoException refusal) {
+            audit.refused(Optional.of(user), SlowClients.addressOf(request), refusal.getMessage());
             turnAway(request, Response.ok(failure(request, refusal), MediaType.APPLICATION_JSON_TYPE));
         }
     }
 
-    private void admit(ContainerRequestContext request) throws IOException {
-        String user = ServletSecurityUtils.authenticatedIdentity(request)
-                .orElseThrow()
-                .getUser();
+    private void admit(ContainerRequestContext request, String user) throws IOException {
         long headerBytes = request.getHeaders().values().stream()
                 .flatMap(List::stream)
                 .mapToLong(String::length)

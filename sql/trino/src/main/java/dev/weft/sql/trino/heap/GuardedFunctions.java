@@ -70,7 +70,7 @@ public final class GuardedFunctions extends FunctionManager {
                             .bindTo(guard));
         }
         checkpoint = lookup.findStatic(TurnThread.class, "checkpoint", methodType(void.class));
-        refusal = lookup.findStatic(GuardedFunctions.class, "refuse", methodType(Object.class, OutOfMemoryError.class));
+        refusal = lookup.findStatic(GuardedFunctions.class, "refuse", methodType(Object.class, HeapGuard.class, OutOfMemoryError.class)).bindTo(guard);
         forgetRefusal = lookup.findStatic(GuardedFunctions.class, "forgetRefusal", methodType(void.class));
         repeatRefusal = lookup.findStatic(GuardedFunctions.class, "repeatRefusal", methodType(void.class));
     }
@@ -160,7 +160,7 @@ public final class GuardedFunctions extends FunctionManager {
     }
 
     /** One call asked for more than is free. That harms nobody else, since it got none of it. */
-    private static Object refuse(OutOfMemoryError error) {
-        throw fatal(HeapGuard.tooLarge());
+    private static Object refuse(HeapGuard guard, OutOfMemoryError error) {
+        throw fatal(guard.refusal());
     }
 }

@@ -111,7 +111,7 @@ public final class HeapGuard {
                 succinctBytes(pool.getReservedBytes() + pool.getReservedRevocableBytes()),
                 hungriest.query(),
                 succinctBytes(hungriest.bytes()));
-        TrinoException reason = hungriest.bytes() > Heap.BYTES / 2 ? tooLarge() : crowdedOut();
+        TrinoException reason = hungriest.bytes() > Heap.BYTES / 2 ? blame(hungriest.splits().getFirst().task()) : crowdedOut();
         hungriest.splits().forEach(split -> split.stop(reason));
         lastStopNanos = System.nanoTime();
         return Optional.of(new Stop(hungriest, reason));
@@ -157,7 +157,22 @@ public final class HeapGuard {
         }
     }
 
-    static TrinoException tooLarge() {
+    /** The error for the caller's query, which has asked for more memory than is free. */
+    TrinoException refusal() {
+        return SplitAllocation.CURRENT.isBound() ? blame(SplitAllocation.CURRENT.get().task()) : tooLarge();
+    }
+
+    /**
+     * What a query has allocated includes its garbage, and what is free depends on the others. So while other clients'
+     * queries run here, it is restarted once, and only called too large if the same happens again.
+     */
+    private TrinoException blame(TaskId task) {
+        boolean alone = splits.stream()
+                .noneMatch(split -> split.ofClient() && !split.task().queryId().equals(task.queryId()));
+        return alone || task.attemptId() > 0 ? tooLarge() : crowdedOut();
+    }
+
+    private static TrinoException tooLarge() {
         return new TrinoException(
                 EXCEEDED_LOCAL_MEMORY_LIMIT,
                 "The statement exceeds the memory limit of a node, whose heap is " + succinctBytes(Heap.BYTES));
