@@ -54,6 +54,7 @@ import dev.weft.sql.trino.plan.RestartableProcedures;
 import dev.weft.sql.trino.plan.StreamingPlanner;
 import dev.weft.sql.trino.plan.ViewBarriers;
 import dev.weft.sql.trino.task.TaskModule;
+import dev.weft.sql.trino.web.BoundedPreparedStatements;
 import dev.weft.sql.trino.web.Probes;
 import dev.weft.sql.trino.web.RetryAdvice;
 import dev.weft.sql.trino.web.StartupGate;
@@ -71,8 +72,8 @@ import io.trino.connector.CatalogManagerModule;
 import io.trino.connector.CoordinatorDynamicCatalogManager;
 import io.trino.cost.ComposableStatsCalculator;
 import io.trino.cost.StatsCalculator;
-import io.trino.event.QueryMonitor;
 import io.trino.dispatcher.DispatchManager;
+import io.trino.event.QueryMonitor;
 import io.trino.eventlistener.EventListenerModule;
 import io.trino.exchange.ExchangeManagerModule;
 import io.trino.execution.ForQueryExecution;
@@ -92,6 +93,7 @@ import io.trino.server.PrefixObjectNameGeneratorModule;
 import io.trino.server.QuerySessionSupplier;
 import io.trino.server.ServerMainModule;
 import io.trino.server.SessionSupplier;
+import io.trino.server.protocol.PreparedStatementEncoder;
 import io.trino.server.security.ServerSecurityModule;
 import io.trino.spi.NodeVersion;
 import io.trino.sql.analyzer.AnalyzerFactory;
@@ -231,7 +233,9 @@ final class TrinoModules {
                 .annotatedWith(ForQueryExecution.class)
                 .toInstance(Executors.newCachedThreadPool(
                         Thread.ofPlatform().daemon().name("query-execution-", 0).factory()));
-        binder.bind(PreparedStatementEncoder.class).to(BoundedPreparedStatements.class).in(Singleton.class);
+        binder.bind(PreparedStatementEncoder.class)
+                .to(BoundedPreparedStatements.class)
+                .in(Singleton.class);
         binder.bind(DispatchManager.class).to(AdmittingDispatcher.class).in(Singleton.class);
         jaxrsBinder(binder).bind(StatementGate.class);
         binder.bind(RestartYoungestQuery.class).in(Singleton.class);

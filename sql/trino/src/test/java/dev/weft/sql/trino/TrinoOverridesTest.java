@@ -196,7 +196,10 @@ final class TrinoOverridesTest {
 
     /** The page writes {@code execution/SqlTask} for {@code io.trino.execution.SqlTask}. */
     private static Class<?> trinoClass(String name) throws ClassNotFoundException {
-        return Class.forName(name.contains(".") ? name : "io.trino." + name.replace('/', '.'), false, SqlEngine.class.getClassLoader());
+        return Class.forName(
+                name.contains(".") ? name : "io.trino." + name.replace('/', '.'),
+                false,
+                SqlEngine.class.getClassLoader());
     }
 
     private static List<String> sources() throws IOException {

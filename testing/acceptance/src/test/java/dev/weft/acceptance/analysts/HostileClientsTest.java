@@ -115,9 +115,13 @@ final class HostileClientsTest {
                 .forEach(id -> admin.execute("CALL system.runtime.kill_query('%s', 'Enough')".formatted(id)));
         assertThat(spinning.join()).contains("Enough");
 
-        Await.until("no thread works for it", Duration.ofSeconds(30), () -> cluster.nodes().stream()
-                .map(HostileClientsTest::threads)
-                .noneMatch(stacks -> stacks.contains("TurnRunner$Turn.take") || stacks.contains("io.trino.sql.planner")));
+        Await.until(
+                "no thread works for it",
+                Duration.ofSeconds(30),
+                () -> cluster.nodes().stream()
+                        .map(HostileClientsTest::threads)
+                        .noneMatch(stacks ->
+                                stacks.contains("TurnRunner$Turn.take") || stacks.contains("io.trino.sql.planner")));
     }
 
     @Test

@@ -6,8 +6,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.io.ByteStreams;
-import dev.weft.cluster.base.Json;
 import dev.weft.cluster.base.Heap;
+import dev.weft.cluster.base.Json;
 import dev.weft.sql.spi.web.WebService;
 import dev.weft.sql.tables.access.Access;
 import dev.weft.sql.tables.access.Permissions;
@@ -137,7 +137,8 @@ public final class Uploads implements WebService {
         long start = Long.parseLong(request.parameters().get("start"));
         String[] partition = Json.read(request.parameters().getOrDefault("partition", "[]"), String[].class);
         if (request.parameters().values().stream().mapToInt(String::length).sum() > NAME_LENGTH_MAX) {
-            throw new IllegalArgumentException("A file's name and its folders' values may have at most " + NAME_LENGTH_MAX + " characters");
+            throw new IllegalArgumentException(
+                    "A file's name and its folders' values may have at most " + NAME_LENGTH_MAX + " characters");
         }
         if (pieces(uploads.asMap().values().stream()) >= PIECES_MAX
                 || pieces(uploadsOf(upload.user())) >= PIECES_MAX / 2) {

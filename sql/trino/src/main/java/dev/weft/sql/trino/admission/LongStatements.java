@@ -15,6 +15,8 @@ import io.trino.execution.QueryPreparer;
 import io.trino.spi.QueryId;
 import io.trino.spi.TrinoException;
 import io.trino.sql.parser.SqlParser;
+import io.trino.sql.tree.StartTransaction;
+import io.trino.transaction.TransactionManager;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -27,7 +29,6 @@ import java.util.concurrent.CancellationException;
 public final class LongStatements extends QueryPreparer {
     private static final long BUDGET_BYTES = Runtime.getRuntime().maxMemory() / 3;
     private static final long SHORT_BYTES = 512 << 10;
-
 
     /** A transaction outlives its statements, and so escapes their limits. Each running statement has one too. */
     private static final int TRANSACTIONS_MAX = 2000;
@@ -45,10 +46,14 @@ public final class LongStatements extends QueryPreparer {
 
     @Inject
     LongStatements(
-            SqlParser parser, Admission admission, TransactionManager transactions, Provider<DispatchManager> dispatcher, StatementMemory memory) {
+            SqlParser parser,
+            Admission admission,
+            TransactionManager transactions,
+            Provider<DispatchManager> dispatcher,
+            StatementMemory memory) {
         super(parser);
         this.admission = admission;
- this.transactions = transactions;
+        this.transactions = transactions;
         this.dispatcher = dispatcher;
         this.memory = memory;
     }
@@ -66,7 +71,8 @@ public final class LongStatements extends QueryPreparer {
         if (prepared.getStatement() instanceof StartTransaction
                 && transactions.getAllTransactionInfos().size() >= TRANSACTIONS_MAX) {
             throw new TrinoException(
-                    QUERY_QUEUE_FULL, "Too many transactions are open; nothing was changed, and the statement can be retried");
+                    QUERY_QUEUE_FULL,
+                    "Too many transactions are open; nothing was changed, and the statement can be retried");
         }
         long toPlan = StatementSize.ofTree(prepared.getStatement());
         if (toPlan > toParse) {

@@ -1,11 +1,9 @@
 package dev.weft.sql.trino.admission;
 
-import dev.weft.sql.tables.audit.Audit;
-import java.util.Optional;
-import dev.weft.sql.trino.web.SlowClients;
-
 import com.google.common.io.ByteStreams;
 import com.google.inject.Inject;
+import dev.weft.sql.tables.audit.Audit;
+import dev.weft.sql.trino.guard.HostFilter;
 import dev.weft.sql.trino.web.QueryErrors;
 import io.trino.client.QueryData;
 import io.trino.client.QueryResults;
@@ -27,6 +25,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalLong;
 
@@ -43,7 +42,7 @@ public final class StatementGate implements ContainerRequestFilter, ContainerRes
 
     @Inject
     StatementGate(Admission admission, QueryIdGenerator ids, Audit audit) {
- this.audit = audit;
+        this.audit = audit;
         this.admission = admission;
         this.ids = ids;
     }
@@ -55,11 +54,13 @@ public final class StatementGate implements ContainerRequestFilter, ContainerRes
                         .noneMatch(QueuedStatementResource.class::isInstance)) {
             return;
         }
-        String user = ServletSecurityUtils.authenticatedIdentity(request).orElseThrow().getUser();
+        String user = ServletSecurityUtils.authenticatedIdentity(request)
+                .orElseThrow()
+                .getUser();
         try {
             admit(request, user);
         } catch (TrinoException refusal) {
-            audit.refused(Optional.of(user), SlowClients.addressOf(request), refusal.getMessage());
+            audit.refused(Optional.of(user), HostFilter.addressOf(request), refusal.getMessage());
             turnAway(request, Response.ok(failure(request, refusal), MediaType.APPLICATION_JSON_TYPE));
         }
     }

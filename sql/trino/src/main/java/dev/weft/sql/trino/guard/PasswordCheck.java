@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weft.sql.tables.access.Logins;
 import dev.weft.sql.tables.access.SignIn;
-import dev.weft.sql.trino.web.SlowClients;
 import io.trino.server.security.AuthenticationException;
 import io.trino.server.security.Authenticator;
 import io.trino.server.security.BasicAuthCredentials;
@@ -36,8 +35,7 @@ record PasswordCheck(Logins logins) implements Authenticator {
                 .orElseThrow(() -> new AuthenticationException("This cluster needs a password", CHALLENGE));
         String user = credentials.getUser();
         try {
-            SignIn signIn =
-                    logins.verify(user, credentials.getPassword().orElseThrow(), SlowClients.addressOf(request));
+            SignIn signIn = logins.verify(user, credentials.getPassword().orElseThrow(), HostFilter.addressOf(request));
             if (signIn == SignIn.REFUSED) {
                 throw new AuthenticationException("Wrong user name or password", CHALLENGE);
             }

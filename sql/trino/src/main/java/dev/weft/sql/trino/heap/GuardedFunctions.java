@@ -70,7 +70,11 @@ public final class GuardedFunctions extends FunctionManager {
                             .bindTo(guard));
         }
         checkpoint = lookup.findStatic(TurnThread.class, "checkpoint", methodType(void.class));
-        refusal = lookup.findStatic(GuardedFunctions.class, "refuse", methodType(Object.class, HeapGuard.class, OutOfMemoryError.class)).bindTo(guard);
+        refusal = lookup.findStatic(
+                        GuardedFunctions.class,
+                        "refuse",
+                        methodType(Object.class, HeapGuard.class, OutOfMemoryError.class))
+                .bindTo(guard);
         forgetRefusal = lookup.findStatic(GuardedFunctions.class, "forgetRefusal", methodType(void.class));
         repeatRefusal = lookup.findStatic(GuardedFunctions.class, "repeatRefusal", methodType(void.class));
     }

@@ -111,7 +111,9 @@ public final class HeapGuard {
                 succinctBytes(pool.getReservedBytes() + pool.getReservedRevocableBytes()),
                 hungriest.query(),
                 succinctBytes(hungriest.bytes()));
-        TrinoException reason = hungriest.bytes() > Heap.BYTES / 2 ? blame(hungriest.splits().getFirst().task()) : crowdedOut();
+        TrinoException reason = hungriest.bytes() > Heap.BYTES / 2
+                ? blame(hungriest.splits().getFirst().task())
+                : crowdedOut();
         hungriest.splits().forEach(split -> split.stop(reason));
         lastStopNanos = System.nanoTime();
         return Optional.of(new Stop(hungriest, reason));
@@ -159,7 +161,9 @@ public final class HeapGuard {
 
     /** The error for the caller's query, which has asked for more memory than is free. */
     TrinoException refusal() {
-        return SplitAllocation.CURRENT.isBound() ? blame(SplitAllocation.CURRENT.get().task()) : tooLarge();
+        return SplitAllocation.CURRENT.isBound()
+                ? blame(SplitAllocation.CURRENT.get().task())
+                : tooLarge();
     }
 
     /**

@@ -1,12 +1,11 @@
 package dev.weft.sql.trino.web;
 
+import com.google.inject.Inject;
+import io.airlift.compress.v3.zstd.ZstdDecompressor;
+import io.trino.server.ProtocolConfig;
+import io.trino.server.protocol.PreparedStatementEncoder;
 import jakarta.ws.rs.BadRequestException;
 import java.util.Base64;
-import com.google.inject.Inject;
-import io.trino.server.protocol.PreparedStatementEncoder;
-import io.trino.server.ProtocolConfig;
-
-import io.airlift.compress.v3.zstd.ZstdDecompressor;
 
 /** A prepared statement arrives compressed in a header, and Trino would make room for whatever size that claims. */
 public final class BoundedPreparedStatements extends PreparedStatementEncoder {

@@ -4,7 +4,6 @@ import dev.weft.cluster.base.BackgroundLoop;
 import dev.weft.cluster.base.Heap;
 import dev.weft.sql.trino.reflect.PrivateField;
 import io.airlift.http.server.HttpServer;
-import jakarta.ws.rs.container.ContainerRequestContext;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -36,7 +35,6 @@ import org.eclipse.jetty.util.thread.Invocable;
  * connections closed, the worst first, and first of all those of the address that has most.
  */
 public final class SlowClients extends Handler.Wrapper {
-    private static final String ADDRESS = "weft.address";
     private static final Duration ROUND = Duration.ofMillis(100);
 
     /** Of the hundred threads that write results, and the two hundred that read requests. */
@@ -75,11 +73,6 @@ public final class SlowClients extends Handler.Wrapper {
         PrivateField.of(Handler.Wrapper.class, "_handler").set(server, guard);
     }
 
-    /** The address of a request's client, which the filters of JAX-RS have no other way to learn. */
-    public static String addressOf(ContainerRequestContext request) {
-        return String.valueOf(request.getProperty(ADDRESS));
-    }
-
     @Override
     protected void doStart() throws Exception {
         super.doStart();
@@ -96,7 +89,6 @@ public final class SlowClients extends Handler.Wrapper {
     public boolean handle(Request request, Response response, Callback callback) throws Exception {
         var exchange =
                 new Exchange(request.getConnectionMetaData().getConnection().getEndPoint());
-        request.setAttribute(ADDRESS, Request.getRemoteAddr(request));
         Request.addCompletionListener(request, _ -> waiting.remove(exchange));
         Request watched = new Request.Wrapper(request) {
             @Override
