@@ -18,6 +18,7 @@ import dev.weft.sql.trino.guard.ListenerSettings;
 import dev.weft.store.Store;
 import dev.weft.store.node.StoreNode;
 import dev.weft.testkit.MemoryCluster;
+import io.trino.dispatcher.DispatchManager;
 import io.trino.server.ServerMainModule;
 import io.trino.sql.planner.PlanOptimizers;
 import io.trino.sql.planner.iterative.IterativeOptimizer;
@@ -166,7 +167,8 @@ final class TrinoOverridesTest {
                             : provided.getUserSuppliedProvider().getClass();
                 default -> Object.class;
             };
-            if (asker.getName().startsWith("io.trino.")) {
+            // Our dispatcher asks for its parts only to hand them to Trino's, which it extends.
+            if (asker.getName().startsWith("io.trino.") || DispatchManager.class.isAssignableFrom(asker)) {
                 ((HasDependencies) binding).getDependencies().forEach(need -> asked.add(partOf(need.getKey())));
             }
         });

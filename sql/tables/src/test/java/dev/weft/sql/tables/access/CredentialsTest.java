@@ -14,6 +14,7 @@ import dev.weft.testkit.MemoryCatalog;
 import io.airlift.security.pem.PemReader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -22,6 +23,8 @@ import org.junit.jupiter.api.Test;
 
 final class CredentialsTest {
     private static final Secret SECRET = Secret.of("a secret that is the same in every run");
+    private static final PasswordHash CHEAP = new PasswordHash("pbkdf2-sha256:100000:" + "ab".repeat(16)
+            + ":794db575b494ff8c99c31c438b30d4f9b018f6b5660031709d9ec1bbad3c43e4");
 
     /** If another JDK made another key of the same secret, every client's copy of the certificate would stop working. */
     @Test
@@ -45,11 +48,9 @@ final class CredentialsTest {
     @Test
     void aFloodOfGuessesIsTurnedAwayAndDoesNotStopThoseWhoHaveSignedIn() throws Exception {
         Catalog catalog = new MemoryCatalog();
-        var cheap = new PasswordHash("pbkdf2-sha256:100000:" + "ab".repeat(16)
-                + ":794db575b494ff8c99c31c438b30d4f9b018f6b5660031709d9ec1bbad3c43e4");
         catalog.update(snapshot -> {
             Transaction.Builder change = Transaction.on(snapshot);
-            Accounts.create(change, Account.user("ann", cheap));
+            Accounts.create(change, Account.user("ann", CHEAP));
             return change.build();
         });
         Logins logins = new Logins(catalog, SECRET, 2);
@@ -72,5 +73,37 @@ final class CredentialsTest {
             assertThat(logins.verify("ann", "open sésame", "here")).isEqualTo(SignIn.CONFIRMED);
         }
         assertThat(guesses).noneMatch(Future::resultNow);
+    }
+
+    @Test
+    void aFirstSignInGoesAheadOfSeventyGuessersAtTheSameAddress() {
+        Catalog catalog = new MemoryCatalog();
+        catalog.update(snapshot -> {
+            Transaction.Builder change = Transaction.on(snapshot);
+            Accounts.create(change, Account.user("ann", CHEAP));
+            Accounts.create(change, Account.user("bob", CHEAP));
+            return change.build();
+        });
+        Logins logins = new Logins(catalog, SECRET, 2);
+        assertThat(logins.verify("bob", "a guess", "here")).isEqualTo(SignIn.REFUSED);
+
+        var lineIsFull = new CompletableFuture<Void>();
+        try (ExecutorService guessers = Executors.newCachedThreadPool()) {
+            for (int guesser = 0; guesser < 70; guesser++) {
+                String name = guesser % 10 == 0 ? "nobody" + guesser : "bob";
+                guessers.submit(() -> {
+                    while (!guessers.isShutdown()) {
+                        try {
+                            logins.verify(name, "a guess", "here");
+                        } catch (Logins.Busy _) {
+                            lineIsFull.complete(null);
+                            Thread.yield();
+                        }
+                    }
+                });
+            }
+            lineIsFull.join();
+            assertThat(logins.verify("ann", "open sésame", "here")).isEqualTo(SignIn.CONFIRMED);
+        }
     }
 }
