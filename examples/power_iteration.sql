@@ -2,8 +2,10 @@
 --
 --     ./weft sql --server http://localhost:8080 -f examples/power_iteration.sql
 
+CREATE TABLE IF NOT EXISTS lineitem AS SELECT * FROM tpch.tiny.lineitem;
+
 CREATE MODEL component WITH (batch_size = 256, seed = 7)
-AS SELECT quantity, extendedprice, extendedprice * (1 - discount) AS paid, discount, tax FROM tpch.tiny.lineitem
+AS SELECT quantity, extendedprice, extendedprice * (1 - discount) AS paid, discount, tax FROM lineitem
 USING RECURSIVE
     covariance[0] AS (SELECT r, c, m FROM TABLE(zero_blocks(feature_width, feature_width))),
     direction[0]  AS (SELECT r, c, m FROM TABLE(random_blocks(feature_width, 1, distribution => 'uniform'))),

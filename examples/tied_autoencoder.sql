@@ -1,13 +1,16 @@
 -- An autoencoder whose decoder is the transpose of its encoder. It has no label: it learns to give back its input.
+-- It is written as joins and aggregations, and has an optimizer of its own, which reads GRADIENT as a table.
 --
 --     ./weft sql --server http://localhost:8080 -f examples/tied_autoencoder.sql
+
+CREATE TABLE IF NOT EXISTS lineitem AS SELECT * FROM tpch.tiny.lineitem;
 
 CREATE MODEL codes WITH (batch_size = 128, learning_rate = 0.02, seed = 7)
 AS SELECT quantity, extendedprice, extendedprice * (1 - discount) AS paid,
           date_diff('day', DATE '1992-01-01', shipdate) AS shipped,
           date_diff('day', DATE '1992-01-01', commitdate) AS promised,
           date_diff('day', DATE '1992-01-01', receiptdate) AS received
-   FROM tpch.tiny.lineitem
+   FROM lineitem
 USING RECURSIVE
     w[0]        AS (SELECT r, c, m FROM TABLE(random_blocks(feature_width, 3, scale => 0.1))),
     velocity[0] AS (SELECT r, c, m FROM TABLE(zero_blocks(feature_width, 3))),
@@ -18,26 +21,12 @@ USING RECURSIVE
     rebuilt[i:1...] AS (
         SELECT h.r, w.r AS c, sum(matmul(h.m, transpose(w.m))) AS m
         FROM code[i] h JOIN w[i-1] w ON h.c = w.c GROUP BY h.r, w.r),
+    cost[i:1...] AS (
+        SELECT sum(pow(norm(y.m - x.m), 2)) / (2 * batch_size) FROM rebuilt[i] y JOIN features[i] x USING (r, c)),
 
-    miss[i:1...] AS (SELECT r, c, y.m - x.m AS m FROM rebuilt[i] y JOIN features[i] x USING (r, c)),
-    cost[i:1...] AS (SELECT sum(pow(norm(m), 2)) / (2 * batch_size) FROM miss[i]),
-
-    back[i:1...] AS (
-        SELECT e.r, w.c, sum(matmul(e.m, w.m)) AS m
-        FROM miss[i] e JOIN w[i-1] w ON e.c = w.r GROUP BY e.r, w.c),
-
-    -- The weights are used twice, so their gradient has two parts: the decoder's and the encoder's.
-    g[i:1...] AS (
-        SELECT r, c, sum(m) / batch_size AS m
-        FROM (
-            SELECT e.c AS r, h.c, sum(matmul(transpose(e.m), h.m)) AS m
-            FROM miss[i] e JOIN code[i] h ON e.r = h.r GROUP BY e.c, h.c
-            UNION ALL
-            SELECT x.c, b.c, sum(matmul(transpose(x.m), b.m * (1 - h.m * h.m)))
-            FROM features[i] x JOIN back[i] b ON x.r = b.r JOIN code[i] h ON b.r = h.r AND b.c = h.c GROUP BY x.c, b.c)
-        GROUP BY r, c),
-
-    velocity[i:1...] AS (SELECT r, c, 0.9 * v.m + g.m AS m FROM velocity[i-1] v JOIN g[i] g USING (r, c)),
+    -- The weights are used twice, and their gradient is the sum over both uses.
+    velocity[i:1...] AS (
+        SELECT r, c, 0.9 * v.m + g.m AS m FROM velocity[i-1] v JOIN GRADIENT(cost[i], w[i-1]) g USING (r, c)),
     w[i:1...] AS (SELECT r, c, w.m - learning_rate * v.m AS m FROM w[i-1] w JOIN velocity[i] v USING (r, c))
 LOSS cost[i] PREDICT code[i];
 

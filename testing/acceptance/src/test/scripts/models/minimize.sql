@@ -154,6 +154,39 @@ FROM TABLE(predict('ninetieth', TABLE(SELECT x, x + id % 100 / 100e0 AS noisy FR
 > true
 DROP MODEL ninetieth;
 
+-- The held-out loss is the quantile's too: for noise that is uniform from 0 to 1, the best is 0.9 * 0.1 / 2.
+CREATE MODEL checked WITH (label = 'noisy', task = 'regression', quantile = 0.9, hidden = ARRAY[], learning_rate = 0.02, holdout = 0.3, validate_every = 300)
+AS SELECT x, x + id % 100 / 100e0 AS noisy FROM points;
+-- quiet
+TRAIN MODEL checked FOR 300 ITERATIONS;
+SELECT abs(holdout_loss - 0.045) < 0.005 AS near_the_best FROM checked.versions WHERE version = 300;
+DROP MODEL checked;
+
+-- A row counts by its weight, and NULL is 1. Here the weighted mean is (3 * 10 + 1 * 2 + 0 * 1000) / 4.
+CREATE TABLE votes AS
+SELECT id, 1 AS one, ARRAY[10, 2, 1000][id % 3 + 1] AS amount, ARRAY[3, NULL, 0][id % 3 + 1] AS trust FROM UNNEST(sequence(1, 300)) t(id);
+CREATE MODEL trusting WITH (
+    label = 'amount', id = 'id', sample_weight = 'trust', task = 'regression', hidden = ARRAY[], optimizer = 'sgd', learning_rate = 0.2, batch_size = 300)
+AS SELECT * FROM votes;
+-- quiet
+TRAIN MODEL trusting FOR 60 EPOCHS WITH (nodes = 2);
+SELECT round(prediction, 2) AS prediction FROM TABLE(predict('trusting', TABLE(SELECT 1 AS one)));
+INSERT INTO votes VALUES (301, 1, 5, -1);
+TRAIN MODEL trusting FOR 1 EPOCH;
+CREATE MODEL refused WITH (label = 'amount', sample_weight = 'trust') AS SELECT * FROM votes;
+DROP MODEL trusting;
+
+-- Sample weights multiply class weights, and the held-out loss counts rows by them: class 1000 is never predicted, at no cost.
+CREATE MODEL trusting WITH (
+    label = 'amount', id = 'id', sample_weight = 'trust', class_weights = MAP(ARRAY[2], ARRAY[3]), hidden = ARRAY[],
+    learning_rate = 0.05, batch_size = 1024, holdout = 'id > 150', validate_every = 200)
+AS SELECT * FROM votes WHERE id <= 300;
+-- quiet
+TRAIN MODEL trusting FOR 200 ITERATIONS;
+SELECT transform(probabilities, p -> round(p, 1)) AS probabilities FROM TABLE(predict('trusting', TABLE(SELECT 1 AS one)));
+SELECT round(holdout_loss, 1) AS holdout_loss FROM trusting.versions WHERE version = 200;
+DROP MODEL trusting;
+
 -- Options that make no sense are refused.
 CREATE MODEL refused WITH (label = 'height', quantile = 0.5) AS SELECT x, height FROM points;
 > ERROR: Option 'quantile' needs task = 'regression'

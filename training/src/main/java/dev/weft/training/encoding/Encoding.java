@@ -19,6 +19,7 @@ import java.util.stream.Stream;
  * @param exampleBytes about how large a spooled example was then, which decides how the rows are shuffled. It is 0 in an
  *     encoding from before spools were sparse, whose model keeps the shuffle of that time
  * @param reports what the fitting found in each column; none for a model that is older than these
+ * @param sampleWeight the column that says how much each row counts in the loss
  */
 public record Encoding(
         List<Feature> features,
@@ -29,7 +30,8 @@ public record Encoding(
         long storedRows,
         Optional<Holdout> holdout,
         int exampleBytes,
-        List<ColumnReport> reports) {
+        List<ColumnReport> reports,
+        Optional<String> sampleWeight) {
     /** Stands for rare, unseen and NULL values in {@link #inputs}. */
     public static final String OTHER = "(other)";
 
@@ -54,7 +56,8 @@ public record Encoding(
     }
 
     public Encoding holdingOut(Optional<Holdout> split) {
-        return new Encoding(features, target, id, rows, skippedRows, storedRows, split, exampleBytes, reports);
+        return new Encoding(
+                features, target, id, rows, skippedRows, storedRows, split, exampleBytes, reports, sampleWeight);
     }
 
     /** About how many of the fitted rows are trained on. */
@@ -104,11 +107,12 @@ public record Encoding(
         return target.map(PredictionTarget::width).orElse(0);
     }
 
-    /** The names of the columns that training reads: the features, the label and the id. */
+    /** The names of the columns that training reads: the features, the label, the sample weight and the id. */
     public List<String> columns() {
         List<String> names =
                 new ArrayList<>(features.stream().map(Feature::column).toList());
         target.ifPresent(label -> names.add(label.column()));
+        sampleWeight.ifPresent(names::add);
         id.map(Id::column).filter(name -> !names.contains(name)).ifPresent(names::add);
         return names;
     }
@@ -125,7 +129,16 @@ public record Encoding(
                 ? new PredictionTarget.Quantity(ours.column(), ours.type(), theirs.scaling())
                 : ours);
         return new Encoding(
-                other.features, scaled, id, rows, skippedRows, storedRows, holdout, exampleBytes, other.reports);
+                other.features,
+                scaled,
+                id,
+                rows,
+                skippedRows,
+                storedRows,
+                holdout,
+                exampleBytes,
+                other.reports,
+                sampleWeight);
     }
 
     private List<String> outline() {

@@ -18,4 +18,5 @@ public record EncodingOptions(
         boolean extrapolateDates,
         Map<String, Double> classWeights,
         InputOptions inputs,
-        boolean embedsWideText) {}
+        boolean embedsWideText,
+        Optional<String> sampleWeight) {}

@@ -50,7 +50,8 @@ public record ModelOptions(
         int keepVersions,
         PublishingOptions publishing,
         String geometry,
-        Precision precision) {
+        Precision precision,
+        Optional<String> sampleWeight) {
     private static final List<String> NAMES = concat(
             OptimizerOptions.NAMES,
             DesignOptions.NAMES,
@@ -66,6 +67,7 @@ public record ModelOptions(
                     "seed",
                     "dropout",
                     "class_weights",
+                    "sample_weight",
                     "standardize",
                     "standardize_label",
                     "extrapolate_dates",
@@ -153,7 +155,8 @@ public record ModelOptions(
                 values.count("keep_versions", KEEP_VERSIONS_MAX).orElse(3),
                 PublishingOptions.from(values),
                 geometry(values.text("geometry").orElse("")),
-                values.choice("precision", Precision.class).orElse(Precision.FLOAT32));
+                values.choice("precision", Precision.class).orElse(Precision.FLOAT32),
+                values.text("sample_weight"));
         for (String name : OF_THE_NETWORK) {
             if (ownProgram && values.has(name)) {
                 throw invalid("Option '%s' describes the standard network, which USING RECURSIVE replaces", name);
@@ -164,6 +167,13 @@ public record ModelOptions(
         }
         if (!options.classWeights.isEmpty() && (options.task == Task.REGRESSION || options.label.isEmpty())) {
             throw invalid("Option 'class_weights' needs a classification with a label");
+        }
+        if (options.sampleWeight.isPresent() && options.label.isEmpty()) {
+            throw invalid("Option 'sample_weight' needs a label");
+        }
+        if (options.validation.filter(ValidationOptions::scansForEachCheck).isPresent()
+                && (options.sampleWeight.isPresent() || options.quantile() > 0)) {
+            throw invalid("Option 'holdout_rows' must be above 0 for a model with a quantile or a sample_weight");
         }
         return options;
     }
@@ -208,6 +218,7 @@ public record ModelOptions(
         if (!classWeights.isEmpty()) {
             values.put("class_weights", classWeights);
         }
+        sampleWeight.ifPresent(column -> values.put("sample_weight", column));
         values.put("standardize", standardize);
         if (task == Task.REGRESSION) {
             values.put("standardize_label", standardizeLabel);
@@ -256,7 +267,13 @@ public record ModelOptions(
                 keepVersions,
                 publishing,
                 geometry,
-                precision);
+                precision,
+                sampleWeight);
+    }
+
+    /** What a regression estimates, or 0 for the mean. */
+    public double quantile() {
+        return network.map(shape -> shape.design.quantile()).orElse(0.0);
     }
 
     public Optional<Holdout> holdout() {
@@ -275,7 +292,8 @@ public record ModelOptions(
                 !boundedDates,
                 classWeights,
                 inputs,
-                network.isPresent() && inputs.maxCategories().isEmpty());
+                network.isPresent() && inputs.maxCategories().isEmpty(),
+                sampleWeight);
     }
 
     /** The recursive program that the standard network stands for. */
@@ -285,7 +303,7 @@ public record ModelOptions(
                 shape.hidden,
                 shape.activation,
                 shape.dropout,
-                !classWeights.isEmpty(),
+                !classWeights.isEmpty() || sampleWeight.isPresent(),
                 shape.design,
                 optimization.orElseThrow(),
                 new StandardNetwork.Embedding(

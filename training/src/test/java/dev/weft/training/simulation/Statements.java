@@ -51,7 +51,16 @@ record Statements(World world, Boot gateway) {
     void createOrReplace(Map<String, Object> options, int features, int classes) {
         try (OpenLease open = gateway.store.openLease("CREATE MODEL")) {
             var encoding = new Encoding(
-                    List.of(), Optional.empty(), Optional.empty(), 1, 0, 0, Optional.empty(), 0, List.of());
+                    List.of(),
+                    Optional.empty(),
+                    Optional.empty(),
+                    1,
+                    0,
+                    0,
+                    Optional.empty(),
+                    0,
+                    List.of(),
+                    Optional.empty());
             FileRef file = gateway.store
                     .write(open.lease(), CopyPlacement.table(), ByteBuffer.wrap(Json.toBytes(encoding)))
                     .ref();

@@ -38,7 +38,7 @@ final class Examples {
         try {
             String script = Files.readString(Path.of("..", "..", "examples", name + ".sql"));
             int start = script.indexOf("USING RECURSIVE") + "USING RECURSIVE".length();
-            return script.substring(start, script.indexOf(';', script.indexOf("\nLOSS ")));
+            return script.substring(start, script.indexOf(";\n\nTRAIN"));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -29,7 +29,7 @@ final class ExamplesTest {
     /** A small step down the true gradient g lowers the loss by the rate times |g|^2, and down no other vector does. */
     @ParameterizedTest
     @ValueSource(strings = {"skip_connections", "tied_autoencoder"})
-    void theHandWrittenGradientIsTheLossesOwn(String example) {
+    void theGradientIsTheLossesOwn(String example) {
         double rate = 2e-4;
         Run run = new Run(bind(example, rate));
         Run.Batch batch = batch(64, 4);

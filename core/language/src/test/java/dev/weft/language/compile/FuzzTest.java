@@ -54,14 +54,25 @@ final class FuzzTest {
             "0x10",
             "TRUE");
     private static final List<String> VALID = List.of(
-            "f[i:0...1] AS (SELECT i), f[i:2...] AS (SELECT sum(m * k) FROM f[k:i-2...i-1]) LOSS f[i]", """
+            "f[i:0...1] AS (SELECT i), f[i:2...] AS (SELECT sum(m * k) FROM f[k:i-2...i-1]) LOSS f[i]",
+            """
             w[0] AS (SELECT * FROM TABLE(random_blocks(3, 3, stream => 1))),
             w[i:1...] AS (SELECT a.c AS r, b.c, sum(matmul(transpose(a.m), b.m + v.m)) m
-                FROM w[i-1] a JOIN w[0] b ON a.r = b.r JOIN w[i-1] v ON b.c = v.c AND v.r = b.r GROUP BY a.c, b.c)""", """
+                FROM w[i-1] a JOIN w[0] b ON a.r = b.r JOIN w[i-1] v ON b.c = v.c AND v.r = b.r GROUP BY a.c, b.c)""",
+            """
             x[i:1...][l:1...2] AS (SELECT r, c, dropout(relu(m), 0.5, l) / ARRAY[2, 3][l] FROM features[i]),
-            p[i:1...] AS (SELECT r, max(row_maxima(m)) FROM x[i][1...2] GROUP BY r) PREDICT p[i]""", """
+            p[i:1...] AS (SELECT r, max(row_maxima(m)) FROM x[i][1...2] GROUP BY r) PREDICT p[i]""",
+            """
             k AS (SELECT * FROM TABLE(constant_blocks(1, 3, 2))), s[0] AS (SELECT * FROM k),
-            s[i:1...] AS (SELECT c, sum(col_sums(pow(m, 2))) FROM (SELECT * FROM features[i] UNION ALL SELECT * FROM s[i-1]) GROUP BY c)""");
+            s[i:1...] AS (SELECT c, sum(col_sums(pow(m, 2))) FROM (SELECT * FROM features[i] UNION ALL SELECT * FROM s[i-1]) GROUP BY c)""",
+            """
+            w[0][l:1...2] AS (random_blocks(3, 2, stream => l)), b[0] AS (zero_blocks(1, 2)),
+            z[i:1...] AS (layer_norm(matmul(features[i], sum(w[i-1][1...2])) + b[i-1])),
+            cost[i:1...] AS (mean(cross_entropy(columns(concat(z[i], relu(z[i])), 2, 2), labels[i])))
+            MINIMIZE cost[i] OVER w, b PREDICT z[i]""",
+            """
+            w[0] AS (constant_blocks(3, 1, 2)), cost[i:1...] AS (norm(softmax(features[i] / transpose(w[i-1])))),
+            w[i:1...] AS (SELECT r, c, w.m - g.m FROM w[i-1] w JOIN TABLE(GRADIENT(cost[i], w[i-1])) g USING (r, c))""");
 
     @Test
     @Timeout(value = 10, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -129,6 +140,13 @@ final class FuzzTest {
                 assertThat(e.getMessage()).doesNotContain("\n");
                 return false;
             }
+            // What was accepted must also print as joins that are accepted.
+            String derived = ProgramCompiler.derived(text, MistakesTest.SIGNATURE, ProgramCompiler.PLAIN_DESCENT);
+            assertThat(ProgramCompiler.bind(derived, MistakesTest.SIGNATURE)
+                            .step(1)
+                            .state()
+                            .keySet())
+                    .isEqualTo(program.step(1).state().keySet());
             Map<Slot, Matrix> state = Map.of();
             for (int iteration = 0; iteration < 4 && isSmall(program.step(iteration)); iteration++) {
                 state = run(program.step(iteration), iteration, state);

@@ -28,6 +28,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class ExchangeTest {
     private static final String FEATURES = "weight, colour, fragile, day, moment, signal, tags, prices";
@@ -155,6 +157,50 @@ final class ExchangeTest {
         float[] actual = (float[]) OnnxFile.run(export("handmade", "regression.onnx"), rawColumns())
                 .get("prediction");
         assertClose(actual, predict("handmade", "").stream().map(List::getFirst).toList());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"layer", "rms"})
+    void aResidualNetworkGoesToOnnxRuntimeAndThroughSafetensors(String normalization) throws OrtException {
+        String create = MIXED.replace("ARRAY[150, 33]", """
+                ARRAY[40, 70, 40, 40, 40], residual = true, normalization = '%s', optimizer = 'adamw', clip_norm = 1""".formatted(normalization));
+        sql.execute(create.formatted("residual", FEATURES, "id <= 900"));
+        sql.execute("TRAIN MODEL residual FOR 10 ITERATIONS WITH (nodes = 3)");
+        List<List<Object>> predictions = predict("residual", "");
+        assertSameClasses(OnnxFile.run(export("residual", normalization + ".onnx"), rawColumns()), predictions);
+
+        sql.execute(create.formatted("imported", FEATURES, "id > 500"));
+        cluster.weft(
+                        "import",
+                        "imported",
+                        export("residual", normalization + ".safetensors").toString())
+                .orThrow();
+        assertThat(predict("imported", "")).isEqualTo(predictions);
+        sql.execute("TRAIN MODEL imported FOR 1 ITERATION");
+    }
+
+    @Test
+    void aWeightedQuantileAndTheFunctionsOfWholeTablesAreExported() throws OrtException {
+        String source = " AS SELECT weight, colour, amount, id % 4 AS trust FROM things ";
+        String options =
+                "CREATE OR REPLACE MODEL handmade WITH (label = 'amount', task = 'regression', sample_weight = 'trust'";
+        String program = """
+                USING RECURSIVE
+                    w[0][l:1...2] AS (random_blocks(ARRAY[feature_width, 12][l], ARRAY[6, 1][l], stream => l, scale => 0.3)),
+                    h[i:1...] AS (matmul(features[i], w[i-1][1])),
+                    all_of_them[i:1...] AS (concat(
+                        softmax(columns(h[i], 1, 3)), log_softmax(columns(h[i], 4, 3)), l2_normalize(pad_columns(columns(h[i], 2, 3), 1, 2)))),
+                    z[i:1...] AS (matmul(all_of_them[i], w[i-1][2])),
+                    cost[i:1...] AS (mean(class_weights[i] * pow(z[i] - labels[i], 2)))
+                MINIMIZE cost[i] OVER w PREDICT z[i]""";
+        for (String create : List.of(options + ", quantile = 0.9)" + source, options + ")" + source + program)) {
+            sql.execute(create);
+            sql.execute("TRAIN MODEL handmade FOR 5 ITERATIONS");
+            float[] actual = (float[]) OnnxFile.run(export("handmade", "weighted.onnx"), rawColumns())
+                    .get("prediction");
+            assertClose(
+                    actual, predict("handmade", "").stream().map(List::getFirst).toList());
+        }
     }
 
     @Test

@@ -7,7 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** A script in {@code examples}: it creates a model, trains it and reads it. */
+/** A script in {@code examples}: it stores its tables, creates a model, trains it and reads it. */
 record Example(List<String> statements) {
     private static final String RECURSIVE = "USING RECURSIVE";
 
@@ -20,8 +20,14 @@ record Example(List<String> statements) {
         }
     }
 
+    String create() {
+        return statements.stream()
+                .filter(statement -> statement.contains(RECURSIVE))
+                .findFirst()
+                .orElseThrow();
+    }
+
     String program() {
-        String create = statements.getFirst();
-        return create.substring(create.indexOf(RECURSIVE) + RECURSIVE.length());
+        return create().substring(create().indexOf(RECURSIVE) + RECURSIVE.length());
     }
 }

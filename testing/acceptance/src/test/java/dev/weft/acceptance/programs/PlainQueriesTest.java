@@ -40,7 +40,9 @@ final class PlainQueriesTest {
 
     @Test
     void skipConnections() {
-        String program = Example.named("skip_connections").program();
+        Signature signature = new Signature(ROWS, FEATURES, 1, 7, Map.of("learning_rate", RATE));
+        String program = ProgramCompiler.derived(
+                Example.named("skip_connections").program(), signature, ProgramCompiler.PLAIN_DESCENT);
         compare("plain_skip", "label = 'y', task = 'regression',", "cos(id)", 1, program, 2);
     }
 

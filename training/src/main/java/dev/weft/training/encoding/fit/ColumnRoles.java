@@ -3,6 +3,7 @@ package dev.weft.training.encoding.fit;
 import dev.weft.training.encoding.EncodingException;
 import dev.weft.training.encoding.EncodingOptions;
 import dev.weft.training.encoding.KeyType;
+import dev.weft.training.encoding.SampleWeights;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.SourceColumn.Kind;
 import java.util.Arrays;
@@ -13,8 +14,9 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.stream.IntStream;
 
-/** Which of a source's columns is the label, which the id, and so which are features. */
-public record ColumnRoles(List<SourceColumn> columns, int label, int id, boolean regression, List<Integer> embedded) {
+/** Which of a source's columns is the label, which the id and which the sample weight, and so which are features. */
+public record ColumnRoles(
+        List<SourceColumn> columns, int label, int id, int weight, boolean regression, List<Integer> embedded) {
     private static final int NONE = -1;
     private static final Set<Kind> LABEL_KINDS = Set.of(Kind.NUMBER, Kind.CATEGORY, Kind.DATE);
 
@@ -34,6 +36,9 @@ public record ColumnRoles(List<SourceColumn> columns, int label, int id, boolean
                 columns,
                 label,
                 id,
+                options.sampleWeight()
+                        .map(name -> SourceColumn.positionOf(name, columns))
+                        .orElse(NONE),
                 options.regression(),
                 options.inputs().embed().stream()
                         .map(name -> SourceColumn.positionOf(name, columns))
@@ -51,9 +56,13 @@ public record ColumnRoles(List<SourceColumn> columns, int label, int id, boolean
         return id != NONE;
     }
 
+    boolean hasWeight() {
+        return weight != NONE;
+    }
+
     int[] features() {
         return IntStream.range(0, columns.size())
-                .filter(column -> column != label && column != id)
+                .filter(column -> column != label && column != id && column != weight)
                 .toArray();
     }
 
@@ -84,6 +93,14 @@ public record ColumnRoles(List<SourceColumn> columns, int label, int id, boolean
                         columns.get(column),
                         "cast it to a whole number, to text, or to an array of either");
             }
+        }
+        if (hasWeight()) {
+            if (weight == label || weight == id) {
+                throw new EncodingException(
+                        "Option 'sample_weight' needs a column of its own; select '%s' again under another name"
+                                .formatted(columns.get(weight).name()));
+            }
+            SampleWeights.check(columns.get(weight));
         }
         if (hasId()) {
             checkedId(columns.get(id));

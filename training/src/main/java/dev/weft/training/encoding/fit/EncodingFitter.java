@@ -75,7 +75,7 @@ public final class EncodingFitter {
                 ? Optional.of(new Encoding.Id(
                         column(roles.id()).name(), column(roles.id()).type()))
                 : Optional.empty();
-        int exampleBytes = Float.BYTES;
+        int exampleBytes = roles.hasWeight() ? 2 * Float.BYTES : Float.BYTES;
         for (int feature = 0; feature < features.size(); feature++) {
             SourceProfile.Summary summary = profile.summary(roles.features()[feature]);
             long terms = Math.max(summary.values().total(), summary.keys().total());
@@ -90,7 +90,8 @@ public final class EncodingFitter {
                 storedRows,
                 Optional.empty(),
                 exampleBytes,
-                new ColumnReporter(profile, knownCounts).reports(features, target));
+                new ColumnReporter(profile, knownCounts).reports(features, target),
+                roles.hasWeight() ? Optional.of(column(roles.weight()).name()) : Optional.empty());
     }
 
     private SourceColumn column(int position) {

@@ -7,6 +7,7 @@ import dev.weft.training.encoding.EncodingException;
 import dev.weft.training.encoding.KeyEncoder;
 import dev.weft.training.encoding.KeyType;
 import dev.weft.training.encoding.RowPage;
+import dev.weft.training.encoding.SampleWeights;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.exact.Moments;
 import java.util.ArrayList;
@@ -57,6 +58,12 @@ public final class SourceProfile {
         skippedRows += page.size() - labelled.length;
         for (int column = 0; column < summaries.size(); column++) {
             summaries.get(column).coverage().add(roles.columns().get(column).kind(), page.column(column), labelled);
+        }
+        if (roles.hasWeight()) {
+            // Reading a weight checks it, so a bad one is found now and not in the night.
+            for (int row : labelled) {
+                SampleWeights.of(roles.columns().get(roles.weight()).name(), page.column(roles.weight()), row);
+            }
         }
         if (roles.hasLabel() && roles.regression()) {
             addFeature(roles.label(), page.column(roles.label()), labelled);

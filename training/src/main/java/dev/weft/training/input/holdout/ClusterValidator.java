@@ -20,6 +20,7 @@ import dev.weft.training.encoding.Feature;
 import dev.weft.training.encoding.FeatureEncoder;
 import dev.weft.training.encoding.LabelEncoder;
 import dev.weft.training.encoding.PredictionTarget;
+import dev.weft.training.encoding.SampleWeights;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.StoredRows;
 import dev.weft.training.encoding.exact.ExactSum;
@@ -39,7 +40,6 @@ import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.Version;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -60,7 +60,8 @@ public final class ClusterValidator implements Validator {
 
     record Scoring(Scorers.Subject subject, List<SourceColumn> columns, FileRef file) {}
 
-    record Total(ExactSum losses, long rows) {}
+    /** Each loss is multiplied by its row's weight. */
+    record Total(ExactSum losses, ExactSum weights) {}
 
     private final ClusterNode node;
     private final Store store;
@@ -130,8 +131,15 @@ public final class ClusterValidator implements Validator {
             FanOut.run(files, file -> totals.add(scoreOnAHolder(new Scoring(subject, contents.columns, file))));
         }
         ExactSum losses = new ExactSum();
-        totals.forEach(total -> losses.add(total.losses));
-        return (float) losses.dividedBy(totals.stream().mapToLong(Total::rows).sum());
+        ExactSum weights = new ExactSum();
+        for (Total total : totals) {
+            losses.add(total.losses);
+            weights.add(total.weights);
+        }
+        if (weights.value() == 0) {
+            throw new FeedException("Every held-out row has a sample_weight of 0, so there is no held-out loss");
+        }
+        return (float) (losses.value() / weights.value());
     }
 
     private Total scoreOnAHolder(Scoring scoring) {
@@ -157,13 +165,16 @@ public final class ClusterValidator implements Validator {
         PredictionTarget target = scorer.target().orElseThrow();
         StoredRows rows = StoredRows.read(scoring.columns, store.readAll(scoring.file));
         var labels = new LabelEncoder(target, scoring.columns);
-        ExactSum losses = new ExactSum();
-        scorer.score(
-                new FeatureEncoder(scorer.encoding(), scoring.columns),
-                rows.page(),
-                (row, prediction) -> losses.addProduct(
-                        Metrics.lossOf(target, labels.actual(rows.page(), row), prediction), rows.copies()[row]));
-        return new Total(losses, Arrays.stream(rows.copies()).sum());
+        var sampleWeights = new SampleWeights(scorer.encoding(), scoring.columns);
+        double quantile = scoring.subject.model().options().quantile();
+        Total total = new Total(new ExactSum(), new ExactSum());
+        scorer.score(new FeatureEncoder(scorer.encoding(), scoring.columns), rows.page(), (row, prediction) -> {
+            double weight = (double) rows.copies()[row] * sampleWeights.of(rows.page(), row);
+            total.losses.addProduct(
+                    Metrics.lossOf(target, quantile, labels.actual(rows.page(), row), prediction), weight);
+            total.weights.add(weight);
+        });
+        return total;
     }
 
     @Override

@@ -10,12 +10,13 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * How an example lies in a spool: its label, and then its features, each in a form about as small as the column's own value.
+ * How an example lies in a spool: its label, perhaps its weight, and then its features, each in a form about as small as the column's own value.
  * It is all that a reader has to know of an encoding. {@link ExampleWriter} writes what this reads.
  *
  * @param classified whether the label is the number of a class, as a varint, rather than a float
+ * @param weighted whether the example's weight follows the label, as a float
  */
-public record ExampleFormat(boolean classified, List<Field> fields) {
+public record ExampleFormat(boolean classified, boolean weighted, List<Field> fields) {
     public enum Form {
         /** A float for each input. Neighbouring features of this form make one field. */
         FLOATS,
@@ -52,7 +53,10 @@ public record ExampleFormat(boolean classified, List<Field> fields) {
                     feature instanceof Feature.Moment moment ? Optional.of(moment) : Optional.empty(),
                     feature instanceof Feature.Embedded embedded ? Optional.of(embedded) : Optional.empty()));
         }
-        return new ExampleFormat(encoding.target().orElse(null) instanceof PredictionTarget.Classes, fields);
+        return new ExampleFormat(
+                encoding.target().orElse(null) instanceof PredictionTarget.Classes,
+                encoding.sampleWeight().isPresent(),
+                fields);
     }
 
     private static Form formOf(Feature feature) {
@@ -69,8 +73,23 @@ public record ExampleFormat(boolean classified, List<Field> fields) {
         return fields.stream().mapToInt(Field::width).sum();
     }
 
+    /** Moves on to the features. */
     public float readLabel(ByteCursor example) {
-        return classified ? example.getVarint() : example.getFloat();
+        float label = classified ? example.getVarint() : example.getFloat();
+        example.skip(weighted ? Float.BYTES : 0);
+        return label;
+    }
+
+    /**
+     * Reads what {@link #readLabel} does, and gives the example's own weight times that of its class.
+     *
+     * @param classWeights one for each class, if the label is one
+     */
+    public float readWeight(ByteCursor example, List<Double> classWeights) {
+        float label = classified ? example.getVarint() : example.getFloat();
+        float ofClass =
+                classWeights.isEmpty() ? 1 : classWeights.get((int) label).floatValue();
+        return weighted ? ofClass * example.getFloat() : ofClass;
     }
 
     /** Reads on from the label, and overwrites all of the array, which has an element for each input. */

@@ -7,9 +7,11 @@ import dev.weft.training.encoding.Feature;
 import dev.weft.training.encoding.FeatureEncoder;
 import dev.weft.training.encoding.KeyEncoder;
 import dev.weft.training.encoding.RowPage;
+import dev.weft.training.encoding.SampleWeights;
 import dev.weft.training.encoding.SourceColumn;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 
 /** Writes rows in the {@link ExampleFormat} of an encoding. For one thread. */
 final class ExampleWriter {
@@ -18,12 +20,14 @@ final class ExampleWriter {
     }
 
     private final boolean classified;
+    private final Optional<SampleWeights> weights;
     private final int[] positions;
     private final FieldWriter[] writers;
 
     ExampleWriter(Encoding encoding, List<SourceColumn> columns) {
         FeatureEncoder.check(encoding, columns);
         classified = ExampleFormat.of(encoding).classified();
+        weights = encoding.sampleWeight().map(_ -> new SampleWeights(encoding, columns));
         positions = encoding.features().stream()
                 .mapToInt(feature -> SourceColumn.positionOf(feature.column(), columns))
                 .toArray();
@@ -35,6 +39,9 @@ final class ExampleWriter {
             out.putVarint((int) label);
         } else {
             out.putFloat((float) label);
+        }
+        if (weights.isPresent()) {
+            out.putFloat(weights.get().of(page, row));
         }
         for (int feature = 0; feature < writers.length; feature++) {
             writers[feature].write(page.column(positions[feature]), row, out);

@@ -40,15 +40,7 @@ record BatchShape(int batchSize, ExampleFormat examples, List<Double> classWeigh
         return switch (part) {
             case FEATURES -> featureFiller(cols, into);
             case LABELS -> labelFiller(cols, into);
-            case WEIGHTS ->
-                (row, example) -> into.set(
-                        row,
-                        0,
-                        classWeights.isEmpty()
-                                ? 1
-                                : classWeights
-                                        .get((int) examples.readLabel(example))
-                                        .floatValue());
+            case WEIGHTS -> (row, example) -> into.set(row, 0, examples.readWeight(example, classWeights));
         };
     }
 

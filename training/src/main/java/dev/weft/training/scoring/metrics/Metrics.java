@@ -17,10 +17,16 @@ public sealed interface Metrics permits ClassifierMetrics, RegressionMetrics {
         };
     }
 
-    /** One row's share of {@link #loss}, for a row whose label is known. */
-    static double lossOf(PredictionTarget target, double label, double[] prediction) {
+    /**
+     * The held-out loss of one row whose label is known.
+     *
+     * @param quantile what a regression estimates, or 0 for the mean. A good estimate of a quantile has a large squared error
+     */
+    static double lossOf(PredictionTarget target, double quantile, double label, double[] prediction) {
         return switch (target) {
             case PredictionTarget.Classes _ -> ClassifierMetrics.logLoss(prediction[(int) label]);
+            case PredictionTarget.Quantity _
+            when quantile > 0 -> Math.max(quantile * (label - prediction[0]), (1 - quantile) * (prediction[0] - label));
             case PredictionTarget.Quantity _ -> (prediction[0] - label) * (prediction[0] - label);
         };
     }

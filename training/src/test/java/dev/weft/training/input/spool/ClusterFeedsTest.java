@@ -189,7 +189,16 @@ final class ClusterFeedsTest {
     private void fit() {
         FrozenQuery source = table.freeze(new SourceQuery("", "", "", ""), null);
         var options = new EncodingOptions(
-                Optional.empty(), Optional.empty(), false, false, false, false, Map.of(), InputOptions.NONE, false);
+                Optional.empty(),
+                Optional.empty(),
+                false,
+                false,
+                false,
+                false,
+                Map.of(),
+                InputOptions.NONE,
+                false,
+                Optional.empty());
         spec = new FeedSpec(source, feeds.getFirst().fit(source, options), 7, BATCH);
         table.scans = 0;
     }

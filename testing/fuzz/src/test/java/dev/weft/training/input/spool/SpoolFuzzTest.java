@@ -29,6 +29,7 @@ final class SpoolFuzzTest {
             2,
             new ExampleFormat(
                     true,
+                    false,
                     List.of(
                             new ExampleFormat.Field(ExampleFormat.Form.FLOATS, 2, Optional.empty(), Optional.empty()),
                             new ExampleFormat.Field(ExampleFormat.Form.ONE_HOT, 3, Optional.empty(), Optional.empty()),
