@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -27,9 +28,13 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Prints the nodes of one range of iterations as definitions, each a join or an aggregation that lowers to the same operator. */
 final class JoinPrinter {
+    /** The stem of the names of nodes that are not the gradient of any table. */
+    static final String NAMELESS = "t";
+
     private final IterationRange iterations;
     private final Function<String, String> freshName;
     private final Set<String> timelessFamilies;
@@ -38,6 +43,7 @@ final class JoinPrinter {
     private final Map<MatrixNode, String> names = new HashMap<>();
 
     private final Map<MatrixNode, String> hints = new HashMap<>();
+    private final Set<ReferenceTarget> pastReads = new HashSet<>();
     private String iteration = "i";
 
     /**
@@ -70,7 +76,8 @@ final class JoinPrinter {
         MatrixOperation.Named named = (MatrixOperation.Named) table.operation();
         iteration = head.brackets().stream()
                 .limit(1)
-                .flatMap(bracket -> bracket instanceof IndexBracket.Range range ? range.variable().stream() : null)
+                .flatMap(bracket ->
+                        bracket instanceof IndexBracket.Range range ? range.variable().stream() : Stream.empty())
                 .findFirst()
                 .orElse("i");
         MatrixNode root = skipComposites(named.definition());
@@ -85,7 +92,7 @@ final class JoinPrinter {
         }
         List<String> definitions = new ArrayList<>();
         for (MatrixNode node : unnamed.headSet(root, false)) {
-            String name = freshName.apply(hints.getOrDefault(node, "t")) + "%s";
+            String name = freshName.apply(hints.getOrDefault(node, NAMELESS)) + "%s";
             definitions.add(definition(name, query(node)));
             names.put(node, name);
         }
@@ -93,6 +100,16 @@ final class JoinPrinter {
         definitions.add(definition(name, hasName(root) ? "SELECT r, c, m FROM " + reference(root) : query(root)));
         names.putIfAbsent(root, name);
         return definitions;
+    }
+
+    /** A definition that does nothing but read a table of an earlier iteration. */
+    String copyOf(ReferenceTarget target, String name) {
+        return definition(name + "%s", "SELECT r, c, m FROM " + reference(target));
+    }
+
+    /** The tables of earlier iterations that the printed definitions read. */
+    Set<ReferenceTarget> pastReads() {
+        return pastReads;
     }
 
     private String definition(String name, String query) {
@@ -113,12 +130,20 @@ final class JoinPrinter {
                 timelessFamilies.contains(member.family())
                         ? member.family()
                         : pattern(member).formatted(bracket(0));
-            case MatrixOperation.Past(ReferenceTarget.Lagged(Slot member, int lag)) ->
-                pattern(member).formatted(bracket(lag));
-            case MatrixOperation.Past(ReferenceTarget.Pinned(Slot member, long fixed)) ->
-                pattern(member).formatted("[" + fixed + "]");
+            case MatrixOperation.Past(var target) -> reference(target);
             default -> names.get(node).formatted(timeless ? "" : bracket(0));
         };
+    }
+
+    private String reference(ReferenceTarget target) {
+        pastReads.add(target);
+        return pattern(target.member())
+                .formatted(
+                        switch (target) {
+                            case ReferenceTarget.Current _ -> bracket(0);
+                            case ReferenceTarget.Lagged lagged -> bracket(lagged.lag());
+                            case ReferenceTarget.Pinned pinned -> "[" + pinned.iteration() + "]";
+                        });
     }
 
     private String bracket(int lag) {

@@ -11,7 +11,6 @@ import dev.weft.language.Slot;
 import dev.weft.language.Step;
 import dev.weft.language.TableVersionRef;
 import dev.weft.language.syntax.ProgramText;
-import dev.weft.language.syntax.RecursiveDefinition;
 import dev.weft.language.syntax.TextPosition;
 import dev.weft.language.template.Template;
 import java.util.ArrayList;
@@ -31,7 +30,6 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.UnaryOperator;
 
 /**
  * A program in which every range of iterations is unrolled and checked when it is made, so that no step can fail later.
@@ -153,48 +151,9 @@ public final class UnrolledProgram implements Program {
      * @param text what the templates were bound from
      */
     public synchronized String printAsJoins(ProgramText text) {
-        Map<TextPosition, RecursiveDefinition> definitions = new HashMap<>();
-        Set<String> taken = new HashSet<>();
-        templateIndex.templates().forEach(template -> taken.add(template.family()));
-        Set<String> timeless = new HashSet<>();
-        for (RecursiveDefinition definition : text.definitions()) {
-            definitions.put(definition.head().position(), definition);
-            if (definition.head().brackets().isEmpty()) {
-                timeless.add(definition.head().family());
-            }
-        }
-        Map<String, Integer> counts = new HashMap<>();
-        UnaryOperator<String> freshName = stem -> {
-            String name = stem.equals("t") ? "t" + counts.merge(stem, 1, Integer::sum) : stem;
-            while (!taken.add(name)) {
-                name = stem + "_" + counts.merge(stem, 1, Integer::sum);
-            }
-            return name;
-        };
-
-        Map<TextPosition, List<String>> printed = new HashMap<>();
-        for (IterationRange iterationRange : iterationRanges.ranges()) {
-            OperatorLowering lowering = training.get(iterationRange);
-            JoinPrinter indexed = new JoinPrinter(iterationRange, lowering, freshName, timeless, false);
-            JoinPrinter constant = new JoinPrinter(iterationRange, lowering, freshName, timeless, true);
-            for (TemplateInstance instance : iterationRange.instances()) {
-                Template template = instance.template();
-                boolean once = timeless.contains(template.family());
-                if (template.query().hasTableExpression() && !(once && printed.containsKey(template.position()))) {
-                    printed.computeIfAbsent(template.position(), _ -> new ArrayList<>())
-                            .addAll((once ? constant : indexed)
-                                    .print(
-                                            lowering.nodeOf(instance.member()),
-                                            definitions.get(template.position()).head()));
-                }
-            }
-        }
-        return text.printWith(text.definitions().stream()
-                .map(definition -> printed.containsKey(definition.head().position())
-                        ? definition.comments()
-                                + String.join(",", printed.get(definition.head().position()))
-                        : definition.source())
-                .toList());
+        DerivedProgram derived = new DerivedProgram(text, templateIndex.templates());
+        iterationRanges.ranges().forEach(iterationRange -> derived.add(iterationRange, training.get(iterationRange)));
+        return derived.text();
     }
 
     private Step build(long iteration) {
