@@ -7,6 +7,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | Training | Decides |
 |---|---|
 | **[The recursive language](recursive-language.md)** | How joins over blocks become whole-matrix operators, and what is refused |
+| [Derived gradients](derived-gradients.md) | Where the backward pass is derived, how it keeps the hand-written bits, and what residual blocks cost |
 | [Cutting the plan](plan-cutting.md) | Where an endless plan is cut into frames |
 | **[Chained sums](chained-sums.md)** | Why the bits do not depend on how a matrix is cut |
 | **[Layout](layout.md)** | Which node holds which weights |

@@ -160,20 +160,28 @@ AS SELECT x, x + id % 100 / 100e0 AS noisy FROM points;
 -- quiet
 TRAIN MODEL checked FOR 300 ITERATIONS;
 SELECT abs(holdout_loss - 0.045) < 0.005 AS near_the_best FROM checked.versions WHERE version = 300;
+> near_the_best
+> true
 DROP MODEL checked;
 
 -- A row counts by its weight, and NULL is 1. Here the weighted mean is (3 * 10 + 1 * 2 + 0 * 1000) / 4.
 CREATE TABLE votes AS
 SELECT id, 1 AS one, ARRAY[10, 2, 1000][id % 3 + 1] AS amount, ARRAY[3, NULL, 0][id % 3 + 1] AS trust FROM UNNEST(sequence(1, 300)) t(id);
+> changed: 300
 CREATE MODEL trusting WITH (
     label = 'amount', id = 'id', sample_weight = 'trust', task = 'regression', hidden = ARRAY[], optimizer = 'sgd', learning_rate = 0.2, batch_size = 300)
 AS SELECT * FROM votes;
 -- quiet
 TRAIN MODEL trusting FOR 60 EPOCHS WITH (nodes = 2);
 SELECT round(prediction, 2) AS prediction FROM TABLE(predict('trusting', TABLE(SELECT 1 AS one)));
+> prediction
+> 8.0
 INSERT INTO votes VALUES (301, 1, 5, -1);
+> changed: 1
 TRAIN MODEL trusting FOR 1 EPOCH;
+> ERROR: Column 'trust' is the sample_weight, so it must be finite and at least 0 in every row. Model 'trusting' stays at version 60
 CREATE MODEL refused WITH (label = 'amount', sample_weight = 'trust') AS SELECT * FROM votes;
+> ERROR: Column 'trust' is the sample_weight, so it must be finite and at least 0 in every row
 DROP MODEL trusting;
 
 -- Sample weights multiply class weights, and the held-out loss counts rows by them: class 1000 is never predicted, at no cost.
@@ -184,7 +192,11 @@ AS SELECT * FROM votes WHERE id <= 300;
 -- quiet
 TRAIN MODEL trusting FOR 200 ITERATIONS;
 SELECT transform(probabilities, p -> round(p, 1)) AS probabilities FROM TABLE(predict('trusting', TABLE(SELECT 1 AS one)));
+> probabilities
+> [0.5, 0.5, 0.0]
 SELECT round(holdout_loss, 1) AS holdout_loss FROM trusting.versions WHERE version = 200;
+> holdout_loss
+> 0.7
 DROP MODEL trusting;
 
 -- Options that make no sense are refused.

@@ -1,5 +1,6 @@
 package dev.weft.language.network;
 
+import dev.weft.language.Cancellation;
 import dev.weft.language.ProgramException;
 import dev.weft.language.syntax.IndexBracket;
 import dev.weft.language.syntax.IndexedName;
@@ -126,6 +127,7 @@ public final class Minimization {
                 .collect(Collectors.toSet());
         for (RecursiveDefinition added :
                 definitions.subList(program.definitions().size(), definitions.size())) {
+            Cancellation.pass();
             String family = added.head().family();
             if (written.contains(family) && trained.stream().noneMatch(tables -> tables.family.equals(family))) {
                 throw added.head()
@@ -150,6 +152,7 @@ public final class Minimization {
     }
 
     private Stream<Trained> definitionsOf(IndexedName name) {
+        Cancellation.pass();
         String family = name.family();
         TextPosition position = name.position();
         if (!name.brackets().isEmpty()) {
@@ -215,6 +218,7 @@ public final class Minimization {
     }
 
     private boolean isKeyed(String family) {
+        Cancellation.pass();
         return program.definitions().stream()
                 .anyMatch(definition -> definition.head().family().equals(family)
                         && KEY_SPACE.matcher(definition.text()).find());

@@ -19,7 +19,7 @@ sealed interface MatrixOperation {
     /** A table of an earlier iteration. */
     record Past(ReferenceTarget target) implements MatrixOperation {}
 
-    /** A part of the batch. Only the table that stands for that part reads it. */
+    /** A part of the batch, or any table of a program that has nothing to derive. */
     record Given() implements MatrixOperation {}
 
     record Generated(IndexExpression scale, Optional<FromItem.Draw> draw) implements MatrixOperation {}

@@ -25,8 +25,11 @@ import java.util.function.Function;
 
 /** Turns the template instances of a range of iterations into operators, and checks their shapes on the way. */
 final class OperatorLowering {
-    /** @param training whether dropout is on */
-    record Mode(Signature signature, int rows, boolean training) {}
+    /**
+     * @param training whether dropout is on
+     * @param derives whether anything may ask how a table was computed. If not, its nodes are forgotten at once
+     */
+    record Mode(Signature signature, int rows, boolean training, boolean derives) {}
 
     private record Table(List<Extent> keys, List<MatrixNode> values) {
         static Table of(MatrixNode value) {
@@ -40,6 +43,7 @@ final class OperatorLowering {
     private final UnrollBudget budget;
     private final MatrixGraphBuilder matrixGraphBuilder = new MatrixGraphBuilder();
     private final MatrixAlgebra algebra;
+    private final Map<Slot, MatrixValue> values = new HashMap<>();
     private final Map<Slot, MatrixNode> tables = new HashMap<>();
     private final Map<ReferenceTarget, MatrixNode> pastTables = new HashMap<>();
     private final SequencedMap<MatrixNode, BackwardPass> backwardPasses = new LinkedHashMap<>();
@@ -71,11 +75,18 @@ final class OperatorLowering {
 
     /** Null if the iteration has no such table. */
     MatrixValue valueOf(Slot member) {
-        return tables.containsKey(member) ? tables.get(member).value() : null;
+        return values.get(member);
     }
 
     MatrixNode nodeOf(Slot member) {
-        return tables.get(member);
+        return mode.derives() ? tables.get(member) : algebra.node(new MatrixOperation.Given(), values.get(member));
+    }
+
+    /** Once everything is lowered, only the operators are needed, and they take a fraction of the memory. */
+    void forgetNodes() {
+        tables.clear();
+        pastTables.clear();
+        backwardPasses.clear();
     }
 
     Collection<BackwardPass> backwardPasses() {
@@ -90,9 +101,11 @@ final class OperatorLowering {
         KeyedLowering.misuse(matrixGraphBuilder.graph(), before).ifPresent(problem -> {
             throw error(template.position(), instance, problem);
         });
-        tables.put(
-                instance.member(),
-                algebra.named(instance.member(), table.values().getFirst()));
+        MatrixNode result = table.values().getFirst();
+        values.put(instance.member(), result.value());
+        if (mode.derives()) {
+            tables.put(instance.member(), algebra.named(instance.member(), result));
+        }
     }
 
     MatrixNode gradient(TextPosition position, TemplateInstance instance, MatrixNode loss, MatrixNode table) {
@@ -186,7 +199,7 @@ final class OperatorLowering {
                 ReferenceTarget target = iterationRange.resolve(reference, instance.variables());
                 yield Table.of(
                         target instanceof ReferenceTarget.Current
-                                ? tables.get(target.member())
+                                ? nodeOf(target.member())
                                 : pastTables.computeIfAbsent(
                                         target,
                                         _ -> algebra.node(

@@ -43,6 +43,7 @@ public final class UnrolledProgram implements Program {
     private final Signature signature;
     private final TemplateIndex templateIndex;
     private final IterationRanges iterationRanges;
+    private final boolean derives;
     private final long heapBytes;
     private final KeyedLowering keyedLowering;
     private final Map<IterationRange, OperatorLowering> training = new HashMap<>();
@@ -53,11 +54,11 @@ public final class UnrolledProgram implements Program {
         this.signature = signature;
         UnrollBudget budget = new UnrollBudget();
         templateIndex = new TemplateIndex(templates);
+        derives = templates.stream().anyMatch(template -> template.query().hasTableExpression());
         iterationRanges = new IterationRanges(templateIndex, budget);
         for (IterationRange iterationRange : iterationRanges.ranges()) {
-            OperatorLowering lowering =
-                    lowering(iterationRange, new OperatorLowering.Mode(signature, signature.batchSize(), true), budget);
-            iterationRange.instances().forEach(lowering::lower);
+            OperatorLowering lowering = lowerTraining(iterationRange, budget);
+            lowering.forgetNodes();
             training.put(iterationRange, lowering);
         }
         keyedLowering = lowerKeys();
@@ -152,8 +153,18 @@ public final class UnrolledProgram implements Program {
      */
     public synchronized String printAsJoins(ProgramText text) {
         DerivedProgram derived = new DerivedProgram(text, templateIndex.templates());
-        iterationRanges.ranges().forEach(iterationRange -> derived.add(iterationRange, training.get(iterationRange)));
+        iterationRanges
+                .ranges()
+                .forEach(iterationRange ->
+                        derived.add(iterationRange, lowerTraining(iterationRange, new UnrollBudget())));
         return derived.text();
+    }
+
+    private OperatorLowering lowerTraining(IterationRange iterationRange, UnrollBudget budget) {
+        OperatorLowering lowering = lowering(
+                iterationRange, new OperatorLowering.Mode(signature, signature.batchSize(), true, derives), budget);
+        iterationRange.instances().forEach(lowering::lower);
+        return lowering;
     }
 
     private Step build(long iteration) {
@@ -188,7 +199,8 @@ public final class UnrolledProgram implements Program {
                         });
             }
         }
-        OperatorLowering lowering = lowering(iterationRange, new OperatorLowering.Mode(signature, rows, false), budget);
+        OperatorLowering lowering =
+                lowering(iterationRange, new OperatorLowering.Mode(signature, rows, false, derives), budget);
         instances.stream()
                 .filter(instance -> needed.contains(instance.member()))
                 .forEach(lowering::lower);

@@ -23,14 +23,12 @@ final class ExamplesTest {
 
     /** The twin is created from the derived joins. The last statement of each script gives the AUC. */
     @ParameterizedTest
-    @CsvSource({"gated_residual, gated, 0.65", "two_towers, towers, 0.6"})
+    @CsvSource({"gated_residual, gated, 0.9", "two_towers, towers, 0.65"})
     void aClassifierLearnsAndItsDerivedStepsGiveTheSameBitsOnThreeNodes(String name, String model, double aucMin) {
         List<String> statements = Example.named(name).statements();
         try (Sql sql = LocalCluster.shared().connectToNewSchema(name)) {
             statements.subList(0, statements.size() - 1).forEach(sql::run);
-            double auc = sql.doubleValue(statements.getLast());
-            System.out.println("AUC " + name + " " + auc);
-            assertThat(auc).isGreaterThan(aucMin);
+            assertThat(sql.doubleValue(statements.getLast())).isGreaterThan(aucMin);
             assertSameBitsOnThreeNodes(
                     sql, (String) sql.value("EXPLAIN (TYPE LOGICAL) TRAIN MODEL " + model), model, 400);
         }
