@@ -155,14 +155,14 @@ FROM TABLE(predict('ninetieth', TABLE(SELECT x, x + id % 100 / 100e0 AS noisy FR
 DROP MODEL ninetieth;
 
 -- The held-out loss is the quantile's too: for noise that is uniform from 0 to 1, the best is 0.9 * 0.1 / 2.
-CREATE MODEL checked WITH (label = 'noisy', task = 'regression', quantile = 0.9, hidden = ARRAY[], learning_rate = 0.02, holdout = 0.3, validate_every = 300)
+CREATE MODEL pinball WITH (label = 'noisy', task = 'regression', quantile = 0.9, hidden = ARRAY[], learning_rate = 0.02, holdout = 0.3, validate_every = 300)
 AS SELECT x, x + id % 100 / 100e0 AS noisy FROM points;
 -- quiet
-TRAIN MODEL checked FOR 300 ITERATIONS;
-SELECT abs(holdout_loss - 0.045) < 0.005 AS near_the_best FROM checked.versions WHERE version = 300;
+TRAIN MODEL pinball FOR 300 ITERATIONS;
+SELECT abs(holdout_loss - 0.045) < 0.005 AS near_the_best FROM pinball.versions WHERE version = 300;
 > near_the_best
 > true
-DROP MODEL checked;
+DROP MODEL pinball;
 
 -- A row counts by its weight, and NULL is 1. Here the weighted mean is (3 * 10 + 1 * 2 + 0 * 1000) / 4.
 CREATE TABLE votes AS
