@@ -37,7 +37,8 @@ final class ExampleFormatTest {
             0,
             Optional.empty(),
             0,
-            List.of());
+            List.of(),
+            Optional.empty());
     private static final List<SourceColumn> COLUMNS = List.of(
             new SourceColumn("weight", "double", Kind.NUMBER),
             new SourceColumn("city", "varchar", Kind.CATEGORY),
