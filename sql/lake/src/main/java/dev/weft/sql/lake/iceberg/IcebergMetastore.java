@@ -45,9 +45,13 @@ final class IcebergMetastore extends FolderMetastore {
         });
     }
 
-    /** Publishing the table's first version has already created it. */
+    /** Publishing the table's first version has already created it. A view would have nowhere to be kept. */
     @Override
-    public void createTable(Table table, PrincipalPrivileges privileges) {}
+    public void createTable(Table table, PrincipalPrivileges privileges) {
+        if (table.getViewOriginalText().isPresent()) {
+            throw unsupported();
+        }
+    }
 
     /** The oldest version goes first, so that the table is never seen at an earlier one. The connector deletes the rest. */
     @Override
