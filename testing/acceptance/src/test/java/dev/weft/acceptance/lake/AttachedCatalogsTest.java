@@ -140,7 +140,8 @@ final class AttachedCatalogsTest {
         fails("CREATE VIEW " + table + "_view AS SELECT 1 x", "cannot do this");
         sql.execute("DELETE FROM " + table + " WHERE n = 4");
         sql.execute("ALTER TABLE " + table + " EXECUTE optimize");
-        assertThat(sql.longValue("SELECT count(DISTINCT \"$path\") FROM " + table)).isLessThan(8);
+        assertThat(sql.longValue("SELECT count(DISTINCT \"$path\") FROM " + table))
+                .isLessThan(8);
         assertThat(otherGateway.column("SELECT n FROM " + table + " ORDER BY n"))
                 .containsExactly(0, 1, 2, 3, 5, 6, 7, 8);
     }
