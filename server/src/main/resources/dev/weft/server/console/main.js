@@ -11,6 +11,8 @@ const OVERDUE_MILLIS = 5000;
 /** However slow or large the cluster, a loop of queries rests twice as long as it has waited, up to this. */
 const REST_MILLIS_MAX = 15_000;
 
+const MODEL_PANELS = ['#model', '#published', '#loss', '#nights', '#results', '#map', '#versions', '#inputs', '#time', '#plan'];
+
 const troubles = new Map();
 
 function report(subject, error) {
@@ -76,23 +78,23 @@ async function refreshNodes() {
 
 /** The model in the address, or else the one that was trained last. */
 async function refreshModel() {
-  const models = await client.rows('SHOW MODELS');
+  const models = await client.rows('SELECT * FROM system.models ORDER BY model');
   const wanted = [decodeURIComponent(location.hash.slice(1)), ...jobs.map(job => job.model)];
   const model = wanted.map(name => models.find(each => each.model === name)).find(Boolean) ?? models[0];
   const names = models.map(each => each.model);
   if (String(names) !== String([...chooser.options].map(option => option.value))) {
     chooser.replaceChildren(...names.map(name => html('option', {value: name}, name)));
   }
-  ['#model', '#loss', '#map', '#versions', '#plan'].forEach(panel => find(panel).hidden = !model);
+  MODEL_PANELS.forEach(panel => find(panel).hidden = !model);
   if (view?.name !== model?.model || view?.createdAt !== model?.created_at) {
     view?.close();
-    view = model && new ModelView(client, model.model, model.created_at);
+    view = model && new ModelView(client, model);
   }
   if (model) {
     chooser.value = model.model;
     find('#model small').textContent =
       `${model.state}; ${count(model.inputs)} inputs${model.label ? `, predicts ${model.label}` : ''}`;
-    await view.refresh(nodes ?? await client.rows('SELECT * FROM system.nodes'));
+    await view.refresh(model, nodes ?? await client.rows('SELECT * FROM system.nodes'));
   }
 }
 

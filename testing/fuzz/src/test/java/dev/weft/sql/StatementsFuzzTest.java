@@ -35,6 +35,10 @@ final class StatementsFuzzTest {
                         "EXPLAIN (TYPE LOGICAL) TRAIN MODEL m",
                         "STOP TRAINING m",
                         "SHOW CREATE MODEL m",
+                        "CREATE MODEL m WITH (label = 'y', holdout = 'd > 3') TRANSFORM (ln(x) AS l, y) AS SELECT x, y, d FROM t",
+                        "CREATE OR REPLACE MODEL trial CLONE m FOR VERSION AS OF 'published' WITH (learning_rate = 0.1)",
+                        "ALTER MODEL m SET TAG audit TO VERSION 15",
+                        "ALTER MODEL m RESTORE VERSION 'audit'",
                         "DROP MODEL IF EXISTS m")
                 .refusingWith(List.of(TrinoException.class, ModelException.class))
                 .run(input -> {
@@ -69,6 +73,7 @@ final class StatementsFuzzTest {
     }
 
     private static ModelDefinition define(ModelStatement.CreateModel create) {
-        return ModelDefinition.of(create.options(), SOURCE, create.program().map(Excerpt::text));
+        return ModelDefinition.of(create.options(), SOURCE, create.program().map(Excerpt::text))
+                .transforming(create.transform().map(Excerpt::text));
     }
 }

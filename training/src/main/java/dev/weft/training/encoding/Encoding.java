@@ -98,6 +98,15 @@ public record Encoding(
         return Math.min(featureWidth(), Math.max(1, others + terms));
     }
 
+    /** What a row's vectors take, which is most of any large row. */
+    public long vectorBytes() {
+        return Float.BYTES
+                * features.stream()
+                        .filter(Feature.Vector.class::isInstance)
+                        .mapToLong(Feature::width)
+                        .sum();
+    }
+
     public int featureWidth() {
         return features.stream().mapToInt(Feature::width).sum();
     }

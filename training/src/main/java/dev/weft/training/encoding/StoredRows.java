@@ -100,6 +100,12 @@ public record StoredRows(RowPage page, long[] copies) {
         return new StoredRows(new RowPage(counts.length, List.copyOf(cells)), counts);
     }
 
+    /** A column of rows that were {@linkplain #read read}, in which row i has the value of row {@code positions[i]}. */
+    public static Cells reordered(Cells column, int[] positions) {
+        return new Column(
+                Arrays.stream(positions).mapToObj(((Column) column).values::get).toList());
+    }
+
     private static void writeTermIds(SourceColumn column, Cells cells, int row, ByteArrayDataOutput out) {
         if (hasTermIds(column)) {
             List<TermId> terms = new ArrayList<>();

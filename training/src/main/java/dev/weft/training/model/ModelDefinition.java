@@ -13,8 +13,9 @@ import java.util.Optional;
  * What {@code SHOW CREATE MODEL} prints.
  *
  * @param program the text after {@code USING RECURSIVE}, as it was written or as the options expanded to it
+ * @param transform the select list that derives the model's columns from those of its query, in training and in scoring
  */
-public record ModelDefinition(ModelOptions options, SourceQuery source, String program) {
+public record ModelDefinition(ModelOptions options, SourceQuery source, String program, Optional<String> transform) {
     public static ModelDefinition of(Map<String, Object> options, SourceQuery source, Optional<String> ownProgram) {
         Map<String, Object> given = new LinkedHashMap<>(options);
         if (ownProgram.isPresent()) {
@@ -26,7 +27,11 @@ public record ModelDefinition(ModelOptions options, SourceQuery source, String p
         }
         ModelOptions checked = ModelOptions.from(given, ownProgram.isPresent());
         return new ModelDefinition(
-                checked, source, ownProgram.or(checked::expansion).orElseThrow());
+                checked, source, ownProgram.or(checked::expansion).orElseThrow(), Optional.empty());
+    }
+
+    public ModelDefinition transforming(Optional<String> selectList) {
+        return new ModelDefinition(options, source, program, selectList);
     }
 
     /** With the columns that the encoding has embedded by itself among the options, and so in the program. */
@@ -38,7 +43,7 @@ public record ModelDefinition(ModelOptions options, SourceQuery source, String p
         }
         Map<String, Object> values = options.values();
         values.put("embed", embedded);
-        return of(values, source, Optional.empty());
+        return of(values, source, Optional.empty()).transforming(transform);
     }
 
     public ModelDefinition altered(Map<String, Object> changes) {
@@ -52,12 +57,12 @@ public record ModelDefinition(ModelOptions options, SourceQuery source, String p
                 || (altered.network().equals(options.network())
                         && altered.optimization().equals(options.optimization()));
         return new ModelDefinition(
-                altered, source, sameNetwork ? program : altered.expansion().orElseThrow());
+                altered, source, sameNetwork ? program : altered.expansion().orElseThrow(), transform);
     }
 
     /** The same model, as if it had been created with a text of its own that means the same as its program. */
     public ModelDefinition writtenAs(String text) {
-        return new ModelDefinition(options.withoutNetwork(ProgramParser.hasMinimize(text)), source, text);
+        return new ModelDefinition(options.withoutNetwork(ProgramParser.hasMinimize(text)), source, text, transform);
     }
 
     private static void refuseOptimizerOptions(Map<String, Object> given) {
@@ -72,10 +77,10 @@ public record ModelDefinition(ModelOptions options, SourceQuery source, String p
     /** The same definition, whose query runs with another user's rights. */
     public ModelDefinition ownedBy(String user) {
         return new ModelDefinition(
-                options, new SourceQuery(source.sql(), source.catalog(), source.schema(), user), program);
+                options, new SourceQuery(source.sql(), source.catalog(), source.schema(), user), program, transform);
     }
 
-    /** The query that a job runs: the model's own, without the rows that a holdout's condition picks. */
+    /** The query that a job runs: the model's own, without the rows that a holdout's condition picks, and then transformed. */
     public SourceQuery trainingSource() {
         return filtered("IS DISTINCT FROM true");
     }
@@ -86,10 +91,13 @@ public record ModelDefinition(ModelOptions options, SourceQuery source, String p
     }
 
     private SourceQuery filtered(String test) {
-        return options.validation()
+        Optional<String> filter = options.validation()
                 .flatMap(ValidationOptions::condition)
-                .map(condition -> source.withSql(
-                        "SELECT * FROM (\n%s\n) WHERE (\n%s\n) %s".formatted(source.sql(), condition, test)))
-                .orElse(source);
+                .map(condition -> " WHERE (\n%s\n) %s".formatted(condition, test));
+        if (filter.isEmpty() && transform.isEmpty()) {
+            return source;
+        }
+        return source.withSql(
+                "SELECT %s\nFROM (\n%s\n)%s".formatted(transform.orElse("*"), source.sql(), filter.orElse("")));
     }
 }

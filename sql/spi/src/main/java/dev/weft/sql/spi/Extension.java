@@ -2,6 +2,7 @@ package dev.weft.sql.spi;
 
 import dev.weft.sql.spi.function.TableFunction;
 import dev.weft.sql.spi.query.InternalQueries;
+import dev.weft.sql.spi.query.RowExpressions;
 import dev.weft.sql.spi.statement.Command;
 import dev.weft.sql.spi.table.TableProvider;
 import dev.weft.sql.spi.web.Probe;
@@ -52,6 +53,9 @@ public interface Extension {
     default List<Probe> probes() {
         return List.of();
     }
+
+    /** The engine calls this once on every node, before it accepts work. */
+    default void nodeStarted(RowExpressions expressions) {}
 
     /** The engine calls this once on each gateway, before it accepts clients. */
     default void gatewayStarted(InternalQueries queries) {}

@@ -8,6 +8,7 @@ import dev.weft.cluster.membership.NodeTrouble;
 import dev.weft.sql.spi.Extension;
 import dev.weft.sql.spi.function.TableFunction;
 import dev.weft.sql.spi.query.InternalQueries;
+import dev.weft.sql.spi.query.RowExpressions;
 import dev.weft.sql.spi.table.TableProvider;
 import dev.weft.sql.tables.access.Access;
 import dev.weft.sql.tables.connector.WeftConnector;
@@ -21,6 +22,7 @@ import dev.weft.sql.trino.command.CommandFunction;
 import dev.weft.sql.trino.command.Commands;
 import dev.weft.sql.trino.guard.SessionProperties;
 import dev.weft.sql.trino.guard.SystemGuard;
+import dev.weft.sql.trino.internal.CompiledExpressions;
 import dev.weft.sql.trino.internal.GatewayQueries;
 import dev.weft.sql.trino.nodes.LiveNodes;
 import dev.weft.sql.trino.nodes.StuckThreads;
@@ -120,6 +122,8 @@ public final class SqlEngine implements AutoCloseable {
                 access,
                 settings.exposure()::internalAddress)));
 
+        RowExpressions expressions = new CompiledExpressions(engine.trino);
+        extensions.forEach(extension -> extension.nodeStarted(expressions));
         engine.part(TaskService.class).serve(node);
         if (node.self().gateway()) {
             engine.startGateway();

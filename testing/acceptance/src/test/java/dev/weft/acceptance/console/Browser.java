@@ -28,7 +28,7 @@ public final class Browser implements AutoCloseable {
         var options = new ChromeOptions()
                 .setBinary("/usr/bin/chromium")
                 .addArguments("--headless=new", "--no-sandbox", "--disable-dev-shm-usage", "--no-proxy-server")
-                .addArguments("--window-size=1400,1350");
+                .addArguments("--window-size=1400,1950");
         options.setAcceptInsecureCerts(true);
         driver = new ChromeDriver(
                 new ChromeDriverService.Builder()

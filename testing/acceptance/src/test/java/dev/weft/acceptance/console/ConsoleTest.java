@@ -32,6 +32,8 @@ final class ConsoleTest {
                 Await.until("the curve grows", () -> !page.text("#loss small").equals(earlier));
                 page.await("#plan", "250 frames.*4 of 4 nodes");
                 page.await("#map", "tiles on \\d nodes.*weights\\[2] 256×256.*B/s over \\d+ links");
+                page.await("#time", "on 4 nodes.*mean.*matrix products \\d+%");
+                page.await("#nights", "1 job");
                 page.screenshot("training");
             } finally {
                 sql.execute("STOP TRAINING watched");
@@ -60,6 +62,44 @@ final class ConsoleTest {
             page.runSql("SELECT nonsense");
             page.await("#sql .outcome", "line 1:8: Column 'nonsense' cannot be resolved");
             assertThat(page.errors()).isEmpty();
+        }
+    }
+
+    @Test
+    void showsABadNightAndWhatStaysPublished() throws IOException {
+        try (Sql sql = cluster.connectToNewSchema("console_nights");
+                var page = new Browser(cluster.server(2) + "/#night_owl")) {
+            sql.execute("""
+    CREATE TABLE trips AS SELECT id, sin(id) AS x, id % 50 AS depot_id, IF(id % 5 = 0, 'fog') AS weather, sin(id) + sin(7919e0 * id) > 0 AS late
+    FROM UNNEST(sequence(1, 5000)) t(id)""");
+            sql.execute("""
+    CREATE MODEL night_owl WITH (label = 'late', id = 'id', hidden = ARRAY[16], learning_rate = 0.005, holdout = 0.2, validate_every = 25, publish_margin = 0.1)
+    AS TABLE trips""");
+            page.await("#published", "No version is published");
+            for (int night = 1; night <= 4; night++) {
+                if (night == 4) {
+                    sql.execute("UPDATE trips SET late = NOT late");
+                }
+                sql.execute("TRAIN MODEL night_owl FOR 200 ITERATIONS");
+            }
+
+            page.await(
+                    "#published",
+                    "Version 600 is published.* The latest is 800.* On the held-out rows kept with the published version");
+            page.await("#loss", "at iteration 800; held-out 0\\.\\d+");
+            page.await("#nights", "4 jobs");
+            page.await("#results", "800 .*not published.*600 .*\\d published");
+            page.await(
+                    "#inputs",
+                    "5 columns, 2 with a warning.*depot_id.*looks like a key.*weather 80%.*Most rows are NULL");
+            page.screenshot("bad-night");
+
+            sql.execute("ALTER MODEL night_owl RESTORE VERSION 'published'");
+            page.await("#versions", "801 .*publishedrestores 600");
+            page.await("#published", "Version 801 is published");
+            assertThat(page.text("#published")).doesNotContain("not published");
+            assertThat(page.errors()).isEmpty();
+            sql.execute("DROP MODEL night_owl");
         }
     }
 

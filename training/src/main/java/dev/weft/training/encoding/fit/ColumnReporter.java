@@ -108,8 +108,7 @@ record ColumnReporter(SourceProfile profile, Map<Integer, Long> knownCounts) {
                                 embedded.bag() ? "a learned vector for each term" : "a learned vector",
                                 embedded.distinct());
             case Feature.Vector vector -> "vector of %d numbers".formatted(vector.width());
-            case Feature.Category category ->
-                "one of %d values, or (other)".formatted(category.values().size());
+            case Feature.Category category -> "one of %d categories, with (other)".formatted(category.width());
             case Feature.Bag bag ->
                 "bag of %d terms, and (other)".formatted(bag.terms().size());
         };

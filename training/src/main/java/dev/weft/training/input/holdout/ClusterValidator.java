@@ -16,7 +16,6 @@ import dev.weft.store.Store;
 import dev.weft.store.UnreadableFileException;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.EncodingException;
-import dev.weft.training.encoding.Feature;
 import dev.weft.training.encoding.FeatureEncoder;
 import dev.weft.training.encoding.LabelEncoder;
 import dev.weft.training.encoding.PredictionTarget;
@@ -94,13 +93,9 @@ public final class ClusterValidator implements Validator {
     private FileRef draw(TrainingRecipe recipe, Lease lease) {
         ModelOptions options = recipe.model().options();
         Encoding encoding = recipe.model().encoding(store);
-        long vectorBytes = Float.BYTES
-                * encoding.features().stream()
-                        .filter(Feature.Vector.class::isInstance)
-                        .mapToLong(Feature::width)
-                        .sum();
+
         int wanted = options.validation().orElseThrow().rowsToDraw(options.batchSize());
-        int count = Math.clamp(DRAWN_BYTES_MAX / Math.max(1, vectorBytes), 1, wanted);
+        int count = Math.clamp(DRAWN_BYTES_MAX / Math.max(1, encoding.vectorBytes()), 1, wanted);
         FrozenQuery source = heldOutSource(recipe);
         List<SourceColumn> all = sourceEngine.columns(source);
         List<SourceColumn> columns = encoding.columns().stream()

@@ -1,39 +1,27 @@
 package dev.weft.sql.models.scoring;
 
-import static io.trino.spi.type.VarbinaryType.VARBINARY;
-
 import dev.weft.cluster.base.Json;
-import dev.weft.sql.models.input.cells.InputColumns;
+import dev.weft.language.Step;
 import dev.weft.sql.spi.function.TwoStepHandle;
-import dev.weft.sql.spi.statement.ResultRows;
-import dev.weft.training.encoding.Feature;
 import dev.weft.training.encoding.FeatureEncoder;
 import dev.weft.training.encoding.LabelEncoder;
 import dev.weft.training.encoding.PredictionTarget;
-import dev.weft.training.model.ModelException;
 import dev.weft.training.scoring.Scorer;
 import dev.weft.training.scoring.Scorers;
 import dev.weft.training.scoring.Scorers.Subject;
 import dev.weft.training.scoring.metrics.Metrics;
 import io.trino.spi.Page;
-import io.trino.spi.function.table.TableArgument;
 import io.trino.spi.function.table.TableArgumentSpecification;
 import io.trino.spi.function.table.TableFunctionAnalysis;
 import io.trino.spi.type.Type;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 
 /** {@code evaluate(model, input, version)}: one row of metrics, or one for each partition of the input. */
 public final class EvaluateFunction extends ScoringFunction<EvaluateFunction.Handle> {
-    public enum Step {
-        WHOLE,
-        PARTIAL,
-        FINAL
-    }
 
-    public record Handle(String subject, InputColumns input, Type labelType, Step step)
+    public record Handle(String subject, ScoringInput input, Type labelType, Step step)
             implements ScoringHandle, TwoStepHandle {
         @Override
         public Handle partialStep() {
@@ -46,33 +34,24 @@ public final class EvaluateFunction extends ScoringFunction<EvaluateFunction.Han
         }
     }
 
-    EvaluateFunction(Scorers scorers, Function<String, Type> types) {
+    EvaluateFunction(Scorers scorers, EngineServices engine) {
         super(
                 "evaluate",
                 TableArgumentSpecification.builder().keepWhenEmpty(),
                 "Measures how well one version of a model predicts labelled rows",
                 Handle.class,
                 scorers,
-                types);
+                engine);
     }
 
     @Override
-    TableFunctionAnalysis analyze(Subject subject, TableArgument argument) {
-        Scorer scorer = scorers.of(subject);
-        PredictionTarget target = scorer.target()
-                .orElseThrow(() -> ModelException.invalid(
-                        "Model '%s' cannot be evaluated: it needs a label, and a PREDICT of the label's shape",
-                        subject.model().name()));
-        List<String> names = new ArrayList<>(
-                scorer.encoding().features().stream().map(Feature::column).toList());
-        names.add(target.column());
-        InputColumns input = InputColumns.select(argument, names);
-        FeatureEncoder.check(scorer.encoding(), input.columns());
-        LabelEncoder.check(target, input.columns());
-        Type labelType = types.apply(target.type());
+    TableFunctionAnalysis analyze(Subject subject, Function<List<String>, ScoringInput> inputs) {
+        ScoringInput input = labelled(subject, inputs);
+        PredictionTarget target = scorers.of(subject).target().orElseThrow();
+        Type labelType = engine.type(target.type());
         return TableFunctionAnalysis.builder()
                 .returnedType(new MetricsRow(subject, target, labelType).descriptor())
-                .requiredColumns(INPUT, input.positions())
+                .requiredColumns(INPUT, input.read().positions())
                 .handle(new Handle(Json.write(subject), input, labelType, Step.WHOLE))
                 .build();
     }
@@ -88,7 +67,7 @@ public final class EvaluateFunction extends ScoringFunction<EvaluateFunction.Han
         private Metrics metrics;
 
         Processor(Subject subject, Handle handle) {
-            super(scorers, subject);
+            super(scorers, subject, derivation(subject, handle.input(), handle.step()));
             this.subject = subject;
             this.handle = handle;
         }
@@ -96,11 +75,7 @@ public final class EvaluateFunction extends ScoringFunction<EvaluateFunction.Han
         @Override
         Optional<Page> add(Page page) {
             if (handle.step() == Step.FINAL) {
-                for (int row = 0; row < page.getPositionCount(); row++) {
-                    metrics()
-                            .add(Json.read(
-                                    VARBINARY.getSlice(page.getBlock(0), row).getBytes(), Metrics.class));
-                }
+                partialResults(page).forEach(bytes -> metrics().add(Json.read(bytes, Metrics.class)));
             } else {
                 score(page);
             }
@@ -109,9 +84,10 @@ public final class EvaluateFunction extends ScoringFunction<EvaluateFunction.Han
 
         private void score(Page page) {
             Scorer scorer = scorer();
-            var rows = handle.input().rows(page);
-            var labels = new LabelEncoder(target(), handle.input().columns());
-            var features = new FeatureEncoder(scorer.encoding(), handle.input().columns());
+            var rows = handle.input().derived().rows(page);
+            var labels = new LabelEncoder(target(), handle.input().derived().columns());
+            var features = new FeatureEncoder(
+                    scorer.encoding(), handle.input().derived().columns());
             scorer.score(features, rows, (row, prediction) -> metrics().add(labels.actual(rows, row), prediction));
         }
 
@@ -119,7 +95,7 @@ public final class EvaluateFunction extends ScoringFunction<EvaluateFunction.Han
         Optional<Page> finish() {
             return Optional.of(
                     handle.step() == Step.PARTIAL
-                            ? ResultRows.toPage(List.of(VARBINARY), List.of(List.of(Json.toBytes(metrics()))))
+                            ? partialResult(Json.toBytes(metrics()))
                             : new MetricsRow(subject, target(), handle.labelType()).page(metrics()));
         }
 

@@ -4,9 +4,11 @@ import static io.trino.spi.function.table.TableFunctionProcessorState.Finished.F
 import static io.trino.spi.function.table.TableFunctionProcessorState.Processed.produced;
 import static io.trino.spi.function.table.TableFunctionProcessorState.Processed.usedInput;
 import static io.trino.spi.function.table.TableFunctionProcessorState.Processed.usedInputAndProduced;
+import static io.trino.spi.type.VarbinaryType.VARBINARY;
 
 import dev.weft.sql.models.input.BackgroundWork;
 import dev.weft.sql.spi.statement.CpuAccount;
+import dev.weft.sql.spi.statement.ResultRows;
 import dev.weft.training.scoring.Scorer;
 import dev.weft.training.scoring.Scorers;
 import dev.weft.training.scoring.Scorers.Subject;
@@ -15,6 +17,9 @@ import io.trino.spi.function.table.TableFunctionDataProcessor;
 import io.trino.spi.function.table.TableFunctionProcessorState;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Does a scoring function's work on other threads than Trino's, a slice of a page at a time. Slices keep the results
@@ -26,6 +31,7 @@ abstract class PageProcessor implements TableFunctionDataProcessor, AutoCloseabl
 
     private final Scorers scorers;
     private final Subject subject;
+    private final UnaryOperator<Page> derivation;
     private Scorer scorer;
     private BackgroundWork<Scorer> loading;
     private BackgroundWork<Outcome> work;
@@ -33,7 +39,9 @@ abstract class PageProcessor implements TableFunctionDataProcessor, AutoCloseabl
     private int rowsDoneOfPage;
     private boolean finished;
 
-    PageProcessor(Scorers scorers, Subject subject) {
+    /** @param derivation is applied to each slice on Trino's thread, which can be accounted for and cancelled like any query's */
+    PageProcessor(Scorers scorers, Subject subject, UnaryOperator<Page> derivation) {
+        this.derivation = derivation;
         this.scorers = scorers;
         this.subject = subject;
     }
@@ -41,6 +49,21 @@ abstract class PageProcessor implements TableFunctionDataProcessor, AutoCloseabl
     abstract Optional<Page> add(Page slice);
 
     abstract Optional<Page> finish();
+
+    /** How many rows {@link #finish} scores. */
+    long rowsToFinish() {
+        return 0;
+    }
+
+    /** What the first of two steps returns. */
+    static Page partialResult(byte[] bytes) {
+        return ResultRows.toPage(List.of(VARBINARY), List.of(List.of(bytes)));
+    }
+
+    static Stream<byte[]> partialResults(Page page) {
+        return IntStream.range(0, page.getPositionCount())
+                .mapToObj(row -> VARBINARY.getSlice(page.getBlock(0), row).getBytes());
+    }
 
     final Scorer scorer() {
         return scorer;
@@ -68,8 +91,8 @@ abstract class PageProcessor implements TableFunctionDataProcessor, AutoCloseabl
 
     private TableFunctionProcessorState advance(Page page) {
         if (work == null) {
-            work = start(page.getRegion(
-                    rowsDoneOfPage, Math.min(scorer.sliceRows(), page.getPositionCount() - rowsDoneOfPage)));
+            work = start(derivation.apply(page.getRegion(
+                    rowsDoneOfPage, Math.min(scorer.sliceRows(), page.getPositionCount() - rowsDoneOfPage))));
         }
         if (!work.isDone()) {
             return work.blocked();
@@ -99,7 +122,9 @@ abstract class PageProcessor implements TableFunctionDataProcessor, AutoCloseabl
 
     private TableFunctionProcessorState end() {
         if (work == null) {
-            work = new BackgroundWork<>(scorers.threads(), () -> new Outcome(0, finish()));
+            boolean brief = rowsToFinish() == 0 || scorer.isBrief(rowsToFinish());
+            work = new BackgroundWork<>(
+                    brief ? scorers.threads() : scorers.pacedThreads(), () -> new Outcome(0, finish()));
         }
         if (!work.isDone()) {
             return work.blocked();

@@ -18,7 +18,6 @@ import io.trino.spi.block.ArrayBlockBuilder;
 import io.trino.spi.block.BlockBuilder;
 import io.trino.spi.block.RunLengthEncodedBlock;
 import io.trino.spi.function.table.Descriptor;
-import io.trino.spi.function.table.TableArgument;
 import io.trino.spi.function.table.TableArgumentSpecification;
 import io.trino.spi.function.table.TableFunctionAnalysis;
 import io.trino.spi.type.ArrayType;
@@ -31,33 +30,32 @@ import java.util.function.Function;
 public final class PredictFunction extends ScoringFunction<PredictFunction.Handle> {
     private static final ArrayType NUMBERS = new ArrayType(DOUBLE);
 
-    public record Handle(String subject, InputColumns input, Type predictionType) implements ScoringHandle {}
+    public record Handle(String subject, ScoringInput input, Type predictionType) implements ScoringHandle {}
 
-    PredictFunction(Scorers scorers, Function<String, Type> types) {
+    PredictFunction(Scorers scorers, EngineServices engine) {
         super(
                 "predict",
                 TableArgumentSpecification.builder().rowSemantics().passThroughColumns(),
                 "Scores rows with one version of a model",
                 Handle.class,
                 scorers,
-                types);
+                engine);
     }
 
     @Override
-    TableFunctionAnalysis analyze(Subject subject, TableArgument argument) {
+    TableFunctionAnalysis analyze(Subject subject, Function<List<String>, ScoringInput> inputs) {
         Scorer scorer = scorers.of(subject);
-        InputColumns input = InputColumns.select(
-                argument,
+        ScoringInput input = inputs.apply(
                 scorer.encoding().features().stream().map(Feature::column).toList());
-        FeatureEncoder.check(scorer.encoding(), input.columns());
+        FeatureEncoder.check(scorer.encoding(), input.derived().columns());
         Type predictionType = scorer.target().orElse(null) instanceof PredictionTarget.Classes classes
-                ? types.apply(classes.type())
+                ? engine.type(classes.type())
                 : scorer.width() == 1 ? DOUBLE : NUMBERS;
         return TableFunctionAnalysis.builder()
                 .returnedType(Descriptor.descriptor(
                         List.of("prediction", "probabilities", "model_version"),
                         List.of(predictionType, NUMBERS, BIGINT)))
-                .requiredColumns(INPUT, input.positions())
+                .requiredColumns(INPUT, input.read().positions())
                 .handle(new Handle(Json.write(subject), input, predictionType))
                 .build();
     }
@@ -74,9 +72,9 @@ public final class PredictFunction extends ScoringFunction<PredictFunction.Handl
         private long rowsBefore;
 
         Processor(Subject subject, Handle handle) {
-            super(scorers, subject);
+            super(scorers, subject, handle.input().derivation(subject.model(), engine.expressions()));
             this.subject = subject;
-            input = handle.input();
+            input = handle.input().derived();
             predictionType = handle.predictionType();
         }
 

@@ -3,19 +3,21 @@ package dev.weft.sql.models.scoring;
 import dev.weft.sql.spi.Extension;
 import dev.weft.sql.spi.function.TableFunction;
 import dev.weft.sql.spi.query.InternalQueries;
+import dev.weft.sql.spi.query.RowExpressions;
 import dev.weft.training.scoring.Scorers;
 import java.util.List;
 
-/** Adds {@code predict} and {@code evaluate}. */
+/** Adds {@code predict}, {@code evaluate}, {@code feature_importance} and {@code embeddings}. */
 public final class ScoreExtension implements Extension {
     private final List<TableFunction> functions;
-    private volatile InternalQueries queries;
+    private final EngineServices engine = new EngineServices();
 
     public ScoreExtension(Scorers scorers) {
         functions = List.of(
                 new EmbeddingsFunction(scorers),
-                new PredictFunction(scorers, name -> queries.type(name)),
-                new EvaluateFunction(scorers, name -> queries.type(name)));
+                new PredictFunction(scorers, engine),
+                new EvaluateFunction(scorers, engine),
+                new ImportanceFunction(scorers, engine));
     }
 
     @Override
@@ -25,6 +27,11 @@ public final class ScoreExtension implements Extension {
 
     @Override
     public void gatewayStarted(InternalQueries queries) {
-        this.queries = queries;
+        engine.connect(queries);
+    }
+
+    @Override
+    public void nodeStarted(RowExpressions expressions) {
+        engine.connect(expressions);
     }
 }

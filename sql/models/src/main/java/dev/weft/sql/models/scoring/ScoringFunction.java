@@ -13,11 +13,18 @@ import dev.weft.sql.spi.function.Processors;
 import dev.weft.sql.spi.function.TableFunction;
 import dev.weft.sql.spi.statement.StatementScope;
 import dev.weft.sql.tables.access.TableGuard;
+import dev.weft.training.encoding.Feature;
+import dev.weft.training.encoding.FeatureEncoder;
+import dev.weft.training.encoding.LabelEncoder;
+import dev.weft.training.encoding.PredictionTarget;
 import dev.weft.training.model.Model;
+import dev.weft.training.model.ModelException;
+import dev.weft.training.scoring.Scorer;
 import dev.weft.training.scoring.Scorers;
 import dev.weft.training.scoring.Scorers.Subject;
 import dev.weft.training.version.VersionSelector;
 import dev.weft.training.version.Versions;
+import io.trino.spi.Page;
 import io.trino.spi.connector.ConnectorAccessControl;
 import io.trino.spi.connector.ConnectorSession;
 import io.trino.spi.connector.ConnectorTransactionHandle;
@@ -29,10 +36,11 @@ import io.trino.spi.function.table.TableArgument;
 import io.trino.spi.function.table.TableArgumentSpecification;
 import io.trino.spi.function.table.TableFunctionAnalysis;
 import io.trino.spi.function.table.TableFunctionProcessorProvider;
-import io.trino.spi.type.Type;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** A table function of {@code (model, input, version, tag)}. The version is fixed here, from the statement's one snapshot. */
@@ -42,13 +50,20 @@ abstract class ScoringFunction<H extends ScoringFunction.ScoringHandle> extends 
     private static final String VERSION = "VERSION";
     private static final String TAG = "TAG";
 
+    /** Of a function that sums its input up: see {@link TwoStepHandle}. */
+    public enum Step {
+        WHOLE,
+        PARTIAL,
+        FINAL
+    }
+
     interface ScoringHandle extends ConnectorTableFunctionHandle {
         /** The model and its version, as JSON. */
         String subject();
     }
 
     final Scorers scorers;
-    final Function<String, Type> types;
+    final EngineServices engine;
     private final Class<H> handleType;
 
     ScoringFunction(
@@ -57,7 +72,7 @@ abstract class ScoringFunction<H extends ScoringFunction.ScoringHandle> extends 
             String description,
             Class<H> handleType,
             Scorers scorers,
-            Function<String, Type> types) {
+            EngineServices engine) {
         super(
                 SCHEMA,
                 name,
@@ -66,12 +81,34 @@ abstract class ScoringFunction<H extends ScoringFunction.ScoringHandle> extends 
                 description);
         this.handleType = handleType;
         this.scorers = scorers;
-        this.types = types;
+        this.engine = engine;
     }
 
-    abstract TableFunctionAnalysis analyze(Subject subject, TableArgument input);
+    /** @param input finds the model's columns of the given names in the function's input */
+    abstract TableFunctionAnalysis analyze(Subject subject, Function<List<String>, ScoringInput> input);
+
+    /** The input of a function that compares predictions with labels: the features, and then the label. */
+    final ScoringInput labelled(Subject subject, Function<List<String>, ScoringInput> inputs) {
+        Scorer scorer = scorers.of(subject);
+        PredictionTarget target = scorer.target()
+                .orElseThrow(() -> ModelException.invalid(
+                        "Model '%s' cannot be evaluated: it needs a label, and a PREDICT of the label's shape",
+                        subject.model().name()));
+        List<String> names = new ArrayList<>(
+                scorer.encoding().features().stream().map(Feature::column).toList());
+        names.add(target.column());
+        ScoringInput input = inputs.apply(names);
+        FeatureEncoder.check(scorer.encoding(), input.derived().columns());
+        LabelEncoder.check(target, input.derived().columns());
+        return input;
+    }
 
     abstract PageProcessor processor(Subject subject, H handle);
+
+    /** The last of two steps gets the results of the first, and none of the input's columns. */
+    final UnaryOperator<Page> derivation(Subject subject, ScoringInput input, Step step) {
+        return step == Step.FINAL ? UnaryOperator.identity() : input.derivation(subject.model(), engine.expressions());
+    }
 
     @Override
     public final Class<H> handleType() {
@@ -91,9 +128,14 @@ abstract class ScoringFunction<H extends ScoringFunction.ScoringHandle> extends 
             ConnectorTransactionHandle transaction,
             Map<String, Argument> arguments,
             ConnectorAccessControl accessControl) {
-        return UserErrors.reported(
-                () -> analyze(subjectOf(transaction, arguments, accessControl, TableGuard.SCORES), (TableArgument)
-                        arguments.get(INPUT)));
+        return UserErrors.reported(() -> {
+            Subject subject = subjectOf(transaction, arguments, accessControl, TableGuard.SCORES);
+            TableArgument argument = (TableArgument) arguments.get(INPUT);
+            return analyze(
+                    subject,
+                    names -> ScoringInput.of(
+                            argument, subject.model(), names, engine.expressions(), session.getStart()));
+        });
     }
 
     /** A function's own arguments, followed by those that choose a version. */

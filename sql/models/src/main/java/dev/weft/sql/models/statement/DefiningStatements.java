@@ -17,6 +17,9 @@ import dev.weft.sql.models.tables.InputColumnRow;
 import dev.weft.sql.models.tables.ModelRow;
 import dev.weft.sql.models.tables.ModelTables;
 import dev.weft.sql.spi.function.TableFunction;
+import dev.weft.sql.spi.query.InternalQueries;
+import dev.weft.sql.spi.query.InternalQuery;
+import dev.weft.sql.spi.query.RowExpressions;
 import dev.weft.sql.spi.statement.Command.Context;
 import dev.weft.sql.spi.syntax.Excerpt;
 import dev.weft.sql.tables.access.Access;
@@ -48,6 +51,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Runs {@code CREATE MODEL}, {@code ALTER MODEL}, {@code DROP MODEL} and the {@code SHOW} statements. */
 final class DefiningStatements {
@@ -62,6 +67,8 @@ final class DefiningStatements {
     private final Feeds feeds;
     private final Access access;
     private final PlanningLimits limits;
+    private volatile InternalQueries queries;
+    private volatile RowExpressions expressions;
 
     DefiningStatements(ClusterNode cluster, Store store, Feeds feeds, Access access, PlanningLimits limits) {
         this.limits = limits;
@@ -72,14 +79,23 @@ final class DefiningStatements {
         this.feeds = feeds;
     }
 
+    void connect(InternalQueries queries) {
+        this.queries = queries;
+    }
+
+    void connect(RowExpressions expressions) {
+        this.expressions = expressions;
+    }
+
     List<List<Object>> create(ModelStatement.CreateModel create, Context context) {
         SourceQuery source = new SourceQuery(
                 create.query().text(),
                 context.catalog(),
                 context.schema(),
                 context.session().getUser());
-        ModelDefinition definition =
-                ModelDefinition.of(create.options(), source, create.program().map(Excerpt::text));
+        ModelDefinition definition = ModelDefinition.of(
+                        create.options(), source, create.program().map(Excerpt::text))
+                .transforming(create.transform().map(Excerpt::text));
         // Fitting reads the whole source, so first refuse what would be refused afterwards.
         Snapshot before = context.scope().snapshot();
         if (!isWanted(create.model(), create.ifExists(), before)) {
@@ -201,12 +217,35 @@ final class DefiningStatements {
         if (definition.trainingSource().equals(definition.source())) {
             return plain;
         }
+        within(
+                "the condition of option 'holdout'",
+                () -> feeds.freeze(definition.transforming(Optional.empty()).heldOutSource(), snapshot));
+        return within("TRANSFORM", () -> {
+            FrozenQuery transformed = feeds.freeze(definition.trainingSource(), snapshot);
+            definition.transform().ifPresent(selectList -> requireRowByRow(selectList, definition, snapshot));
+            return transformed;
+        });
+    }
+
+    /** A query may have aggregates, windows and subqueries in its select list, but scoring could not repeat those. */
+    private void requireRowByRow(String selectList, ModelDefinition definition, Snapshot snapshot) {
+        Function<SourceQuery, List<ColumnMetadata>> columnsOf =
+                query -> queries.describe(InternalQuery.of(query.sql(), query.user())
+                                .in(query.catalog(), query.schema())
+                                .at(snapshot))
+                        .columns();
+        List<String> derived = columnsOf.apply(definition.trainingSource()).stream()
+                .map(ColumnMetadata::getName)
+                .toList();
+        expressions.compile(selectList, derived, columnsOf.apply(definition.source()), Instant.now());
+    }
+
+    private static <T> T within(String part, Supplier<T> check) {
         try {
-            feeds.freeze(definition.heldOutSource(), snapshot);
-            return feeds.freeze(definition.trainingSource(), snapshot);
+            return check.get();
         } catch (TrinoException e) {
             throw new TrinoException(
-                    e::getErrorCode, Optional.empty(), "In the condition of option 'holdout': " + e.getRawMessage(), e);
+                    e::getErrorCode, Optional.empty(), "In %s: %s".formatted(part, e.getRawMessage()), e);
         }
     }
 

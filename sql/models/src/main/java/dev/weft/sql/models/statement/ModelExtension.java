@@ -10,6 +10,8 @@ import dev.weft.sql.models.tables.JobTables;
 import dev.weft.sql.models.tables.ModelRow;
 import dev.weft.sql.models.tables.ModelTables;
 import dev.weft.sql.spi.Extension;
+import dev.weft.sql.spi.query.InternalQueries;
+import dev.weft.sql.spi.query.RowExpressions;
 import dev.weft.sql.spi.statement.Command;
 import dev.weft.sql.spi.table.TableProvider;
 import dev.weft.sql.tables.access.Access;
@@ -114,5 +116,15 @@ public final class ModelExtension implements Extension {
     @Override
     public List<TableProvider> tableProviders() {
         return tables;
+    }
+
+    @Override
+    public void nodeStarted(RowExpressions expressions) {
+        defining.connect(expressions);
+    }
+
+    @Override
+    public void gatewayStarted(InternalQueries queries) {
+        defining.connect(queries);
     }
 }

@@ -88,11 +88,17 @@ public final class ModelParser {
             options = options.isEmpty() && tokens.accept("WITH") ? options() : options;
             return new ModelStatement.CloneModel(model, ifExists, options, original, version);
         }
+        Optional<Excerpt> transform = Optional.empty();
+        if (tokens.accept("TRANSFORM", "(")) {
+            transform = Optional.of(tokens.excerpt("a list of expressions", ")"));
+            tokens.expect(")");
+            options = options.isEmpty() && tokens.accept("WITH") ? options() : options;
+        }
         tokens.expect("AS");
         Excerpt query = tokens.excerpt("a query", "USING", "RECURSIVE");
         Optional<Excerpt> program =
                 tokens.accept("USING", "RECURSIVE") ? Optional.of(tokens.excerpt("a definition")) : Optional.empty();
-        return new ModelStatement.CreateModel(model, ifExists, options, query, program);
+        return new ModelStatement.CreateModel(model, ifExists, options, transform, query, program);
     }
 
     private ModelStatement alter(String model) {

@@ -18,8 +18,16 @@ public final class ModelPrinter {
         String program = definition.options().network().isPresent()
                 ? ""
                 : "\nUSING RECURSIVE\n    " + definition.program().strip();
-        return "CREATE MODEL %s WITH (\n%s)\nAS %s%s"
-                .formatted(identifier(name), options, definition.source().sql(), program);
+        return "CREATE MODEL %s WITH (\n%s)%s\nAS %s%s"
+                .formatted(
+                        identifier(name),
+                        options,
+                        definition
+                                .transform()
+                                .map("\nTRANSFORM (%s)"::formatted)
+                                .orElse(""),
+                        definition.source().sql(),
+                        program);
     }
 
     private static String identifier(String name) {

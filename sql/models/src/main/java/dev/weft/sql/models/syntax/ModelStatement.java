@@ -10,7 +10,12 @@ import java.util.Optional;
 /** A statement about models. Names are in lower case, and options are as {@code OptionValues} takes them. */
 public sealed interface ModelStatement {
     record CreateModel(
-            String model, IfExists ifExists, Map<String, Object> options, Excerpt query, Optional<Excerpt> program)
+            String model,
+            IfExists ifExists,
+            Map<String, Object> options,
+            Optional<Excerpt> transform,
+            Excerpt query,
+            Optional<Excerpt> program)
             implements ModelStatement {}
 
     /** @param options those that differ from the original's */

@@ -14,12 +14,17 @@ import java.util.Set;
 record RefuseNondeterminism() implements PlanOptimizer {
     private static final Set<String> REPEATABLE_TABLE_FUNCTIONS = Set.of("feed_scan", "sequence", "exclude_columns");
 
+    /** Trino calls it nondeterministic only to keep its optimizer away. The expression inside it is checked like any other. */
+    private static final String TRY = "$try";
+
     @Override
     public PlanNode optimize(PlanNode plan, Context context) {
         ExpressionExtractor.extractExpressions(plan).stream()
                 .flatMap(IrUtils::preOrder)
                 .forEach(expression -> {
-                    if (expression instanceof Call call && !call.function().deterministic()) {
+                    if (expression instanceof Call call
+                            && !call.function().deterministic()
+                            && !call.function().name().functionName().equals(TRY)) {
                         throw Unrepeatable.because(
                                 call.function().name().functionName() + "()",
                                 "training must be able to read the same rows again");

@@ -1,0 +1,28 @@
+package dev.weft.sql.models.scoring;
+
+import dev.weft.sql.spi.query.InternalQueries;
+import dev.weft.sql.spi.query.RowExpressions;
+import io.trino.spi.type.Type;
+
+/** What the scoring functions need from the engine, which starts after they are made. */
+final class EngineServices {
+    private volatile InternalQueries queries;
+    private volatile RowExpressions expressions;
+
+    void connect(InternalQueries queries) {
+        this.queries = queries;
+    }
+
+    void connect(RowExpressions expressions) {
+        this.expressions = expressions;
+    }
+
+    /** On a gateway only. */
+    Type type(String name) {
+        return queries.type(name);
+    }
+
+    RowExpressions expressions() {
+        return expressions;
+    }
+}
