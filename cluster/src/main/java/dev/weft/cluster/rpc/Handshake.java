@@ -19,7 +19,7 @@ import java.util.Optional;
  */
 public final class Handshake {
     private static final int MAGIC = 0x57454654;
-    private static final int VERSION = 3;
+    private static final int VERSION = 4;
     private static final byte CLEAR = 0;
 
     /** 1 stood for records of our own. */

@@ -1,6 +1,7 @@
 package dev.weft.training.encoding;
 
 import java.util.function.ObjDoubleConsumer;
+import java.util.function.ObjLongConsumer;
 
 /**
  * One column of a {@link RowPage}. Each method may be called only for the kinds of column that it names, and only on
@@ -49,5 +50,26 @@ public interface Cells {
         for (int row = 0; row < into.length; row++) {
             into[row] = hash(row);
         }
+    }
+
+    /** The {@link #numberOrNaN} of each row. */
+    default void numbers(double[] into) {
+        for (int row = 0; row < into.length; row++) {
+            into[row] = numberOrNaN(row);
+        }
+    }
+
+    /** Gives the texts of those of some rows that are not NULL, each with a count. One text may come several times. */
+    default void countTexts(int[] rows, ObjLongConsumer<String> consumer) {
+        for (int row : rows) {
+            if (!isNull(row)) {
+                consumer.accept(text(row), 1);
+            }
+        }
+    }
+
+    /** False only if no row is NULL. */
+    default boolean mayHaveNull() {
+        return true;
     }
 }

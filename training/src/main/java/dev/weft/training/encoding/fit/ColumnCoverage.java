@@ -18,6 +18,9 @@ final class ColumnCoverage {
 
     void add(SourceColumn.Kind kind, Cells cells, int[] rows) {
         boolean dated = kind == SourceColumn.Kind.DATE || kind == SourceColumn.Kind.TIMESTAMP;
+        if (!dated && !cells.mayHaveNull()) {
+            return;
+        }
         for (int row : rows) {
             if (cells.isNull(row)) {
                 nulls++;

@@ -66,14 +66,14 @@ public final class SourceProfile {
             }
         }
         if (roles.hasLabel() && roles.regression()) {
-            addFeature(roles.label(), page.column(roles.label()), labelled);
+            addFeature(roles.label(), page, labelled);
         }
         for (int column : roles.features()) {
             if (roles.embedded().contains(column) || roles.columns().get(column).kind() == SourceColumn.Kind.CATEGORY) {
-                addKeys(column, page.column(column), labelled);
+                addKeys(column, page, labelled);
             }
             if (!roles.embedded().contains(column)) {
-                addFeature(column, page.column(column), labelled);
+                addFeature(column, page, labelled);
             }
         }
         if (roles.hasLabel() && !roles.regression()) {
@@ -132,9 +132,14 @@ public final class SourceProfile {
         return !labels.isNull(row) && (!roles.regression() || Float.isFinite((float) labels.number(row)));
     }
 
-    private void addKeys(int column, Cells cells, int[] labelled) {
+    private void addKeys(int column, RowPage page, int[] labelled) {
+        Cells cells = page.column(column);
         DistinctCount keys = summaries.get(column).keys();
         boolean bag = KeyType.isBag(roles.columns().get(column));
+        long[] hashes = new long[page.size()];
+        if (!bag) {
+            cells.hashes(hashes);
+        }
         for (int row : labelled) {
             if (cells.isNull(row)) {
                 continue;
@@ -142,37 +147,50 @@ public final class SourceProfile {
             if (bag) {
                 cells.termIds(row, (id, _) -> keys.add(KeyEncoder.keyOf(id)));
             } else {
-                keys.add(KeyEncoder.keyOf(cells.hash(row)));
+                keys.add(KeyEncoder.keyOf(hashes[row]));
             }
         }
     }
 
-    private void addFeature(int column, Cells cells, int[] labelled) {
-        SourceColumn.Kind kind = roles.columns().get(column).kind();
+    private void addFeature(int column, RowPage page, int[] labelled) {
+        Cells cells = page.column(column);
+        if (Arrays.stream(labelled).allMatch(cells::isNull)) {
+            return;
+        }
         ValueCounts values = summaries.get(column).values();
+        switch (roles.columns().get(column).kind()) {
+            case NUMBER, DATE, TIMESTAMP, TIME -> {
+                double[] numbers = new double[page.size()];
+                cells.numbers(numbers);
+                Moments moments = momentsOfLength(column, 1).getFirst();
+                for (int row : labelled) {
+                    addIfFinite(moments, numbers[row]);
+                }
+            }
+            case CATEGORY -> {
+                if (!values.overflowed()) {
+                    cells.countTexts(labelled, values::add);
+                }
+            }
+            case BAG ->
+                Arrays.stream(labelled)
+                        .filter(row -> !cells.isNull(row))
+                        .forEach(row -> cells.terms(row, (term, _) -> values.add(term, 1)));
+            case VECTOR -> addVectors(column, cells, labelled);
+            case UNSUPPORTED -> throw new IllegalStateException("No feature can be of this kind");
+        }
+    }
+
+    private void addVectors(int column, Cells cells, int[] labelled) {
         double[] vector = new double[0];
         for (int row : labelled) {
-            if (cells.isNull(row)) {
-                continue;
-            }
-            switch (kind) {
-                case NUMBER, DATE, TIMESTAMP, TIME ->
-                    addIfFinite(momentsOfLength(column, 1).getFirst(), cells.number(row));
-                case CATEGORY -> {
-                    if (!values.overflowed()) {
-                        values.add(cells.text(row), 1);
-                    }
+            if (!cells.isNull(row)) {
+                List<Moments> elements = momentsOfLength(column, cells.length(row));
+                vector = vector.length == elements.size() ? vector : new double[elements.size()];
+                cells.vector(row, vector);
+                for (int element = 0; element < vector.length; element++) {
+                    addIfFinite(elements.get(element), vector[element]);
                 }
-                case BAG -> cells.terms(row, (term, _) -> values.add(term, 1));
-                case VECTOR -> {
-                    List<Moments> elements = momentsOfLength(column, cells.length(row));
-                    vector = vector.length == elements.size() ? vector : new double[elements.size()];
-                    cells.vector(row, vector);
-                    for (int element = 0; element < vector.length; element++) {
-                        addIfFinite(elements.get(element), vector[element]);
-                    }
-                }
-                case UNSUPPORTED -> throw new IllegalStateException("Roles admits no such feature");
             }
         }
     }

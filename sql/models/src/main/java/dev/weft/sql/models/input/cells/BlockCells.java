@@ -8,13 +8,16 @@ import io.airlift.slice.Slices;
 import io.airlift.slice.XxHash64;
 import io.trino.spi.block.ArrayBlock;
 import io.trino.spi.block.Block;
+import io.trino.spi.block.DictionaryBlock;
 import io.trino.spi.block.IntArrayBlock;
 import io.trino.spi.block.LongArrayBlock;
 import io.trino.spi.block.SqlMap;
 import io.trino.spi.type.ArrayType;
 import io.trino.spi.type.MapType;
 import io.trino.spi.type.Type;
+import java.util.Arrays;
 import java.util.function.ObjDoubleConsumer;
+import java.util.function.ObjLongConsumer;
 
 /** Shows one of Trino's blocks to the encoding, without copying it. */
 final class BlockCells implements Cells {
@@ -135,6 +138,21 @@ final class BlockCells implements Cells {
     @Override
     public void hashes(long[] into) {
         switch (block) {
+            case DictionaryBlock coded
+            when isWorthDecodingFirst(coded) -> {
+                long[] hashes = new long[coded.getDictionary().getPositionCount()];
+                new BlockCells(type, coded.getDictionary()).hashes(hashes);
+                Arrays.setAll(into, row -> hashes[coded.getId(row)]);
+                return;
+            }
+            case LongArrayBlock longs
+            when form == ScalarForm.FLOATING -> {
+                long[] values = longs.getRawValues();
+                int offset = longs.getRawValuesOffset();
+                for (int row = 0; row < into.length; row++) {
+                    into[row] = ScalarForm.hash(Double.longBitsToDouble(values[offset + row]));
+                }
+            }
             case LongArrayBlock longs
             when form == ScalarForm.INTEGRAL ->
                 System.arraycopy(longs.getRawValues(), longs.getRawValuesOffset(), into, 0, into.length);
@@ -157,6 +175,67 @@ final class BlockCells implements Cells {
                 into[row] = block.isNull(row) ? VectorHash.OF_NULL : into[row];
             }
         }
+    }
+
+    @Override
+    public void numbers(double[] into) {
+        switch (block) {
+            case LongArrayBlock longs
+            when form == ScalarForm.INTEGRAL || form == ScalarForm.FLOATING -> {
+                long[] values = longs.getRawValues();
+                int offset = longs.getRawValuesOffset();
+                for (int row = 0; row < into.length; row++) {
+                    long value = values[offset + row];
+                    into[row] = form == ScalarForm.INTEGRAL ? value : Double.longBitsToDouble(value);
+                }
+            }
+            case IntArrayBlock ints
+            when form == ScalarForm.INTEGRAL || form == ScalarForm.SINGLE -> {
+                int[] values = ints.getRawValues();
+                int offset = ints.getRawValuesOffset();
+                for (int row = 0; row < into.length; row++) {
+                    int value = values[offset + row];
+                    into[row] = form == ScalarForm.INTEGRAL ? (double) value : Float.intBitsToFloat(value);
+                }
+            }
+            default -> {
+                Cells.super.numbers(into);
+                return;
+            }
+        }
+        if (block.mayHaveNull()) {
+            for (int row = 0; row < into.length; row++) {
+                into[row] = block.isNull(row) ? Double.NaN : into[row];
+            }
+        }
+    }
+
+    @Override
+    public void countTexts(int[] rows, ObjLongConsumer<String> consumer) {
+        if (!(block instanceof DictionaryBlock coded && isWorthDecodingFirst(coded))) {
+            Cells.super.countTexts(rows, consumer);
+            return;
+        }
+        Block texts = coded.getDictionary();
+        int[] counts = new int[texts.getPositionCount()];
+        for (int row : rows) {
+            counts[coded.getId(row)]++;
+        }
+        for (int text = 0; text < counts.length; text++) {
+            if (counts[text] > 0 && !texts.isNull(text)) {
+                consumer.accept(form.text(type, texts, text), counts[text]);
+            }
+        }
+    }
+
+    @Override
+    public boolean mayHaveNull() {
+        return block.mayHaveNull();
+    }
+
+    /** After a filter or a join, a dictionary may be larger than the page that refers to it. */
+    private static boolean isWorthDecodingFirst(DictionaryBlock coded) {
+        return coded.getDictionary().getPositionCount() <= coded.getPositionCount();
     }
 
     /** Hashes a bag as the sum of its terms' hashes, because their order means nothing. */

@@ -7,11 +7,16 @@ import static io.trino.spi.type.RealType.REAL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.trino.spi.block.ArrayBlockBuilder;
+import io.trino.spi.block.Block;
 import io.trino.spi.block.BlockBuilder;
+import io.trino.spi.block.DictionaryBlock;
 import io.trino.spi.type.ArrayType;
 import io.trino.spi.type.Type;
 import io.trino.spi.type.TypeUtils;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -30,22 +35,38 @@ final class BlockCellsTest {
     }
 
     @Test
-    void aColumnsHashesAreThoseOfItsRows() {
-        assertHashesAgree(BIGINT, 5L, -7L, null, Long.MIN_VALUE);
-        assertHashesAgree(INTEGER, 5L, -7L, null, 0L);
-        assertHashesAgree(REAL, 0L, (long) ONE, null, (long) MINUS_ZERO, (long) ANOTHER_NAN);
-        assertHashesAgree(DOUBLE, 0.0, 1.5, null, -0.0);
+    void aColumnsHashesNumbersAndTextsAreThoseOfItsRows() {
+        assertAgreement(BIGINT, 5L, -7L, null, Long.MIN_VALUE);
+        assertAgreement(INTEGER, 5L, -7L, null, 0L, 16_777_217L);
+        assertAgreement(REAL, 0L, (long) ONE, null, (long) MINUS_ZERO, (long) ANOTHER_NAN);
+        assertAgreement(DOUBLE, 0.0, 1.5, null, -0.0);
     }
 
-    private static void assertHashesAgree(Type type, Object... values) {
+    private static void assertAgreement(Type type, Object... values) {
         BlockBuilder column = type.createBlockBuilder(null, values.length);
         Arrays.stream(values).forEach(value -> TypeUtils.writeNativeValue(type, column, value));
-        var cells = new BlockCells(type, column.build().getRegion(1, values.length - 1));
-        long[] hashes = new long[values.length - 1];
-        cells.hashes(hashes);
-        assertThat(hashes)
-                .isEqualTo(
-                        IntStream.range(0, hashes.length).mapToLong(cells::hash).toArray());
+        Block plain = column.build().getRegion(1, values.length - 1);
+        int[] ids = {2, 0, 1, 1, 2, 0, 2};
+        for (Block block : List.of(plain, DictionaryBlock.create(ids.length, plain, ids))) {
+            var cells = new BlockCells(type, block);
+            int[] rows = IntStream.range(0, block.getPositionCount()).toArray();
+            long[] hashes = new long[rows.length];
+            cells.hashes(hashes);
+            assertThat(hashes)
+                    .isEqualTo(Arrays.stream(rows).mapToLong(cells::hash).toArray());
+            double[] numbers = new double[rows.length];
+            cells.numbers(numbers);
+            assertThat(numbers)
+                    .isEqualTo(
+                            Arrays.stream(rows).mapToDouble(cells::numberOrNaN).toArray());
+            List<String> texts = new ArrayList<>();
+            cells.countTexts(rows, (text, count) -> texts.addAll(Collections.nCopies((int) count, text)));
+            assertThat(texts)
+                    .containsExactlyInAnyOrderElementsOf(Arrays.stream(rows)
+                            .filter(row -> !cells.isNull(row))
+                            .mapToObj(cells::text)
+                            .toList());
+        }
     }
 
     private static long hash(int... elements) {
