@@ -30,8 +30,9 @@ public sealed interface Operator {
      * Each element is one chain of fused multiply-adds over the example's keys, ascending, from +0.
      *
      * @param input counts the sparse inputs from 0
-     */
-    record Lookup(Shape shape, int input, Slot slot) implements Operator {}
+     * @param keysPerExample what the planner expects
+ */
+record Lookup(Shape shape, int input, Slot slot, int keysPerExample) implements Operator {}
 
     /**
      * A join on the inner block index and the sum of the blocks' products. Each element is one chain of fused

@@ -1,5 +1,6 @@
 package dev.weft.planner;
 
+import dev.weft.planner.layout.KeyedMemory;
 import dev.weft.planner.layout.ArithmeticProfile;
 import dev.weft.planner.layout.Geometry;
 import dev.weft.planner.layout.Geometry.Strategy;
@@ -121,7 +122,7 @@ record LayoutCandidates(
         }
         // Keyed tables that outgrow the nodes' memory go to their disks, which any number of idle nodes is better than.
         counts.removeIf(
-                nodes -> Machine.keyedBytesMax(budgetOf(fastestFirst.subList(0, nodes))) < workload.keyedBytes());
+                nodes -> KeyedMemory.bytesMax(budgetOf(fastestFirst.subList(0, nodes)), workload.stateBytes()) < workload.keyedBytes());
         counts.add(all);
         return counts;
     }

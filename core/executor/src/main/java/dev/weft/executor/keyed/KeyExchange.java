@@ -1,5 +1,7 @@
 package dev.weft.executor.keyed;
 
+import dev.weft.planner.layout.ArithmeticProfile;
+import dev.weft.planner.layout.KeyedMemory;
 import dev.weft.executor.FrozenRows;
 import dev.weft.executor.RunCallbacks;
 import dev.weft.executor.RunSpec;
@@ -73,7 +75,8 @@ public final class KeyExchange {
         this.pool = pool;
         this.sender = sender;
         this.tables = spec.program().keyedTables();
-        RowMemory memory = new RowMemory(pool, Machine.keyedBytesMax(spec.memoryBytes()));
+        long stateBytes = tables.isEmpty() ? 0 : ArithmeticProfile.of(spec.program()).stateBytes();
+RowMemory memory = new RowMemory(pool, KeyedMemory.bytesMax(spec.memoryBytes(), stateBytes, spec.layout()));
         for (KeyedTable table : tables) {
             servers.add(new ShardServer(
                     this, table, new Shard(table, bucketsOf(spec.self()), memory), pool, spec.fromVersion()));

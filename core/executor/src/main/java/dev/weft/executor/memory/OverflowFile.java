@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.weft.tensor.Matrix;
 import dev.weft.executor.ScratchException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -26,9 +27,13 @@ import java.util.UUID;
 final class OverflowFile implements AutoCloseable {
     private static final int ZEROS_PER_WRITE = 1 << 16;
 
-    private final Path directory;
+    private static final long EXTENT_BYTES_MIN = 4 << 20;
+private static final long EXTENT_BYTES_MAX = 256 << 20;
+
+private final Path directory;
     private final Map<Long, Deque<MemorySegment>> freeBySize = new HashMap<>();
-    private Arena arena;
+    private MemorySegment unused = MemorySegment.NULL;
+private Arena arena;
     private FileChannel channel;
 
     OverflowFile(Path directory) {
@@ -41,22 +46,34 @@ final class OverflowFile implements AutoCloseable {
         if (reused != null) {
             return reused;
         }
-        try {
-            if (channel == null) {
-                Path file = Files.createDirectories(directory).resolve("overflow-" + UUID.randomUUID());
-                channel = FileChannel.open(file, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE);
-                arena = Arena.ofShared();
+        long aligned = Math.ceilDiv(bytes, Matrix.ALIGNMENT) * Matrix.ALIGNMENT;
+        if (unused.byteSize() < aligned) {
+            try {
+                unused = extend(aligned);
+            } catch (IOException e) {
+                throw new ScratchException(e.toString(), e);
             }
-            // A full disk must show here, as an exception. A write to a mapped hole would show it as a bus error.
-            long start = channel.size();
-            ByteBuffer zeros = ByteBuffer.allocate(ZEROS_PER_WRITE);
-            for (long done = 0; done < bytes; ) {
-                done += channel.write(zeros.clear(), start + done);
-            }
-            return channel.map(FileChannel.MapMode.READ_WRITE, start, bytes, arena);
-        } catch (IOException e) {
-            throw new ScratchException(e.toString(), e);
         }
+        MemorySegment memory = unused.asSlice(0, bytes);
+        unused = unused.asSlice(aligned);
+        return memory;
+    }
+
+    /** A process may have only some thousands of mappings, so they grow with the file. */
+    private MemorySegment extend(long bytesMin) throws IOException {
+        if (channel == null) {
+            Path file = Files.createDirectories(directory).resolve("overflow-" + UUID.randomUUID());
+            channel = FileChannel.open(file, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE);
+            arena = Arena.ofShared();
+        }
+        long start = channel.size();
+        long bytes = Math.max(bytesMin, Math.clamp(start / 8, EXTENT_BYTES_MIN, EXTENT_BYTES_MAX));
+        // A full disk must show here, as an exception. A write to a mapped hole would show it as a bus error.
+        ByteBuffer zeros = ByteBuffer.allocate(ZEROS_PER_WRITE);
+        for (long done = 0; done < bytes; ) {
+            done += channel.write(zeros.clear(), start + done);
+        }
+        return channel.map(FileChannel.MapMode.READ_WRITE, start, bytes, arena);
     }
 
     synchronized void free(MemorySegment memory) {

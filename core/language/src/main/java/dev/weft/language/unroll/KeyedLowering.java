@@ -37,7 +37,8 @@ final class KeyedLowering {
     private static final String USES =
             "a sparse input can only be multiplied by state that has key_space rows, or be transposed and multiplied by a table with a row for each example";
 
-    private final List<KeyedTable> tables;
+    private final ExtraInputs inputs;
+private final List<KeyedTable> tables;
 
     /**
      * @param steps by iteration, with their keyed operators; among them iteration 0, and the ends of every range
@@ -45,7 +46,8 @@ final class KeyedLowering {
      * @throws ProgramException if some keyed state would need a pass over all keys
      */
     KeyedLowering(SortedMap<Long, Step> steps, ExtraInputs inputs, BiFunction<String, Long, TextPosition> positions) {
-        Step first = steps.get(0L);
+        this.inputs = inputs;
+Step first = steps.get(0L);
         List<Set<Slot>> groups = new ArrayList<>();
         keyedState(first).forEach((slot, id) -> {
             if (!closure(first, id, _ -> true).stream()
@@ -145,8 +147,8 @@ final class KeyedLowering {
                     && !product.transposeLeft()
                     && isSparseInput(step.operators().get(product.left()))) {
                 Slot slot = ((Operator.Read) step.operators().get(product.right())).slot();
-                ids[id] = graph.add(new Operator.Lookup(
-                        product.shape(), inputOf(step.operators().get(product.left())), slot));
+                int input = inputOf(step.operators().get(product.left()));
+ids[id] = graph.add(new Operator.Lookup(product.shape(), input, slot, inputs.keys().get(input).perExample()));
             } else if (!spansKeys(operator)) {
                 ids[id] = graph.add(OperatorGraph.rewired(operator, input -> ids[input]));
             }
@@ -180,13 +182,13 @@ final class KeyedLowering {
 
     private static KeyedUpdate rewired(KeyedUpdate update, IntUnaryOperator ids) {
         List<KeyedUpdate.Operand> operands = update.operands().stream()
-                .map(operand -> new KeyedUpdate.Operand(operand.input(), ids.applyAsInt(operand.operator())))
+                .map(operand -> new KeyedUpdate.Operand(operand.input(), ids.applyAsInt(operand.operator()), operand.keysPerExample()))
                 .toList();
         return new KeyedUpdate(update.table(), operands, update.rule());
     }
 
     /** Empty if the step scatters nothing into the table, as in iteration 0. */
-    private static Optional<KeyedUpdate> update(KeyedTable table, Step step) {
+    private Optional<KeyedUpdate> update(KeyedTable table, Step step) {
         SequencedMap<Slot, Integer> changed = changedState(step);
         changed.keySet().retainAll(table.slots());
         BitSet needed = new BitSet();
@@ -204,8 +206,8 @@ final class KeyedLowering {
             operands.add(
                     operator instanceof Operator.Product product
                                     && product.shape().keyed()
-                            ? new KeyedUpdate.Operand(inputOf(step.operators().get(product.left())), product.right())
-                            : new KeyedUpdate.Operand(KeyedUpdate.Operand.EVERY_KEY, id));
+                            ? scattered(inputOf(step.operators().get(product.left())), product.right())
+                            : new KeyedUpdate.Operand(KeyedUpdate.Operand.EVERY_KEY, id, 1));
         });
         changed.replaceAll((_, id) -> ids[id]);
         return operands.stream().anyMatch(KeyedUpdate.Operand::isScattered)
@@ -213,7 +215,11 @@ final class KeyedLowering {
                 : Optional.empty();
     }
 
-    private static KeyedTable table(
+    private KeyedUpdate.Operand scattered(int input, int operator) {
+return new KeyedUpdate.Operand(input, operator, inputs.keys().get(input).perExample());
+}
+
+private static KeyedTable table(
             Step first, Set<Slot> slots, Map<Slot, Set<Integer>> scatteredBy, ExtraInputs inputs) {
         OperatorGraph graph = new OperatorGraph();
         first.operators().forEach(graph::add);

@@ -1,5 +1,6 @@
 package dev.weft.planner.cost;
 
+import java.util.List;
 import dev.weft.language.KeyedTable;
 import dev.weft.planner.frame.Frame;
 import dev.weft.planner.task.Task;
@@ -8,8 +9,7 @@ import dev.weft.tensor.Rect;
 import java.util.stream.Stream;
 
 /**
- * What lookups and scattered sums cost. The planner does not see the keys, so it takes each example to have one that no
- * other has. Times are given as the floating-point operations that a core could have done instead.
+ * What lookups and scattered sums cost. The planner does not see the keys, so it takes them all to be different. Times are given as the floating-point operations that a core could have done instead.
  */
 final class KeyCosts {
     /** Sorting it among the others, or missing the cache twice to find its row. */
@@ -20,7 +20,7 @@ final class KeyCosts {
     private KeyCosts() {}
 
     static double flopsAtTheBatch(Task task) {
-        return rect(task).rows().length() * FLOPS_PER_KEY + rect(task).elements() * FLOPS_PER_ELEMENT;
+        return keys(task) * FLOPS_PER_KEY + keys(task) * rect(task).cols().length() * FLOPS_PER_ELEMENT;
     }
 
     /** Of all owners together. An update reads and writes all slots of its table. */
@@ -28,11 +28,11 @@ final class KeyCosts {
         int width = task.work() instanceof Work.Scatter scatter
                 ? 2 * scatter.update().table().width()
                 : rect(task).cols().length();
-        return rect(task).rows().length() * (FLOPS_PER_KEY + width * FLOPS_PER_ELEMENT);
+        return keys(task) * (FLOPS_PER_KEY + width * FLOPS_PER_ELEMENT);
     }
 
     static double bytes(Task task) {
-        return rect(task).bytes() + (double) rect(task).rows().length() * Long.BYTES;
+        return keys(task) * (Long.BYTES + (double) Float.BYTES * rect(task).cols().length());
     }
 
     /** With each owner. */
@@ -40,7 +40,12 @@ final class KeyCosts {
         return task.work() instanceof Work.LookUp ? 2 : 1;
     }
 
-    /** The memory of the tables that an iteration updates, on all nodes together. */
+    /** Of the messages that a node holds for its examples: once as they travel, and once gathered. */
+static long messageBytes(List<Task> tasksOfOneNode) {
+    return (long) (2 * tasksOfOneNode.stream().filter(task -> task.work() instanceof Work.LookUp || task.work() instanceof Work.Scatter).mapToDouble(KeyCosts::bytes).sum());
+}
+
+/** The memory of the tables that an iteration updates, on all nodes together. */
     static long tableBytes(Frame iteration) {
         return iteration.results().stream()
                 .flatMap(result -> result instanceof Frame.Scatter scatter
@@ -51,7 +56,16 @@ final class KeyCosts {
                 .sum();
     }
 
-    private static Rect rect(Task task) {
+    private static double keys(Task task) {
+    int perExample = switch (task.work()) {
+        case Work.LookUp(var lookup) -> lookup.keysPerExample();
+        case Work.Scatter(var update, int operand) -> update.operands().get(operand).keysPerExample();
+        default -> 0;
+    };
+    return (double) rect(task).rows().length() * perExample;
+}
+
+private static Rect rect(Task task) {
         return task.views().getFirst().rect();
     }
 }

@@ -1,5 +1,7 @@
 package dev.weft.planner.cost;
 
+import dev.weft.planner.frame.Frame;
+import dev.weft.planner.layout.KeyedMemory;
 import dev.weft.planner.layout.Layout;
 import dev.weft.planner.layout.Machine;
 import dev.weft.planner.schedule.Schedule;
@@ -14,6 +16,8 @@ public final class MemoryModel {
     private final List<MemoryTimeline> nodes;
     private final int batchRows;
     private final long keyedBytes;
+private final long[] keyMessageBytes;
+private final long stateBytes;
 
     /** @param iteration the schedule of one whole iteration, with the tasks of all nodes */
     public MemoryModel(Schedule iteration, int nodeCount, int batchRows) {
@@ -22,7 +26,9 @@ public final class MemoryModel {
         iteration.tasks().forEach(task -> tasks.get(task.node()).add(task));
         this.nodes = tasks.stream().map(MemoryTimeline::new).toList();
         this.batchRows = batchRows;
+this.keyMessageBytes = tasks.stream().mapToLong(KeyCosts::messageBytes).toArray();
         this.keyedBytes = KeyCosts.tableBytes(iteration.frame());
+this.stateBytes = iteration.frame().results().stream().filter(Frame.State.class::isInstance).mapToLong(state -> iteration.frame().operators().get(state.operator()).shape().bytes()).sum();
     }
 
     /**
@@ -35,7 +41,7 @@ public final class MemoryModel {
         List<MemorySaving> reliefs = new ArrayList<>();
         for (int node = 0; node < nodes.size(); node++) {
             Machine whole = offered.get(layout.machines().get(node));
-            long keyed = Math.min(keyedBytes / nodes.size(), Machine.keyedBytesMax(whole.memoryBytes()));
+            long keyed = keyMessageBytes[node] + Math.min(keyedBytes / nodes.size(), KeyedMemory.bytesMax(whole.memoryBytes(), stateBytes, layout));
             Machine machine = new Machine(whole.flops(), whole.cores(), whole.memoryBytes() - keyed);
             SpillPlanner spillPlanner = new SpillPlanner(nodes.get(node), layout, machine, node, allowed);
             double seconds = spillPlanner.reliefs().stream()

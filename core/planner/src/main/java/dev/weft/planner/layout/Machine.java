@@ -7,10 +7,7 @@ package dev.weft.planner.layout;
  * @param memoryBytes the node's budget for training
  */
 public record Machine(double flops, int cores, long memoryBytes) {
-    /** How much of a budget the rows of keyed tables may take. Those beyond it are kept in a file on the node's disk. */
-    public static long keyedBytesMax(long budgetBytes) {
-        return budgetBytes / 3 * 2;
-    }
+    
 
     public double totalFlops() {
         return flops * cores;

@@ -60,7 +60,7 @@ public final class InputGroups {
             }
         }
         List<ExtraInputs.Keys> keys = encoding.embedded().stream()
-                .map(feature -> new ExtraInputs.Keys(nameOf(feature, options), feature.distinct()))
+                .map(feature -> new ExtraInputs.Keys(nameOf(feature, options), feature.distinct(), feature.perRow()))
                 .toList();
         return new ExtraInputs(keys, groups, encoding.typicalNonZeros());
     }

@@ -91,7 +91,7 @@ public final class Onnx {
                                 graph.longs(first),
                                 graph.longs(first + shape.cols()),
                                 graph.longs(1));
-            case Operator.Lookup(var _, int input, var slot) ->
+            case Operator.Lookup(var _, int input, var slot, var _) ->
                 lookups.computeIfAbsent(slot, _ -> vectors.apply(slot).addTo(graph))
                         .apply(inputs.sparseInputs().get(input));
             case Operator.Product product ->
