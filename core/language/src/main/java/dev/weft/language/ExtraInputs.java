@@ -23,17 +23,17 @@ public record ExtraInputs(List<Keys> keys, List<Group> groups, int nonZeros) {
      *
      * @param name by which the text may also read it
      * @param distinct about how many different keys the source has. Like the next, it guides the planner and changes no bit
- * @param perExample about how many keys an example has
- */
-public record Keys(Optional<String> name, long distinct, int perExample) {
-    public Keys {
-        perExample = Math.max(1, perExample);
-    }
+     * @param perExample about how many keys an example has
+     */
+    public record Keys(Optional<String> name, long distinct, int perExample) {
+        public Keys {
+            perExample = Math.max(1, perExample);
+        }
 
-    public Keys(Optional<String> name, long distinct) {
-        this(name, distinct, 1);
+        public Keys(Optional<String> name, long distinct) {
+            this(name, distinct, 1);
+        }
     }
-}
 
     /** Neighbouring columns of the encoded features. The text reads the width as the name followed by {@code _width}. */
     public record Group(String name, int firstColumn, int width) {}

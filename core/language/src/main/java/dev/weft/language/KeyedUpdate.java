@@ -20,8 +20,8 @@ public record KeyedUpdate(KeyedTable table, List<Operand> operands, Step rule) {
      * @param input the sparse input by which the operator's rows are scattered, or {@link #EVERY_KEY} for an operator of
      *     one row that all keys share
      * @param keysPerExample what the planner expects
- */
-public record Operand(int input, int operator, int keysPerExample) {
+     */
+    public record Operand(int input, int operator, int keysPerExample) {
         public static final int EVERY_KEY = -1;
 
         public boolean isScattered() {

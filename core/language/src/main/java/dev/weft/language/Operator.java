@@ -31,8 +31,8 @@ public sealed interface Operator {
      *
      * @param input counts the sparse inputs from 0
      * @param keysPerExample what the planner expects
- */
-record Lookup(Shape shape, int input, Slot slot, int keysPerExample) implements Operator {}
+     */
+    record Lookup(Shape shape, int input, Slot slot, int keysPerExample) implements Operator {}
 
     /**
      * A join on the inner block index and the sum of the blocks' products. Each element is one chain of fused

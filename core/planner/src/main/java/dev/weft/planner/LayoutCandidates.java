@@ -1,9 +1,9 @@
 package dev.weft.planner;
 
-import dev.weft.planner.layout.KeyedMemory;
 import dev.weft.planner.layout.ArithmeticProfile;
 import dev.weft.planner.layout.Geometry;
 import dev.weft.planner.layout.Geometry.Strategy;
+import dev.weft.planner.layout.KeyedMemory;
 import dev.weft.planner.layout.Layout;
 import dev.weft.planner.layout.LayoutSkeleton;
 import dev.weft.planner.layout.Machine;
@@ -121,8 +121,8 @@ record LayoutCandidates(
             counts.add(nodes);
         }
         // Keyed tables that outgrow the nodes' memory go to their disks, which any number of idle nodes is better than.
-        counts.removeIf(
-                nodes -> KeyedMemory.bytesMax(budgetOf(fastestFirst.subList(0, nodes)), workload.stateBytes()) < workload.keyedBytes());
+        counts.removeIf(nodes -> KeyedMemory.bytesMax(budgetOf(fastestFirst.subList(0, nodes)), workload.stateBytes())
+                < workload.keyedBytes());
         counts.add(all);
         return counts;
     }

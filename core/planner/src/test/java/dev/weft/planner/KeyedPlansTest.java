@@ -1,6 +1,7 @@
 package dev.weft.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.weft.language.ExtraInputs;
 import dev.weft.language.Program;
 import dev.weft.language.Signature;
@@ -21,14 +22,14 @@ import java.util.Optional;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
-
 /** How tables of vectors bear on a plan. */
 final class KeyedPlansTest {
     private static final long BUDGET = 2L << 30;
 
     @Test
     void aSmallNetworkTakesAsManyNodesAsItsVectorsNeed() {
-        assertThat(plan(List.of(16), 1_000, 25, LinkCosts.NETWORK).layout().nodeCount()).isEqualTo(1);
+        assertThat(plan(List.of(16), 1_000, 25, LinkCosts.NETWORK).layout().nodeCount())
+                .isEqualTo(1);
 
         Plan large = plan(List.of(16), 10_000_000, 25, LinkCosts.NETWORK);
         assertThat(large.layout().nodeCount()).isEqualTo(8);
@@ -45,7 +46,8 @@ final class KeyedPlansTest {
     @Test
     void vectorsMakeNoNodeOfALargeNetworkHot() {
         Plan plan = plan(Collections.nCopies(11, 6000), 10_000_000, 25, LinkCosts.NETWORK);
-        var moved = plan.estimate().nodes().stream().mapToLong(NodeLoad::bytesMoved).summaryStatistics();
+        var moved =
+                plan.estimate().nodes().stream().mapToLong(NodeLoad::bytesMoved).summaryStatistics();
         assertThat(moved.getCount()).isEqualTo(25);
         assertThat((double) moved.getMax()).isLessThan(1.5 * moved.getAverage());
     }
@@ -54,10 +56,14 @@ final class KeyedPlansTest {
     @Test
     void theWeightsOfTheFeaturesAndOfTheVectorsLieTogether() {
         Program program = program(List.of(1024, 512, 256), 1_000);
-        Plan plan = Planner.plan(program, Geometry.parse("nodes = 4, layout = pipeline"), machines(4), LinkCosts.LOOPBACK);
+        Plan plan =
+                Planner.plan(program, Geometry.parse("nodes = 4, layout = pipeline"), machines(4), LinkCosts.LOOPBACK);
         var tiles = new FrameScheduler(plan.layout(), Planner.steadyIteration(program), _ -> true).resume(program, 1);
-        Function<Slot, List<String>> columns = slot -> tiles.get(slot).stream().map(tile -> tile.node() + " has " + tile.rect().cols()).toList();
-        assertThat(columns.apply(new Slot("embedding_weights", List.of()))).isEqualTo(columns.apply(new Slot("weights", List.of(1))));
+        Function<Slot, List<String>> columns = slot -> tiles.get(slot).stream()
+                .map(tile -> tile.node() + " has " + tile.rect().cols())
+                .toList();
+        assertThat(columns.apply(new Slot("embedding_weights", List.of())))
+                .isEqualTo(columns.apply(new Slot("weights", List.of(1))));
     }
 
     private static Plan plan(List<Integer> hidden, long keys, int nodes, LinkCosts costs) {
@@ -70,9 +76,16 @@ final class KeyedPlansTest {
 
     private static Program program(List<Integer> hidden, long keys) {
         var options = new StandardNetwork.Options(
-                StandardNetwork.Task.CLASSIFICATION, hidden, StandardNetwork.Activation.RELU, 0, false, NetworkDesign.PLAIN,
-                Optimization.of(StandardNetwork.Optimizer.ADAM, 0), new StandardNetwork.Embedding(2, 32));
+                StandardNetwork.Task.CLASSIFICATION,
+                hidden,
+                StandardNetwork.Activation.RELU,
+                0,
+                false,
+                NetworkDesign.PLAIN,
+                Optimization.of(StandardNetwork.Optimizer.ADAM, 0),
+                new StandardNetwork.Embedding(2, 32));
         var inputs = new ExtraInputs(Collections.nCopies(2, new ExtraInputs.Keys(Optional.empty(), keys)), List.of());
-        return ProgramCompiler.bind(StandardNetwork.text(options), new Signature(4096, 40, 2, 7, Map.of("learning_rate", 0.01), inputs));
+        return ProgramCompiler.bind(
+                StandardNetwork.text(options), new Signature(4096, 40, 2, 7, Map.of("learning_rate", 0.01), inputs));
     }
 }

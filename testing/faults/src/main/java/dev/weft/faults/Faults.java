@@ -130,6 +130,9 @@ public final class Faults implements Callable<Integer> {
     @Option(names = "--bulk-rows", description = "More rows for the source. With over two million, it is sampled.")
     private int bulkRows;
 
+    @Option(names = "--embed", description = "The model also learns vectors for keys.")
+    private boolean embeds;
+
     public static void main(String[] arguments) {
         System.exit(new CommandLine(new Faults())
                 .setExecutionExceptionHandler((failure, _, _) -> {
@@ -203,7 +206,7 @@ public final class Faults implements Callable<Integer> {
     }
 
     private Workload start(List<Gateway> servers, int size, Path folder, Recorder recorder) throws IOException {
-        var shape = new Shape(width, batchSize, iterations, commitEvery, bulkRows);
+        var shape = new Shape(width, batchSize, iterations, commitEvery, bulkRows, embeds);
         var workload = new Workload(servers, size, recorder, seed, shape, folder);
         workload.runWithoutFaults();
         workload.start();

@@ -116,8 +116,9 @@ public sealed interface Feature {
      * @param input counts the sparse inputs from 0
      * @param distinct about how many keys the source had when it was fitted
      * @param perRow about how many a row had
- */
-record Embedded(String column, int input, KeyType keyType, boolean bag, long distinct, int perRow) implements Feature {
+     */
+    record Embedded(String column, int input, KeyType keyType, boolean bag, long distinct, int perRow)
+            implements Feature {
         @Override
         public int width() {
             return 1;

@@ -262,7 +262,7 @@ public record ModelOptions(
                 standardize,
                 standardizeLabel,
                 boundedDates,
-                inputs,
+                inputs.withoutEmbeddingSize(),
                 validation,
                 keepVersions,
                 publishing,

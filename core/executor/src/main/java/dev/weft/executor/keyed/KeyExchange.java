@@ -1,7 +1,5 @@
 package dev.weft.executor.keyed;
 
-import dev.weft.planner.layout.ArithmeticProfile;
-import dev.weft.planner.layout.KeyedMemory;
 import dev.weft.executor.FrozenRows;
 import dev.weft.executor.RunCallbacks;
 import dev.weft.executor.RunSpec;
@@ -15,7 +13,8 @@ import dev.weft.language.KeyBuckets;
 import dev.weft.language.KeyedTable;
 import dev.weft.language.KeyedUpdate;
 import dev.weft.language.Operator;
-import dev.weft.planner.layout.Machine;
+import dev.weft.planner.layout.ArithmeticProfile;
+import dev.weft.planner.layout.KeyedMemory;
 import dev.weft.planner.task.Work;
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Rect;
@@ -75,8 +74,9 @@ public final class KeyExchange {
         this.pool = pool;
         this.sender = sender;
         this.tables = spec.program().keyedTables();
-        long stateBytes = tables.isEmpty() ? 0 : ArithmeticProfile.of(spec.program()).stateBytes();
-RowMemory memory = new RowMemory(pool, KeyedMemory.bytesMax(spec.memoryBytes(), stateBytes, spec.layout()));
+        long stateBytes =
+                tables.isEmpty() ? 0 : ArithmeticProfile.of(spec.program()).stateBytes();
+        RowMemory memory = new RowMemory(pool, KeyedMemory.bytesMax(spec.memoryBytes(), stateBytes, spec.layout()));
         for (KeyedTable table : tables) {
             servers.add(new ShardServer(
                     this, table, new Shard(table, bucketsOf(spec.self()), memory), pool, spec.fromVersion()));

@@ -5,8 +5,8 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import dev.weft.tensor.Matrix;
 import dev.weft.executor.ScratchException;
+import dev.weft.tensor.Matrix;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -28,12 +28,12 @@ final class OverflowFile implements AutoCloseable {
     private static final int ZEROS_PER_WRITE = 1 << 16;
 
     private static final long EXTENT_BYTES_MIN = 4 << 20;
-private static final long EXTENT_BYTES_MAX = 256 << 20;
+    private static final long EXTENT_BYTES_MAX = 256 << 20;
 
-private final Path directory;
+    private final Path directory;
     private final Map<Long, Deque<MemorySegment>> freeBySize = new HashMap<>();
     private MemorySegment unused = MemorySegment.NULL;
-private Arena arena;
+    private Arena arena;
     private FileChannel channel;
 
     OverflowFile(Path directory) {

@@ -2,6 +2,7 @@ package dev.weft.language.unroll;
 
 import dev.weft.language.Cancellation;
 import dev.weft.language.Operator.Axis;
+import dev.weft.language.Shape;
 import dev.weft.language.Slot;
 import dev.weft.language.syntax.IndexBracket;
 import dev.weft.language.syntax.IndexedName;
@@ -186,7 +187,9 @@ final class JoinPrinter {
     private String query(MatrixNode node) {
         return switch (node.operation()) {
             case MatrixOperation.Generated(var scale, var draw) -> {
-                String shape = node.rows().length() + ", " + node.cols().length();
+                String shape = (node.rows().length() == Shape.KEY_SPACE
+                                ? "key_space"
+                                : node.rows().length()) + ", " + node.cols().length();
                 String generator = draw.orElse(null) instanceof FromItem.Draw(var distribution, var stream)
                         ? "random_blocks(%s, stream => %s, scale => %s, distribution => '%s')"
                                 .formatted(shape, number(stream), number(scale), lowerCase(distribution))

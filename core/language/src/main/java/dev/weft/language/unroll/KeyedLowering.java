@@ -38,7 +38,7 @@ final class KeyedLowering {
             "a sparse input can only be multiplied by state that has key_space rows, or be transposed and multiplied by a table with a row for each example";
 
     private final ExtraInputs inputs;
-private final List<KeyedTable> tables;
+    private final List<KeyedTable> tables;
 
     /**
      * @param steps by iteration, with their keyed operators; among them iteration 0, and the ends of every range
@@ -47,7 +47,7 @@ private final List<KeyedTable> tables;
      */
     KeyedLowering(SortedMap<Long, Step> steps, ExtraInputs inputs, BiFunction<String, Long, TextPosition> positions) {
         this.inputs = inputs;
-Step first = steps.get(0L);
+        Step first = steps.get(0L);
         List<Set<Slot>> groups = new ArrayList<>();
         keyedState(first).forEach((slot, id) -> {
             if (!closure(first, id, _ -> true).stream()
@@ -148,7 +148,8 @@ Step first = steps.get(0L);
                     && isSparseInput(step.operators().get(product.left()))) {
                 Slot slot = ((Operator.Read) step.operators().get(product.right())).slot();
                 int input = inputOf(step.operators().get(product.left()));
-ids[id] = graph.add(new Operator.Lookup(product.shape(), input, slot, inputs.keys().get(input).perExample()));
+                ids[id] = graph.add(new Operator.Lookup(
+                        product.shape(), input, slot, inputs.keys().get(input).perExample()));
             } else if (!spansKeys(operator)) {
                 ids[id] = graph.add(OperatorGraph.rewired(operator, input -> ids[input]));
             }
@@ -182,7 +183,8 @@ ids[id] = graph.add(new Operator.Lookup(product.shape(), input, slot, inputs.key
 
     private static KeyedUpdate rewired(KeyedUpdate update, IntUnaryOperator ids) {
         List<KeyedUpdate.Operand> operands = update.operands().stream()
-                .map(operand -> new KeyedUpdate.Operand(operand.input(), ids.applyAsInt(operand.operator()), operand.keysPerExample()))
+                .map(operand -> new KeyedUpdate.Operand(
+                        operand.input(), ids.applyAsInt(operand.operator()), operand.keysPerExample()))
                 .toList();
         return new KeyedUpdate(update.table(), operands, update.rule());
     }
@@ -216,10 +218,10 @@ ids[id] = graph.add(new Operator.Lookup(product.shape(), input, slot, inputs.key
     }
 
     private KeyedUpdate.Operand scattered(int input, int operator) {
-return new KeyedUpdate.Operand(input, operator, inputs.keys().get(input).perExample());
-}
+        return new KeyedUpdate.Operand(input, operator, inputs.keys().get(input).perExample());
+    }
 
-private static KeyedTable table(
+    private static KeyedTable table(
             Step first, Set<Slot> slots, Map<Slot, Set<Integer>> scatteredBy, ExtraInputs inputs) {
         OperatorGraph graph = new OperatorGraph();
         first.operators().forEach(graph::add);

@@ -2,17 +2,23 @@ package dev.weft.language.compile;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.language.ExtraInputs;
 import dev.weft.language.Interpreter;
+import dev.weft.language.KeyedState;
 import dev.weft.language.Operator;
 import dev.weft.language.Program;
 import dev.weft.language.ProgramException;
+import dev.weft.language.Shape;
+import dev.weft.language.Signature;
 import dev.weft.language.Slot;
 import dev.weft.language.Step;
 import dev.weft.tensor.Matrix;
+import dev.weft.tensor.sparse.SparseRows;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.MatchResult;
@@ -74,6 +80,18 @@ final class FuzzTest {
             w[0] AS (constant_blocks(3, 1, 2)), cost[i:1...] AS (norm(softmax(features[i] / transpose(w[i-1])))),
             w[i:1...] AS (SELECT r, c, w.m - g.m FROM w[i-1] w JOIN TABLE(GRADIENT(cost[i], w[i-1])) g USING (r, c))""");
 
+    private static final int KEYED_INPUTS = Integer.getInteger("fuzz.keyed", 30_000);
+    private static final List<String> KEYED = List.of("""
+        v[0] AS (random_blocks(key_space, label_width)), w[0] AS (zero_blocks(feature_width, label_width)),
+        z[i:1...] AS (matmul(buyer[i], v[i-1]) + matmul(features[i], w[i-1])), e[i:1...] AS (mean(z[i] * labels[i]))
+        MINIMIZE e[i] OVER v, w PREDICT z[i]""", """
+        v[0] AS (zero_blocks(key_space, 2)), s[0] AS (row_sums(v[0])), g[i:1...] AS (matmul(transpose(keys[i][2]), labels[i])),
+        s[i:1...] AS (s[i-1] + row_sums(g[i])), v[i:1...2] AS (v[i-1] - g[i] / s[i]), v[i:3...] AS (v[i-1] * total(labels[i]) + g[i]),
+        p[i:1...] AS (matmul(buyer[i], v[i-1]) + matmul(buyer[i], v[0])) PREDICT p[i]""", """
+        x[i:1...] AS (buyer[i]), t[i:1...] AS (transpose(x[i])), u[0] AS (zero_blocks(key_space, 3)),
+        u[i:1...] AS (dropout(matmul(t[i], features[i]), 0.5, 1) + col_sums(features[i])), e[i:1...] AS (total(matmul(x[i], u[i-1])))
+        LOSS e[i]""");
+
     @Test
     @Timeout(value = 10, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void noInputCrashesOrHangs() throws IOException {
@@ -93,6 +111,26 @@ final class FuzzTest {
                 })
                 .count();
         assertThat(ran).as("inputs that got past the binder").isGreaterThan(INPUTS / 50);
+    }
+
+    @Test
+    @Timeout(value = 10, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void noUseOfKeysCrashesOrHangs() {
+        var inputs = new ExtraInputs(
+                List.of(new ExtraInputs.Keys(Optional.of("buyer"), 9), new ExtraInputs.Keys(Optional.empty(), 9)),
+                List.of());
+        Signature signature = new Signature(8, 3, 2, 7, Map.of("learning_rate", 0.1), inputs);
+        assertThat(KEYED).allMatch(text -> runs(text, signature));
+        List<List<String>> right = KEYED.stream().map(FuzzTest::tokens).toList();
+
+        long ran = IntStream.range(0, KEYED_INPUTS)
+                .parallel()
+                .filter(seed -> {
+                    Random random = new Random(seed * 0x9e3779b97f4a7c15L);
+                    return runs(damage(random, pick(random, right), pick(random, right)), signature);
+                })
+                .count();
+        assertThat(ran).as("inputs that got past the binder").isGreaterThan(KEYED_INPUTS / 50);
     }
 
     private static String damage(Random random, List<String> original, List<String> donor) {
@@ -132,10 +170,14 @@ final class FuzzTest {
     }
 
     private static boolean runs(String text) {
+        return runs(text, MistakesTest.SIGNATURE);
+    }
+
+    private static boolean runs(String text, Signature signature) {
         try {
             Program program;
             try {
-                program = ProgramCompiler.bind(text, MistakesTest.SIGNATURE);
+                program = ProgramCompiler.bind(text, signature);
             } catch (ProgramException e) {
                 assertThat(e.getMessage()).doesNotContain("\n");
                 return false;
@@ -148,11 +190,12 @@ final class FuzzTest {
                             .keySet())
                     .isEqualTo(program.step(1).state().keySet());
             Map<Slot, Matrix> state = Map.of();
+            KeyedState keyed = new KeyedState(program.keyedTables());
             for (int iteration = 0; iteration < 4 && isSmall(program.step(iteration)); iteration++) {
-                state = run(program.step(iteration), iteration, state);
+                state = run(program.step(iteration), iteration, state, keyed);
                 for (Step scoring : program.scoring(iteration, 8).filter(FuzzTest::isSmall).stream()
                         .toList()) {
-                    run(scoring, iteration + 1, state);
+                    run(scoring, iteration + 1, state, keyed);
                 }
             }
             return true;
@@ -161,19 +204,24 @@ final class FuzzTest {
         }
     }
 
-    private static Map<Slot, Matrix> run(Step step, int iteration, Map<Slot, Matrix> state) {
-        return Interpreter.run(
-                        step,
-                        iteration,
+    private static Map<Slot, Matrix> run(Step step, int iteration, Map<Slot, Matrix> state, KeyedState keyed) {
+
+        SparseRows keys = new SparseRows(new int[] {0, 1, 1, 1, 1, 1, 1, 1, 2}, new long[] {5, 6}, new float[] {1, 1});
+        return new Interpreter(
                         state::get,
                         part -> Matrix.zeros(
-                                8, part == Operator.BatchPart.FEATURES ? 3 : part == Operator.BatchPart.LABELS ? 2 : 1))
+                                8, part == Operator.BatchPart.FEATURES ? 3 : part == Operator.BatchPart.LABELS ? 2 : 1),
+                        keyed,
+                        _ -> keys)
+                .run(step, iteration)
                 .state();
     }
 
     private static boolean isSmall(Step step) {
         return step.operators().stream()
-                .allMatch(operator -> operator.shape().whole().elements() < 10_000);
+                .allMatch(operator -> operator.shape().whole().elements() < 10_000
+                        || operator.shape().keyed()
+                        || operator.shape().cols() == Shape.KEY_SPACE);
     }
 
     private static List<String> tokens(String text) {

@@ -1,11 +1,11 @@
 package dev.weft.planner.cost;
 
-import java.util.List;
 import dev.weft.language.KeyedTable;
 import dev.weft.planner.frame.Frame;
 import dev.weft.planner.task.Task;
 import dev.weft.planner.task.Work;
 import dev.weft.tensor.Rect;
+import java.util.List;
 import java.util.stream.Stream;
 
 /**
@@ -32,7 +32,8 @@ final class KeyCosts {
     }
 
     static double bytes(Task task) {
-        return keys(task) * (Long.BYTES + (double) Float.BYTES * rect(task).cols().length());
+        return keys(task)
+                * (Long.BYTES + (double) Float.BYTES * rect(task).cols().length());
     }
 
     /** With each owner. */
@@ -41,11 +42,15 @@ final class KeyCosts {
     }
 
     /** Of the messages that a node holds for its examples: once as they travel, and once gathered. */
-static long messageBytes(List<Task> tasksOfOneNode) {
-    return (long) (2 * tasksOfOneNode.stream().filter(task -> task.work() instanceof Work.LookUp || task.work() instanceof Work.Scatter).mapToDouble(KeyCosts::bytes).sum());
-}
+    static long messageBytes(List<Task> tasksOfOneNode) {
+        return (long) (2
+                * tasksOfOneNode.stream()
+                        .filter(task -> task.work() instanceof Work.LookUp || task.work() instanceof Work.Scatter)
+                        .mapToDouble(KeyCosts::bytes)
+                        .sum());
+    }
 
-/** The memory of the tables that an iteration updates, on all nodes together. */
+    /** The memory of the tables that an iteration updates, on all nodes together. */
     static long tableBytes(Frame iteration) {
         return iteration.results().stream()
                 .flatMap(result -> result instanceof Frame.Scatter scatter
@@ -57,15 +62,16 @@ static long messageBytes(List<Task> tasksOfOneNode) {
     }
 
     private static double keys(Task task) {
-    int perExample = switch (task.work()) {
-        case Work.LookUp(var lookup) -> lookup.keysPerExample();
-        case Work.Scatter(var update, int operand) -> update.operands().get(operand).keysPerExample();
-        default -> 0;
-    };
-    return (double) rect(task).rows().length() * perExample;
-}
+        int perExample = switch (task.work()) {
+            case Work.LookUp(var lookup) -> lookup.keysPerExample();
+            case Work.Scatter(var update, int operand) ->
+                update.operands().get(operand).keysPerExample();
+            default -> 0;
+        };
+        return (double) rect(task).rows().length() * perExample;
+    }
 
-private static Rect rect(Task task) {
+    private static Rect rect(Task task) {
         return task.views().getFirst().rect();
     }
 }

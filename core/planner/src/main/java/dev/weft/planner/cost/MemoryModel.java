@@ -16,8 +16,8 @@ public final class MemoryModel {
     private final List<MemoryTimeline> nodes;
     private final int batchRows;
     private final long keyedBytes;
-private final long[] keyMessageBytes;
-private final long stateBytes;
+    private final long[] keyMessageBytes;
+    private final long stateBytes;
 
     /** @param iteration the schedule of one whole iteration, with the tasks of all nodes */
     public MemoryModel(Schedule iteration, int nodeCount, int batchRows) {
@@ -26,9 +26,17 @@ private final long stateBytes;
         iteration.tasks().forEach(task -> tasks.get(task.node()).add(task));
         this.nodes = tasks.stream().map(MemoryTimeline::new).toList();
         this.batchRows = batchRows;
-this.keyMessageBytes = tasks.stream().mapToLong(KeyCosts::messageBytes).toArray();
+        this.keyMessageBytes = tasks.stream().mapToLong(KeyCosts::messageBytes).toArray();
         this.keyedBytes = KeyCosts.tableBytes(iteration.frame());
-this.stateBytes = iteration.frame().results().stream().filter(Frame.State.class::isInstance).mapToLong(state -> iteration.frame().operators().get(state.operator()).shape().bytes()).sum();
+        this.stateBytes = iteration.frame().results().stream()
+                .filter(Frame.State.class::isInstance)
+                .mapToLong(state -> iteration
+                        .frame()
+                        .operators()
+                        .get(state.operator())
+                        .shape()
+                        .bytes())
+                .sum();
     }
 
     /**
@@ -41,7 +49,9 @@ this.stateBytes = iteration.frame().results().stream().filter(Frame.State.class:
         List<MemorySaving> reliefs = new ArrayList<>();
         for (int node = 0; node < nodes.size(); node++) {
             Machine whole = offered.get(layout.machines().get(node));
-            long keyed = keyMessageBytes[node] + Math.min(keyedBytes / nodes.size(), KeyedMemory.bytesMax(whole.memoryBytes(), stateBytes, layout));
+            long keyed = keyMessageBytes[node]
+                    + Math.min(
+                            keyedBytes / nodes.size(), KeyedMemory.bytesMax(whole.memoryBytes(), stateBytes, layout));
             Machine machine = new Machine(whole.flops(), whole.cores(), whole.memoryBytes() - keyed);
             SpillPlanner spillPlanner = new SpillPlanner(nodes.get(node), layout, machine, node, allowed);
             double seconds = spillPlanner.reliefs().stream()

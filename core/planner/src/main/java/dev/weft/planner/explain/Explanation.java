@@ -206,9 +206,12 @@ public record Explanation(
             line(text, "  and %,d more", layout.homes().size() - HOMES_SHOWN_MAX);
         }
         if (workload.keyedBytes() > 0) {
-    line(text, "  vectors for all the keys that are expected take %s, spread evenly over these nodes", size(workload.keyedBytes()));
-}
-line(text, "Each iteration");
+            line(
+                    text,
+                    "  vectors for all the keys that are expected take %s, spread evenly over these nodes",
+                    size(workload.keyedBytes()));
+        }
+        line(text, "Each iteration");
         line(
                 text,
                 "  %s cross the network; a node moves %s on average, %s at most, and hears from at most %d others",

@@ -7,7 +7,6 @@ package dev.weft.planner.layout;
  * @param memoryBytes the node's budget for training
  */
 public record Machine(double flops, int cores, long memoryBytes) {
-    
 
     public double totalFlops() {
         return flops * cores;

@@ -71,6 +71,25 @@ final class ModelStatementsTest {
     }
 
     @Test
+    void aModelWithEmbeddingsIsPrintedInFormsThatTrainToTheSameBits() {
+        sql.execute("""
+            CREATE MODEL vectors WITH (label = 'class', embed = ARRAY['cell'], hidden = ARRAY[9], clip_norm = 0.1)
+            AS SELECT x, CAST(100 * y AS BIGINT) AS cell, CAST(x AS VARCHAR) AS name, class FROM points""");
+        String logical = "EXPLAIN (TYPE LOGICAL) TRAIN MODEL vectors";
+        List<Object> forms = Stream.of("SHOW CREATE MODEL vectors", logical, logical + " WITH (derived = false)")
+                .map(sql::value)
+                .toList();
+        assertThat((String) forms.get(1)).contains("key_space").doesNotContain("2147483");
+
+        Object fingerprint = row(sql, "TRAIN MODEL vectors FOR 5 ITERATIONS").get("fingerprint");
+        for (Object form : forms) {
+            sql.execute(((String) form).replace("CREATE MODEL vectors", "CREATE OR REPLACE MODEL vectors_again"));
+            assertThat(row(sql, "TRAIN MODEL vectors_again FOR 5 ITERATIONS"))
+                    .containsEntry("fingerprint", fingerprint);
+        }
+    }
+
+    @Test
     void eachWayOfSendingTrainThroughJdbcTrainsOnceAndWaits() throws SQLException {
         create("driven", "hidden = ARRAY[8]");
         String train = "TRAIN MODEL driven FOR 5 ITERATIONS";

@@ -81,9 +81,17 @@ final class BackupTest {
                 before.execute(training);
                 after.execute(training);
                 assertThat(after.rows(outcome)).isEqualTo(before.rows(outcome));
+
+                String withVectors = "TRAIN MODEL saved_vectors FOR 5 ITERATIONS";
+                before.execute(withVectors);
+                after.execute(withVectors);
+                String vectors =
+                        "SELECT count(*), to_hex(checksum((key_id, to_array(block)))) FROM saved_vectors.embeddings";
+                assertThat(after.rows(vectors)).isEqualTo(before.rows(vectors));
             }
             before.execute("DROP MODEL saved");
             before.execute("DROP MODEL saved_trial");
+            before.execute("DROP MODEL saved_vectors");
         }
     }
 
@@ -106,6 +114,9 @@ final class BackupTest {
         sql.execute("TRAIN MODEL saved TO VERSION 200 WITH (nodes = 3)");
         sql.execute("ALTER MODEL saved SET TAG audit TO VERSION 200");
         sql.execute("CREATE MODEL saved_trial CLONE saved");
+        sql.execute(
+                "CREATE MODEL saved_vectors WITH (label = 'label', embed = ARRAY['id'], batch_size = 32) AS SELECT id, label FROM examples");
+        sql.execute("TRAIN MODEL saved_vectors TO VERSION 20 WITH (nodes = 2, commit_every = 3)");
         sql.execute("ALTER MODEL saved_trial RESTORE VERSION 200");
         sql.execute("ALTER MODEL saved SET SCHEDULE '0 0 29 2 *' FOR 1 ITERATIONS");
     }

@@ -653,6 +653,31 @@ final class GuardedClusterTest {
     }
 
     @Test
+    void vectorsAreWeightsAndTheirKeysBelongToTheSource() {
+        Sql owner = ownerOf("bank");
+        Sql kim = user("kim", 0);
+        owner.execute(
+                "CREATE MODEL payers WITH (label = 'late', embed = ARRAY['id']) AS SELECT id, late FROM bank.pay");
+        owner.run("TRAIN MODEL payers FOR 2 ITERATIONS");
+        String vector = "SELECT embedding FROM TABLE(embeddings('payers', 'id', TABLE(SELECT 7 AS id)))";
+        String keys = "SELECT count(*) FROM payers.embeddings WHERE key_id = 7";
+        String file = cluster.dir.resolve("payers.safetensors").toString();
+        owner.execute("GRANT SCORE ON MODEL payers TO kim");
+        denied(kim, vector);
+
+        owner.execute("GRANT SELECT ON MODEL payers TO kim");
+        assertThat(kim.value(vector)).isEqualTo(owner.value(vector));
+        denied(kim, keys, "SELECT * FROM payers.embeddings_moment1");
+        assertThat(cluster.weft("kim", passwordOf("kim"), "export", "payers", file)
+                        .err())
+                .contains("Access Denied");
+
+        owner.execute("GRANT SELECT ON TABLE bank.pay TO kim");
+        assertThat(kim.longValue(keys)).isEqualTo(1);
+        cluster.weft("kim", passwordOf("kim"), "export", "payers", file).orThrow();
+    }
+
+    @Test
     void aModelCannotTakeTheNameOfASchemaAndWithItItsTables() {
         Sql mallory = user("mallory", 0);
         admin.execute("GRANT CREATE ON CATALOG weft TO mallory");

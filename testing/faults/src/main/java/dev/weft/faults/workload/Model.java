@@ -39,15 +39,22 @@ record Model(Table source, int round, Shape shape) {
     Statement create(long seed) {
         return other("""
                 CREATE MODEL IF NOT EXISTS %s WITH (label = 'label', id = 'id', hidden = ARRAY[%d, %2$d, %2$d], dropout = 0.1, \
-                batch_size = %d, seed = %d, keep_versions = %d) AS SELECT id, signal, label FROM %s WHERE round IN (0, %d)%s""".formatted(
+                batch_size = %d, seed = %d, keep_versions = %d%s) AS SELECT id, signal, label%s FROM %s WHERE round IN (0, %d)%s""".formatted(
                         name(),
                         shape.width(),
                         shape.batchSize(),
                         seed,
                         round == 0 ? 10_000 : KEPT_VERSIONS,
+                        shape.embeds() ? ", embed = ARRAY['k']" : "",
+                        key(),
                         source.name(),
                         round,
-                        shape.bulkRows() == 0 ? "" : " UNION ALL SELECT * FROM " + bulk().name()));
+                        shape.bulkRows() == 0 ? "" : " UNION ALL SELECT *" + key() + " FROM " + bulk().name()));
+    }
+
+    /** One more column. Each of its values is a key. */
+    private String key() {
+        return shape.embeds() ? ", id % 5003 AS k" : "";
     }
 
     Statement start(int nodes) {
@@ -97,8 +104,8 @@ record Model(Table source, int round, Shape shape) {
     Statement predict(long version) {
         return new Statement(Ask.PREDICT, name(), version, """
                 SELECT model_version, 'predictions', count(*), to_hex(checksum(ROW(id, probabilities))) \
-                FROM TABLE(predict(model => '%s', input => TABLE(SELECT id, signal FROM %s WHERE id < 50)%s)) GROUP BY 1""".formatted(
-                        name(), source.name(), version == Call.NO_ARGUMENT ? "" : ", version => " + version));
+                FROM TABLE(predict(model => '%s', input => TABLE(SELECT id, signal%s FROM %s WHERE id < 50)%s)) GROUP BY 1""".formatted(
+                        name(), key(), source.name(), version == Call.NO_ARGUMENT ? "" : ", version => " + version));
     }
 
     Statement versions() {

@@ -115,7 +115,8 @@ public final class EncodingFitter {
                 input,
                 KeyType.of(column).orElseThrow(),
                 KeyType.isBag(column),
-                profile.summary(position).keys().estimate(), (int) Math.ceilDiv(profile.summary(position).keys().total(), profile.rows()));
+                profile.summary(position).keys().estimate(),
+                (int) Math.ceilDiv(profile.summary(position).keys().total(), profile.rows()));
     }
 
     private Feature feature(int position) {

@@ -2,10 +2,6 @@ package dev.weft.training.job.layout;
 
 import static java.util.stream.Collectors.toSet;
 
-import dev.weft.planner.layout.ArithmeticProfile;
-import dev.weft.planner.layout.KeyedMemory;
-import dev.weft.training.version.Version;
-import dev.weft.training.version.Versions;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.membership.Member;
@@ -15,7 +11,9 @@ import dev.weft.language.Step;
 import dev.weft.planner.ModelTooLargeException;
 import dev.weft.planner.Plan;
 import dev.weft.planner.Planner;
+import dev.weft.planner.layout.ArithmeticProfile;
 import dev.weft.planner.layout.Geometry;
+import dev.weft.planner.layout.KeyedMemory;
 import dev.weft.planner.layout.LinkCosts;
 import dev.weft.planner.layout.Machine;
 import dev.weft.training.job.control.NodeProcessId;
@@ -26,6 +24,8 @@ import dev.weft.training.job.records.Jobs;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.ModelException;
 import dev.weft.training.model.PlanningWatchdog;
+import dev.weft.training.version.Version;
+import dev.weft.training.version.Versions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -46,9 +46,9 @@ public final class ClusterPlanner {
     private static final double LAGGARD = 0.3;
 
     /** Stored rows take more in memory, and a job adds to them. */
-private static final double ROOM_FOR_KEYS = 1.5;
+    private static final double ROOM_FOR_KEYS = 1.5;
 
-private record Candidate(NodeProcessId worker, Member member, Capacity capacity) {}
+    private record Candidate(NodeProcessId worker, Member member, Capacity capacity) {}
 
     private final Membership membership;
     private final Catalog catalog;
@@ -212,7 +212,8 @@ private record Candidate(NodeProcessId worker, Member member, Capacity capacity)
         try {
             plan = PlanningWatchdog.patiently(
                     PlanningWatchdog.JOB_TIME_MAX,
-                    () -> planWithRoomForKeys(model, geometryOf(model, job.terms().nodes()), machines, costs));
+                    () -> planWithRoomForKeys(
+                            model, geometryOf(model, job.terms().nodes()), machines, costs));
         } catch (ModelTooLargeException _) {
             return Optional.empty();
         }
@@ -232,22 +233,26 @@ private record Candidate(NodeProcessId worker, Member member, Capacity capacity)
     }
 
     /** The planner expects the keys that the source had when the model was created. Its tables may have outgrown that since. */
-private Plan planWithRoomForKeys(Model model, Geometry geometry, List<Machine> machines, LinkCosts costs) {
-    Plan plan = Planner.plan(model.program(), geometry, machines, costs);
-    if (geometry.nodes() > 0 || model.program().keyedTables().isEmpty()) {
-        return plan;
+    private Plan planWithRoomForKeys(Model model, Geometry geometry, List<Machine> machines, LinkCosts costs) {
+        Plan plan = Planner.plan(model.program(), geometry, machines, costs);
+        if (geometry.nodes() > 0 || model.program().keyedTables().isEmpty()) {
+            return plan;
+        }
+        long stateBytes = ArithmeticProfile.of(model.program()).stateBytes();
+        long storedBytes =
+                Versions.latest(catalog.latest(), model).map(Version::bytes).orElse(0L) - stateBytes;
+        long budget = machines.stream().mapToLong(Machine::memoryBytes).sum() / machines.size();
+        int nodes = plan.layout().nodeCount();
+        while (nodes < machines.size()
+                && KeyedMemory.bytesMax(nodes * budget, stateBytes) < ROOM_FOR_KEYS * storedBytes) {
+            nodes++;
+        }
+        return nodes == plan.layout().nodeCount()
+                ? plan
+                : Planner.plan(model.program(), geometry.withNodes(nodes), machines, costs);
     }
-    long stateBytes = ArithmeticProfile.of(model.program()).stateBytes();
-    long storedBytes = Versions.latest(catalog.latest(), model).map(Version::bytes).orElse(0L) - stateBytes;
-    long budget = machines.stream().mapToLong(Machine::memoryBytes).sum() / machines.size();
-    int nodes = plan.layout().nodeCount();
-    while (nodes < machines.size() && KeyedMemory.bytesMax(nodes * budget, stateBytes) < ROOM_FOR_KEYS * storedBytes) {
-        nodes++;
-    }
-    return nodes == plan.layout().nodeCount() ? plan : Planner.plan(model.program(), geometry.withNodes(nodes), machines, costs);
-}
 
-private List<Candidate> candidates() {
+    private List<Candidate> candidates() {
         return computingMembers()
                 .flatMap(member -> membership
                         .lastReport(member.id())
