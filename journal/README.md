@@ -14,6 +14,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | **[The executor](executor.md)** | Why each node derives its own tasks, and runs them without a timetable |
 | **[Commits and recovery](commits-and-recovery.md)** | One cure for every fault |
 | [The feed](feed.md) | How a uniform, repeatable sample is drawn from the tables |
+| [A sparse spool](sparse-spool.md) | How the sample stays as small as its rows, and why one scan serves every pass |
 | [Keys without a map](embeddings.md) | How tables of vectors are addressed, spread, updated and committed |
 | [Equal but not alike](equal-values.md) | Which of 0 and -0, or of one instant in two zones, a source keeps |
 | [Early stopping and schedules](early-stopping-and-schedules.md) | How the database decides by itself, alike after any failure |
@@ -26,6 +27,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [Slow nodes](slow-nodes.md), then [shifting tiles](shifting-tiles.md) | How shares of the work follow the nodes' speeds |
 | [Short of memory](short-of-memory.md) | What training gives up when it does not fit |
 | [Speed on one machine](desk.md) | What closed the gap to PyTorch, and what did nothing |
+| [Small jobs](small-jobs.md) | What one operation, and one `TRAIN`, costs |
 
 | SQL | |
 |---|---|

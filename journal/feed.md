@@ -1,5 +1,7 @@
 # The feed: a uniform sample that does not show where the rows are
 
+The form of a spooled row, and how passes differ, have since [changed](sparse-spool.md).
+
 ## The problem
 
 Batch i must be a function of the seed, the snapshot and i, and a uniform draw from tables that are sorted, skewed and
