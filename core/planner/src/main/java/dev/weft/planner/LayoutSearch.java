@@ -9,6 +9,7 @@ import dev.weft.planner.layout.ArithmeticProfile;
 import dev.weft.planner.layout.Layout;
 import dev.weft.planner.layout.LinkCosts;
 import dev.weft.planner.layout.Machine;
+import dev.weft.planner.layout.MicroBatches;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -195,7 +196,7 @@ final class LayoutSearch {
             // Surveying memory is a third of the work, and as a rule only the winner needs it.
             long effortBefore = effort;
             Trial fastest = balanced(first, mustUseAll, LayoutPricer::withoutMemory);
-            Plan plan = fastest.pricing().at(fastest.plan().layout().microBatch());
+            Plan plan = fastest.pricing().at(fastest.plan().layout().microBatches());
             if (fits(plan)) {
                 return new Trial(fastest.arrangement(), fastest.shares(), fastest.means(), fastest.pricing(), plan);
             }
@@ -204,7 +205,7 @@ final class LayoutSearch {
         return balanced(first, mustUseAll, LayoutPricer::at);
     }
 
-    private Trial balanced(Trial first, boolean mustUseAll, BiFunction<LayoutPricer, Integer, Plan> price) {
+    private Trial balanced(Trial first, boolean mustUseAll, BiFunction<LayoutPricer, MicroBatches, Plan> price) {
         boolean mindsBudgets = wasShort && !layoutCandidates.haveEqualBudgets();
         Trial best = first;
         Trial latest = first;
@@ -242,7 +243,7 @@ final class LayoutSearch {
         Plan best = trial.plan();
         for (int rows : layoutCandidates.geometry().microBatch() > 0 ? List.<Integer>of() : MICRO_BATCHES) {
             if (rows != trial.plan().layout().microBatch()) {
-                Plan plan = trial.pricing().at(rows);
+                Plan plan = trial.pricing().at(MicroBatches.even(rows));
                 best = LayoutPricer.cost(plan) < LayoutPricer.cost(best) && fits(plan) ? plan : best;
             }
         }
@@ -255,7 +256,7 @@ final class LayoutSearch {
             return plan;
         }
         int rows = Math.min(plan.layout().groupRowsMax(), arithmeticProfile.batchRows()) / 2;
-        Plan halved = trial.pricing().at(plan.layout().microBatch(), rows);
+        Plan halved = trial.pricing().at(plan.layout().microBatches(), rows);
         return LayoutPricer.cost(halved) < LayoutPricer.cost(plan) && fits(halved) ? halved : plan;
     }
 
@@ -267,11 +268,11 @@ final class LayoutSearch {
             Arrangement arrangement,
             double[] shares,
             MemoryOptions means,
-            BiFunction<LayoutPricer, Integer, Plan> price) {
+            BiFunction<LayoutPricer, MicroBatches, Plan> price) {
         Layout layout = layoutCandidates.layout(arrangement, shares, costs.wireEffort());
         LayoutPricer pricing =
                 new LayoutPricer(layout, means, iteration, arithmeticProfile.batchRows(), machines, costs);
         effort += pricing.taskCount() * (means.thrifty() ? THRIFTY_EFFORT : 1L);
-        return new Trial(arrangement, shares, means, pricing, price.apply(pricing, layout.microBatch()));
+        return new Trial(arrangement, shares, means, pricing, price.apply(pricing, layout.microBatches()));
     }
 }

@@ -4,6 +4,7 @@ import dev.weft.bench.analysts.Analysts;
 import dev.weft.bench.analysts.Overload;
 import dev.weft.bench.kernels.CompilationSpread;
 import dev.weft.bench.kernels.KernelBenchmark;
+import dev.weft.bench.simulation.Simulate;
 import dev.weft.harness.Sql;
 import picocli.CommandLine;
 
@@ -18,6 +19,7 @@ import picocli.CommandLine;
             SmallJobs.class,
             Flights.class,
             Planning.class,
+            Simulate.class,
             Peak.class,
             Queries.class,
             Analysts.class,

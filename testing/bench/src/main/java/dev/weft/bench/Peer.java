@@ -2,6 +2,7 @@ package dev.weft.bench;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.weft.bench.workload.Workload;
 import dev.weft.harness.Command;
 import java.nio.file.Path;
 import java.util.ArrayList;

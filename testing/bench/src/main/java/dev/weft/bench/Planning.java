@@ -1,14 +1,10 @@
 package dev.weft.bench;
 
+import dev.weft.bench.workload.Workload;
 import dev.weft.harness.Command;
 import dev.weft.language.Program;
 import dev.weft.language.Signature;
 import dev.weft.language.compile.ProgramCompiler;
-import dev.weft.language.network.StandardNetwork;
-import dev.weft.language.network.StandardNetwork.Activation;
-import dev.weft.language.network.StandardNetwork.Optimizer;
-import dev.weft.language.network.StandardNetwork.Options;
-import dev.weft.language.network.StandardNetwork.Task;
 import dev.weft.planner.explain.Explanation;
 import dev.weft.planner.layout.Geometry;
 import dev.weft.planner.layout.LinkCosts;
@@ -22,7 +18,7 @@ import picocli.CommandLine;
 /** Times binding, cutting, layout and every node's schedule, each case in a new JVM with a small heap. */
 @CommandLine.Command(name = "plan", description = "Times the planner on the full-size job and on a huge program.")
 public final class Planning implements Runnable {
-    private static final Machine WORKER = new Machine(185e9, 1, 1_600_000_000L);
+    private static final Machine WORKER = new Machine(185e9, 1, Workload.TRAINING_BYTES_PER_CORE);
 
     /** Every level has its own constant, so no two frames are alike. */
     private static final String BRAID = """
@@ -67,7 +63,7 @@ public final class Planning implements Runnable {
         long start = System.nanoTime();
         Program program = arguments[0].equals("braid")
                 ? ProgramCompiler.bind(BRAID, new Signature(4, 3, 0, 1, Map.of()))
-                : network();
+                : Workload.FULL.program(Workload.hidden(Workload.FULL.width()));
         long bindingMillis = (System.nanoTime() - start) / 1_000_000;
         List<Machine> machines = Collections.nCopies(Integer.parseInt(arguments[1]), WORKER);
         Explanation explanation =
@@ -75,13 +71,5 @@ public final class Planning implements Runnable {
         Map<String, Object> figures = explanation.figures((System.nanoTime() - start) / 1_000_000);
         figures.put("of_which_parsing_and_binding_ms", bindingMillis);
         System.out.println(figures);
-    }
-
-    private static Program network() {
-        Options options = new Options(
-                Task.CLASSIFICATION, Workload.hidden(Workload.FULL.width), Activation.RELU, Optimizer.SGD, 0, 0, false);
-        Signature signature = new Signature(
-                Workload.FULL.batch, Workload.INPUTS, Workload.CLASSES, 1, Map.of(StandardNetwork.LEARNING_RATE, 1e-3));
-        return ProgramCompiler.bind(StandardNetwork.text(options), signature);
     }
 }

@@ -1,5 +1,6 @@
 package dev.weft.bench;
 
+import dev.weft.bench.workload.Workload;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.LocalNode;
 import dev.weft.harness.Sql;
@@ -125,9 +126,9 @@ final class Training implements Callable<Integer> {
 
     private int measure(Workload chosen) {
         workload = chosen;
-        workers = workers > 0 ? workers : workload.workers;
-        batch = batch > 0 ? batch : workload.batch;
-        hidden = hidden != null ? hidden : Workload.hidden(width > 0 ? width : workload.width);
+        workers = workers > 0 ? workers : workload.workers();
+        batch = batch > 0 ? batch : workload.batch();
+        hidden = hidden != null ? hidden : Workload.hidden(width > 0 ? width : workload.width());
         if (server != null) {
             if (!peers.isEmpty()) {
                 throw new CommandLine.ParameterException(command.commandLine(), "--peers needs a local cluster");
@@ -186,7 +187,7 @@ final class Training implements Callable<Integer> {
             // Each node then stores the rows that it makes, instead of sending them to a growing number of writers.
             sql.execute("SET SESSION scale_writers = false");
             String table = "examples_" + seed;
-            long rows = 1_000_000L * (megabytes > 0 ? megabytes : workload.megabytesPerWorker) * workers / ROW_BYTES;
+            long rows = 1_000_000L * (megabytes > 0 ? megabytes : workload.megabytesPerWorker()) * workers / ROW_BYTES;
             timed(
                     "table of " + rows + " rows",
                     () -> sql.execute(

@@ -1,5 +1,6 @@
 package dev.weft.executor.flow;
 
+import dev.weft.tensor.Exp;
 import dev.weft.tensor.Span;
 import java.util.HashMap;
 import java.util.Map;
@@ -11,9 +12,9 @@ import java.util.function.Consumer;
  * batch at once, and carrying all those bytes would keep the next nodes from the first micro-batch, which the whole
  * cluster is waiting for. Guarded by the agenda.
  */
-final class InputPacer {
+public final class InputPacer {
     /** The forward pass is about a third of an iteration, so spreading it over less than that never holds it up. */
-    private static final double SHARE_OF_AN_ITERATION = 0.25;
+    public static final double SHARE_OF_AN_ITERATION = Exp.get("pace", 0.25);
 
     /** Short iterations are not worth a timer. */
     private static final long SPREAD_NANOS_MIN = 100_000_000;

@@ -155,6 +155,12 @@ public final class Estimator {
         }
     }
 
+    /** What one slice of a task costs, in the floating-point operations that a core could have done instead. */
+    public static double priceOfSlice(Task task, double shareOfRows) {
+        double allRows = flops(task, 0);
+        return shareOfRows * allRows + (flops(task, 1) - allRows) + FLOPS_PER_TASK;
+    }
+
     /** Of one core. */
     static double seconds(Task task, int slices, Machine machine) {
         return (flops(task, slices) + FLOPS_PER_TASK * slices) / machine.flops();

@@ -13,7 +13,7 @@ public record LinkCosts(double flopsPerByte, double flopsPerMessage, double late
     public static final LinkCosts LOOPBACK = new LinkCosts(50, 6e6, 0.5e-3);
 
     /** For separate machines, until a run has measured better: small virtual ones on a tunnelled network. */
-    public static final LinkCosts NETWORK = new LinkCosts(1900, 50e6, 2.5e-3);
+    public static final LinkCosts NETWORK = new LinkCosts(1750, 80e6, 1.8e-3);
 
     public LinkCosts times(double factor) {
         return new LinkCosts(flopsPerByte * factor, flopsPerMessage * factor, latencySeconds);

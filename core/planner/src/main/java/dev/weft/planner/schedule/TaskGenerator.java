@@ -37,6 +37,8 @@ final class TaskGenerator {
     /** A micro-batch that arrives must wait for the piece of a gradient that is under way, at every node on its way. */
     private static final int PIECE_HEIGHT_MAX = 256;
 
+    private static final int PIECE_WIDTH_MAX = 1024;
+
     /** What leaves the frame: an operator's values, handed to a task on each of the given tiles. */
     record Outlet(Work work, int operator, int iteration, List<Tile> tiles) {}
 
@@ -170,7 +172,11 @@ final class TaskGenerator {
                         Math.max(1, ELEMENTS_PER_TASK / result.cols().length()));
             case Operator.Apply _ -> cols = Rects.pieces(result.cols(), layout.pieceWidth());
             case Operator.Product product -> {
-                cols = Rects.pieces(result.cols(), layout.pieceWidth());
+                cols = Rects.pieces(
+                        result.cols(),
+                        product.shape().batched()
+                                ? layout.pieceWidth()
+                                : Math.min(layout.pieceWidth(), PIECE_WIDTH_MAX));
                 // A sum passes from replica to replica, and they can all be busy only if it has more pieces than that.
                 int height = Math.clamp(result.rows().length() / (2 * layout.replicas() - 1), 1, PIECE_HEIGHT_MAX);
                 rows = product.shape().batched() ? rows : Rects.pieces(result.rows(), height);

@@ -14,12 +14,8 @@ import dev.weft.tensor.Summation;
 import dev.weft.tensor.product.ProductKernel.Rounds;
 import dev.weft.tensor.raw.Raw;
 import dev.weft.tensor.raw.Scratch;
-import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.stream.Stream;
 
 /**
  * Cuts a product into register tiles, in an order that suits the caches. A slab of a block of left rows stays in the
@@ -39,13 +35,13 @@ final class CacheBlocking {
     private static final int BLOCK_COLS = 1024;
 
     private static final int LINE_BYTES = 64;
-
     /**
-     * Java cannot prefetch, but a slow trickle of reads sets off the processor's own prefetcher. The fewer rows a block
-     * has, the faster it must trickle, and on AMD's processors with AVX-512 that stalls the kernel.
+     * Java cannot prefetch, but a slow trickle of reads sets off the processor's own prefetcher. Each trickle stalls the kernel whenever
+     * it enters a new page. So the next panel is read in several streams that keep step, and whose stalls overlap.
      */
-    private static final int READING_AHEAD_ROWS_MIN = LANES < 16 || isIntel() ? 0 : 192;
+    static final int STREAMS = 4;
 
+    static final int STREAM_BYTES = DEPTH * PANEL_ROW_BYTES / STREAMS;
     /** The sums of this many rows are fetched at once, so that their cache misses overlap. */
     private static final int FETCH_ROWS = 8 * TALL_ROWS;
 
@@ -59,7 +55,7 @@ final class CacheBlocking {
     private static final ProductKernel NARROW = ProductKernel.of(NARROW_ROWS, 1, 1, false, Rounds.AT_THE_END);
 
     private static final long ZEROS = Arena.global()
-            .allocate(Math.max(PANEL_ROW_BYTES, 2 * LINE_BYTES), Matrix.ALIGNMENT)
+            .allocate((long) STREAMS * STREAM_BYTES, Matrix.ALIGNMENT)
             .address();
     private static final long SINK =
             Arena.global().allocate(LINE_BYTES, LINE_BYTES).address();
@@ -186,9 +182,9 @@ final class CacheBlocking {
         int tall = Math.max(0, height / TALL_ROWS - (height % TALL_ROWS == SHORT_ROWS ? 1 : 0));
         // The tall tiles share the reading of the next panel. If they must not, they read zeros instead.
         long end = right.data().address() + Packing.rightBytes(right.inner(), right.outer());
-        boolean readsAhead = height >= READING_AHEAD_ROWS_MIN && next + bytes + 2 * LINE_BYTES <= end;
+        boolean readsAhead = next + (long) (STREAMS + 1) * STREAM_BYTES <= end;
         long ahead = readsAhead ? next : ZEROS;
-        long step = readsAhead ? TALL_STEPS * PANEL_ROW_BYTES / Math.max(1, tall) : 0;
+        long step = readsAhead ? Math.ceilDiv(TALL_STEPS * PANEL_ROW_BYTES, STREAMS * Math.max(1, tall)) : 0;
         int rubbish = 0;
         long rounding = roundingAfter(terms.to());
         for (int row = 0; row < tall * TALL_ROWS; row += TALL_ROWS) {
@@ -280,13 +276,5 @@ final class CacheBlocking {
             seen ^= Raw.ALL.get(Raw.INT, start + PANEL_ROW_BYTES - Float.BYTES);
         }
         return seen;
-    }
-
-    private static boolean isIntel() {
-        try (Stream<String> lines = Files.lines(Path.of("/proc/cpuinfo"))) {
-            return lines.limit(5).anyMatch(line -> line.endsWith("GenuineIntel"));
-        } catch (IOException _) {
-            return false;
-        }
     }
 }

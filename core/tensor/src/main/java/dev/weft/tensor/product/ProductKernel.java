@@ -2,7 +2,6 @@ package dev.weft.tensor.product;
 
 import static dev.weft.tensor.raw.Raw.VECTOR_BYTES;
 
-import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Summation;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.TypeKind;
@@ -14,7 +13,7 @@ interface ProductKernel {
      *
      * @param from the tile's values so far
      * @param to where they go, last row first, so that a stride of 0 keeps only the first row
-     * @param ahead memory that a kernel which reads ahead touches, two cache lines at a time and {@code aheadStep} further in each round
+     * @param ahead memory that a kernel which reads ahead touches, in several streams and {@code aheadStep} further in each round
      * @param rounding two vectors of ints, for a kernel that rounds: what it adds to the bits of a sum, and the bits that it keeps
      * @return rubbish, which keeps the JIT from dropping those reads
      */
@@ -62,9 +61,10 @@ interface ProductKernel {
         Runnable someSteps = () -> {
             if (readsAhead) {
                 int touched = writer.alignedAddress(ahead);
-                writer.pushInt(touched, 0);
-                writer.pushInt(touched, Matrix.ALIGNMENT);
-                code.ixor().iload(rubbish).ixor().istore(rubbish);
+                for (int stream = 0; stream < CacheBlocking.STREAMS; stream++) {
+                    writer.pushInt(touched, (long) stream * CacheBlocking.STREAM_BYTES);
+                    code.iload(rubbish).ixor().istore(rubbish);
+                }
                 code.lload(code.parameterSlot(8));
                 writer.advance(ahead);
             }

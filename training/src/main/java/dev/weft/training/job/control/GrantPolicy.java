@@ -5,7 +5,7 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 
 /** Decides, within one attempt, how far the nodes may run and which versions they save. Times are in milliseconds. */
-final class GrantPolicy {
+public final class GrantPolicy {
     private static final int ITERATIONS_AHEAD_MIN = 2;
     private static final int ITERATIONS_AHEAD_MAX = 20_000;
     private static final long ITERATIONS_FORESEEN = 1_000_000_000;
@@ -57,7 +57,7 @@ final class GrantPolicy {
     private double iterationMillis;
     private boolean commitAtOnce;
 
-    GrantPolicy(long from, JobGoal goal, long bytesPerNode, long plannedMillis, long now) {
+    public GrantPolicy(long from, JobGoal goal, long bytesPerNode, long plannedMillis, long now) {
         this.plannedMillis = plannedMillis;
         this.end = goal.version();
         this.deadline = goal.deadline();
@@ -73,7 +73,7 @@ final class GrantPolicy {
     }
 
     /** Grants what can be granted now, but nothing after {@code fed}. Returns whether that was anything. */
-    boolean advance(long fed, long now) {
+    public boolean advance(long fed, long now) {
         long before = granted;
         while (granted < Math.min(end, Math.min(fed, finished + iterationsAhead(now)))) {
             long next = granted + 1;
@@ -114,7 +114,7 @@ final class GrantPolicy {
     }
 
     /** Notes that every node has finished this iteration. */
-    void finished(long iteration, long now) {
+    public void finished(long iteration, long now) {
         if (iteration <= finished) {
             return;
         }
@@ -196,11 +196,11 @@ final class GrantPolicy {
         return end;
     }
 
-    long granted() {
+    public long granted() {
         return granted;
     }
 
-    long finished() {
+    public long finished() {
         return finished;
     }
 

@@ -230,7 +230,7 @@ final class Driver implements AutoCloseable {
         sampleWhilePlanning(footing, model);
         AttemptLayout sitting = layoutController.seat(
                 model, footing.from().map(Version::number).orElse(-1L), open.trusted(), open.suspects(), latest);
-        NodeAssignment nodeAssignment = sitting.seating();
+        NodeAssignment nodeAssignment = sitting.assignment();
         RunId run = new RunId(job.id(), recorded.nextAttempt(snapshot));
         VersionCommitter committer = new VersionCommitter(cluster, store, validator, run, footing, trend);
         if (!cluster.catalog().commit(Jobs.openNextAttempt(snapshot, recorded)).committed()) {

@@ -29,8 +29,8 @@ public final class AttemptLayout {
         this.considered = considered;
     }
 
-    public NodeAssignment seating() {
-        return observations.seating();
+    public NodeAssignment assignment() {
+        return observations.assignment();
     }
 
     public void hear(ProgressReport report) {

@@ -12,6 +12,7 @@ import dev.weft.planner.layout.Machine;
 import dev.weft.planner.layout.MemoryPolicy;
 import dev.weft.planner.layout.Tile;
 import dev.weft.planner.layout.TileRebalancer;
+import dev.weft.tensor.Exp;
 import dev.weft.training.model.ModelException;
 import dev.weft.training.model.PlanningWatchdog;
 import java.util.ArrayList;
@@ -22,12 +23,12 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Decides when the nodes of an attempt should have other shares, and which. */
-final class Balancer {
+public final class Balancer {
     private static final long GAP_MILLIS = 6_000;
-    private static final double GAIN_MIN = 1.04;
+    private static final double GAIN_MIN = Exp.get("gain", 1.04);
 
     /** Beyond this, shifting borders has left so much undone that nodes may have to serve other matrices. */
-    private static final double UNEVEN = 1.1;
+    private static final double UNEVEN = Exp.get("uneven", 1.1);
 
     /** Speeds drift, so shares are not expected to suit for longer than this. */
     private static final double HORIZON_SECONDS = 40;
@@ -39,27 +40,27 @@ final class Balancer {
     private static final double ROOM_TO_MOVE = 1.1;
 
     /** @param live whether tiles can move between two iterations; if not, it takes a commit and a new attempt */
-    record Proposal(NodeAssignment seating, boolean live, double costSeconds, String reason) {}
+    public record Proposal(NodeAssignment assignment, boolean live, double costSeconds, String reason) {}
 
     private final Program program;
     private final Geometry geometry;
 
     private long dueAt = Long.MIN_VALUE;
 
-    Balancer(Program program, Geometry geometry) {
+    public Balancer(Program program, Geometry geometry) {
         this.program = program;
         this.geometry = geometry;
     }
 
-    boolean isDue(long now) {
+    public boolean isDue(long now) {
         return now >= dueAt;
     }
 
     /**
-     * @param machines those of the present seating, at the speeds to expect
+     * @param machines those of the present assignment, at the speeds to expect
      * @param bytesFree by place
      */
-    Optional<Proposal> propose(
+    public Optional<Proposal> propose(
             NodeAssignment present, List<Machine> machines, List<Long> bytesFree, double secondsLeft, long now) {
         dueAt = now + GAP_MILLIS;
         List<TileRebalancer.Cost> costs = costs(present, machines);
@@ -121,20 +122,20 @@ final class Balancer {
     }
 
     /** Twins hold the same tiles, so each counts as the slowest of them. */
-    private static List<TileRebalancer.Cost> costs(NodeAssignment seating, List<Machine> machines) {
-        Layout layout = seating.plan().layout();
+    private static List<TileRebalancer.Cost> costs(NodeAssignment assignment, List<Machine> machines) {
+        Layout layout = assignment.plan().layout();
         return IntStream.range(0, layout.nodeCount())
                 .mapToObj(place -> IntStream.range(0, layout.replicas())
-                        .mapToObj(replica -> cost(seating, machines, layout.twin(place, replica)))
+                        .mapToObj(replica -> cost(assignment, machines, layout.twin(place, replica)))
                         .max(Comparator.comparingDouble(TileRebalancer.Cost::seconds))
                         .orElseThrow())
                 .toList();
     }
 
-    private static TileRebalancer.Cost cost(NodeAssignment seating, List<Machine> machines, int place) {
-        NodeLoad load = seating.plan().estimate().nodes().get(place);
-        double slowdown = seating.machine(place).flops()
-                / machines.get(seating.plan().layout().machines().get(place)).flops();
+    private static TileRebalancer.Cost cost(NodeAssignment assignment, List<Machine> machines, int place) {
+        NodeLoad load = assignment.plan().estimate().nodes().get(place);
+        double slowdown = assignment.machine(place).flops()
+                / machines.get(assignment.plan().layout().machines().get(place)).flops();
         return new TileRebalancer.Cost(slowdown * load.computeSeconds(), slowdown * load.networkSeconds());
     }
 
@@ -160,7 +161,7 @@ final class Balancer {
 
     private static double total(Proposal proposal, double iterations) {
         return proposal.costSeconds
-                + iterations * proposal.seating.plan().estimate().busiestSeconds();
+                + iterations * proposal.assignment.plan().estimate().busiestSeconds();
     }
 
     /** For the node that takes longest to send and receive the parts of the state that change hands. */

@@ -143,7 +143,7 @@ public final class ClusterPlanner {
                                 .formatted(up.size())));
     }
 
-    /** A seating with more nodes than the present one, if it is worth a new attempt. */
+    /** A assignment with more nodes than the present one, if it is worth a new attempt. */
     Optional<NodeAssignment> larger(
             Job job,
             Model model,

@@ -6,7 +6,7 @@ import java.util.Deque;
 import java.util.List;
 
 /** The times of an attempt's latest iterations on each of its nodes. The more nodes there are, the fewer iterations it holds. */
-final class IterationLog {
+public final class IterationLog {
     private static final int ENTRIES_MAX = 40_000;
     private static final int ENTRIES_PER_NODE_MAX = 1_000;
 
@@ -14,13 +14,13 @@ final class IterationLog {
     private final RunProfile[] latest;
     private final Deque<IterationTime> times = new ArrayDeque<>();
 
-    IterationLog(int nodes, long fromVersion) {
+    public IterationLog(int nodes, long fromVersion) {
         this.fromVersion = fromVersion;
         this.latest = new RunProfile[nodes];
     }
 
     /** @param total all that the node had done when it finished some iteration */
-    synchronized void add(int place, RunProfile total) {
+    public synchronized void add(int place, RunProfile total) {
         RunProfile lately = latest[place] == null ? total : total.since(latest[place]);
         if (lately.iterations() > 0) {
             latest[place] = total;
@@ -31,7 +31,7 @@ final class IterationLog {
         }
     }
 
-    synchronized List<IterationTime> times() {
+    public synchronized List<IterationTime> times() {
         return List.copyOf(times);
     }
 }

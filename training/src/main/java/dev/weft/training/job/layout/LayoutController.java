@@ -86,7 +86,7 @@ public final class LayoutController {
         Optional<NodeAssignment> larger = clusterPlanner.larger(
                 job,
                 attemptLayout.model,
-                attemptLayout.seating(),
+                attemptLayout.assignment(),
                 trusted,
                 speedsFor(attemptLayout.model),
                 secondsLeft);
@@ -99,7 +99,9 @@ public final class LayoutController {
     public void calibrate(AttemptLayout attemptLayout) {
         try {
             LinkCalibration.learn(
-                            cluster.catalog().latest(), attemptLayout.seating().costs(), attemptLayout.profiles())
+                            cluster.catalog().latest(),
+                            attemptLayout.assignment().costs(),
+                            attemptLayout.profiles())
                     .ifPresent(cluster.catalog()::commit);
         } catch (ClusterException e) {
             LOG.debug("The links' cost was not recorded: %s", e.getMessage());
@@ -108,7 +110,7 @@ public final class LayoutController {
 
     private Optional<Advice> evictLaggards(AttemptLayout attemptLayout, double secondsLeft, long now) {
         Map<String, Double> lasting = attemptLayout.observations.lastingSpeeds();
-        NodeAssignment present = attemptLayout.seating();
+        NodeAssignment present = attemptLayout.assignment();
         if (2 * lasting.size() <= present.workers().size()) {
             return Optional.empty();
         }
@@ -129,16 +131,16 @@ public final class LayoutController {
 
     private Optional<Advice> rebalance(
             AttemptLayout attemptLayout, List<Machine> forecast, double secondsLeft, long now) {
-        NodeAssignment present = attemptLayout.seating();
+        NodeAssignment present = attemptLayout.assignment();
         return attemptLayout
                 .balancer
                 .propose(present, forecast, clusterPlanner.bytesFree(job, present.workers()), secondsLeft, now)
                 .map(proposal -> {
                     if (proposal.live()) {
-                        attemptLayout.observations.retiled(proposal.seating());
-                        return new Shift(proposal.seating().plan(), proposal.reason());
+                        attemptLayout.observations.retiled(proposal.assignment());
+                        return new Shift(proposal.assignment().plan(), proposal.reason());
                     }
-                    attemptLayout.giveWayTo(proposal.seating(), attemptLayout.considered());
+                    attemptLayout.giveWayTo(proposal.assignment(), attemptLayout.considered());
                     return new Reseat(proposal.reason());
                 });
     }

@@ -4,6 +4,7 @@ import dev.weft.executor.RunProfile;
 import dev.weft.executor.WorkCounters;
 import dev.weft.planner.cost.NodeLoad;
 import dev.weft.planner.layout.Machine;
+import dev.weft.tensor.Exp;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -13,7 +14,7 @@ import java.util.OptionalDouble;
 import java.util.stream.IntStream;
 
 /** Gathers what an attempt's nodes tell of their work, and foretells their speeds from it. */
-final class SpeedObservations {
+public final class SpeedObservations {
     /** The first iterations of an attempt wait for tiles, batches, connections and the compiler. */
     private static final int WARM_UP_ITERATIONS = 2;
 
@@ -30,7 +31,7 @@ final class SpeedObservations {
     private final List<SpeedEstimate> gauges = new ArrayList<>();
     private NodeAssignment nodeAssignment;
 
-    SpeedObservations(NodeAssignment nodeAssignment) {
+    public SpeedObservations(NodeAssignment nodeAssignment) {
         this.nodeAssignment = nodeAssignment;
         nodeAssignment.workers().forEach(worker -> places.put(worker.id(), places.size()));
         nodeAssignment.workers().forEach(_ -> gauges.add(new SpeedEstimate()));
@@ -38,12 +39,12 @@ final class SpeedObservations {
         latest = new RunProfile[places.size()];
     }
 
-    synchronized NodeAssignment seating() {
+    public synchronized NodeAssignment assignment() {
         return nodeAssignment;
     }
 
     /** The same nodes have new shares. */
-    synchronized void retiled(NodeAssignment next) {
+    public synchronized void retiled(NodeAssignment next) {
         nodeAssignment = next;
     }
 
@@ -51,7 +52,7 @@ final class SpeedObservations {
         return places.get(node);
     }
 
-    synchronized void add(String node, Optional<RunProfile> profile, WorkCounters workCounters) {
+    public synchronized void add(String node, Optional<RunProfile> profile, WorkCounters workCounters) {
         int place = places.get(node);
         gauges.get(place).add(workCounters, prices(place));
         latest[place] = profile.orElse(latest[place]);
@@ -64,7 +65,7 @@ final class SpeedObservations {
      * The machines that were offered to the planner, at the speeds to expect in the next iteration. Empty until most have
      * shown one.
      */
-    synchronized Optional<List<Machine>> forecast() {
+    public synchronized Optional<List<Machine>> forecast() {
         List<OptionalDouble> speeds =
                 IntStream.range(0, gauges.size()).mapToObj(this::expectedFlops).toList();
         if (2 * speeds.stream().filter(OptionalDouble::isPresent).count() <= speeds.size()) {
@@ -89,6 +90,10 @@ final class SpeedObservations {
         if (gauge.flops(RECENT_SECONDS, 0).isEmpty()) {
             return OptionalDouble.empty();
         }
+        double w = Exp.get("recent", -1);
+        if (w >= 0)
+            return OptionalDouble.of(
+                    1 / (w / gauge.flopsUpTo(RECENT_SECONDS, iteration).orElseThrow() + (1 - w) / usual.orElseThrow()));
         return OptionalDouble.of(Math.min(
                 gauge.flopsUpTo(RECENT_SECONDS, RECENT_ITERATIONS * iteration).orElseThrow(), usual.orElseThrow()));
     }

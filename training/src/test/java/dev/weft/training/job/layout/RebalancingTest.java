@@ -78,9 +78,9 @@ final class RebalancingTest {
         Proposal better = run.propose(HOUR).orElseThrow();
 
         assertThat(better.live()).isTrue();
-        assertThat(better.seating().workers()).isEqualTo(run.seating.workers());
-        assertThat(relativeShare(run.seating)).isCloseTo(1, within(0.1));
-        assertThat(relativeShare(better.seating())).isCloseTo(0.5, within(0.12));
+        assertThat(better.assignment().workers()).isEqualTo(run.assignment.workers());
+        assertThat(relativeShare(run.assignment)).isCloseTo(1, within(0.1));
+        assertThat(relativeShare(better.assignment())).isCloseTo(0.5, within(0.12));
     }
 
     @Test
@@ -98,7 +98,7 @@ final class RebalancingTest {
         run.iterate(3, 2);
         run.adopt(run.propose(HOUR).orElseThrow());
         run.iterate(5, 1);
-        assertThat(relativeShare(run.propose(HOUR).orElseThrow().seating())).isCloseTo(1, within(0.12));
+        assertThat(relativeShare(run.propose(HOUR).orElseThrow().assignment())).isCloseTo(1, within(0.12));
     }
 
     @Test
@@ -120,7 +120,7 @@ final class RebalancingTest {
         Run run = new Run();
         run.iterate(2, 2);
         long needed =
-                run.propose(HOUR).orElseThrow().seating().plan().estimate().maxMemoryBytes();
+                run.propose(HOUR).orElseThrow().assignment().plan().estimate().maxMemoryBytes();
 
         assertThat(run.propose(HOUR, needed).orElseThrow().live()).isFalse();
         assertThat(run.propose(HOUR, needed / 2)).isEmpty();
@@ -144,7 +144,8 @@ final class RebalancingTest {
         Run run = new Run();
         run.iterate(3, 1);
         run.iterate(1, 4);
-        assertThat(ClusterPlanner.withoutLaggards(JOB, MODEL, run.seating.workers(), run.observations.lastingSpeeds()))
+        assertThat(ClusterPlanner.withoutLaggards(
+                        JOB, MODEL, run.assignment.workers(), run.observations.lastingSpeeds()))
                 .hasSize(NODES);
     }
 
@@ -153,7 +154,7 @@ final class RebalancingTest {
         Run run = new Run();
         run.iterate(5, 1);
         run.iterate(1, 0.5);
-        int machine = run.seating.plan().layout().machines().get(SLOW);
+        int machine = run.assignment.plan().layout().machines().get(SLOW);
         assertThat(run.observations.forecast().orElseThrow().get(machine).flops() / FLOPS)
                 .isStrictlyBetween(1.0, 1.4);
         run.iterate(5, 0.5);
@@ -164,12 +165,12 @@ final class RebalancingTest {
     @Test
     void aLaggardIsLeftOutAndStaysOut() {
         Run run = new Run();
-        NodeProcessId laggard = run.seating.workers().get(SLOW);
+        NodeProcessId laggard = run.assignment.workers().get(SLOW);
         run.iterate(3, 5);
         speeds.learn(run.observations.lastingSpeeds());
 
         Run next = new Run();
-        assertThat(next.seating.workers()).hasSize(NODES - 1).doesNotContain(laggard);
+        assertThat(next.assignment.workers()).hasSize(NODES - 1).doesNotContain(laggard);
         next.iterate(3, 1);
         speeds.learn(next.observations.lastingSpeeds());
         assertThat(seat(AMPLE_BYTES, speeds.of(0)).workers()).doesNotContain(laggard);
@@ -178,7 +179,7 @@ final class RebalancingTest {
     @Test
     void aLaggardThatHasRecoveredIsTakenBack() {
         AttemptLayout first = sit(Optional.empty());
-        NodeProcessId laggard = first.seating().workers().get(SLOW);
+        NodeProcessId laggard = first.assignment().workers().get(SLOW);
         AttemptLayout second = evict(first, laggard, 0);
 
         idleFlops = FLOPS / 2;
@@ -187,14 +188,14 @@ final class RebalancingTest {
         idleFlops = FLOPS;
         assertThat(layoutController.reconsider(second, clusterPlanner.workers(), HOUR, 120_000))
                 .isPresent();
-        assertThat(sit(Optional.of(second)).seating().workers()).contains(laggard);
+        assertThat(sit(Optional.of(second)).assignment().workers()).contains(laggard);
     }
 
     @Test
     void aNodeThatLagsOnlyAtWorkWaitsLongerEachTime() {
         idleFlops = FLOPS;
         AttemptLayout attemptLayout = sit(Optional.empty());
-        NodeProcessId laggard = attemptLayout.seating().workers().get(SLOW);
+        NodeProcessId laggard = attemptLayout.assignment().workers().get(SLOW);
         long now = 0;
         for (long wait : List.of(30_000L, 120_000L, 480_000L)) {
             attemptLayout = evict(attemptLayout, laggard, now);
@@ -235,7 +236,7 @@ final class RebalancingTest {
         assertThat(layoutController.review(first, HOUR, 0)).containsInstanceOf(LayoutController.Reseat.class);
         ClusterNode newcomer = cluster.addNode();
         offer(newcomer, AMPLE_BYTES);
-        assertThat(sit(Optional.of(first)).seating().workers())
+        assertThat(sit(Optional.of(first)).assignment().workers())
                 .extracting(NodeProcessId::id)
                 .contains(newcomer.self().id());
     }
@@ -258,7 +259,7 @@ final class RebalancingTest {
     @Test
     void aLaggardIsSeatedIfItIsNeededToMakeUpTheNodesAskedFor() {
         Run run = new Run();
-        NodeProcessId laggard = run.seating.workers().get(SLOW);
+        NodeProcessId laggard = run.assignment.workers().get(SLOW);
         run.iterate(3, 5);
         speeds.learn(run.observations.lastingSpeeds());
 
@@ -286,10 +287,10 @@ final class RebalancingTest {
     }
 
     private AttemptLayout evict(AttemptLayout attemptLayout, NodeProcessId laggard, long now) {
-        new Run(attemptLayout, attemptLayout.seating().workers().indexOf(laggard)).iterate(3, 5);
+        new Run(attemptLayout, attemptLayout.assignment().workers().indexOf(laggard)).iterate(3, 5);
         assertThat(layoutController.review(attemptLayout, HOUR, now)).containsInstanceOf(LayoutController.Reseat.class);
         AttemptLayout next = sit(Optional.of(attemptLayout));
-        assertThat(next.seating().workers()).hasSize(NODES - 1).doesNotContain(laggard);
+        assertThat(next.assignment().workers()).hasSize(NODES - 1).doesNotContain(laggard);
         return next;
     }
 
@@ -303,8 +304,8 @@ final class RebalancingTest {
     }
 
     /** The slow node's arithmetic, as a multiple of the others' mean. */
-    private static double relativeShare(NodeAssignment seating) {
-        double[] flops = seating.plan().estimate().nodes().stream()
+    private static double relativeShare(NodeAssignment assignment) {
+        double[] flops = assignment.plan().estimate().nodes().stream()
                 .mapToDouble(NodeLoad::flops)
                 .toArray();
         double others = IntStream.range(0, NODES)
@@ -323,7 +324,7 @@ final class RebalancingTest {
         private final SpeedObservations observations;
         private final int slow;
         private final List<WorkCounters> totals;
-        private NodeAssignment seating;
+        private NodeAssignment assignment;
 
         Run() {
             this(new SpeedObservations(seat(AMPLE_BYTES, speeds.of(0))), SLOW);
@@ -336,15 +337,16 @@ final class RebalancingTest {
         private Run(SpeedObservations observations, int slow) {
             this.observations = observations;
             this.slow = slow;
-            this.seating = observations.seating();
-            this.totals = new ArrayList<>(Collections.nCopies(seating.workers().size(), WorkCounters.NONE));
+            this.assignment = observations.assignment();
+            this.totals =
+                    new ArrayList<>(Collections.nCopies(assignment.workers().size(), WorkCounters.NONE));
         }
 
         void iterate(int iterations, double slowdown) {
-            List<NodeLoad> loads = seating.plan().estimate().nodes();
+            List<NodeLoad> loads = assignment.plan().estimate().nodes();
             double[] needed = IntStream.range(0, loads.size())
                     .mapToDouble(place -> loads.get(place).busySeconds()
-                            * seating.machine(place).flops()
+                            * assignment.machine(place).flops()
                             / FLOPS
                             * (place == slow ? slowdown : 1))
                     .toArray();
@@ -363,7 +365,7 @@ final class RebalancingTest {
                                     before.busySeconds() + busy / REPORTS_PER_ITERATION,
                                     before.flops() + load.flops() / REPORTS_PER_ITERATION,
                                     before.bytesMoved() + load.bytesMoved() / REPORTS_PER_ITERATION));
-                    observations.add(seating.workers().get(place).id(), Optional.empty(), totals.get(place));
+                    observations.add(assignment.workers().get(place).id(), Optional.empty(), totals.get(place));
                 }
             }
         }
@@ -374,7 +376,7 @@ final class RebalancingTest {
 
         Optional<Proposal> propose(double secondsLeft, long bytesFree) {
             return balancer.propose(
-                    seating,
+                    assignment,
                     observations.forecast().orElseThrow(),
                     Collections.nCopies(totals.size(), bytesFree),
                     secondsLeft,
@@ -382,8 +384,8 @@ final class RebalancingTest {
         }
 
         void adopt(Proposal proposal) {
-            seating = proposal.seating();
-            observations.retiled(seating);
+            assignment = proposal.assignment();
+            observations.retiled(assignment);
         }
     }
 }

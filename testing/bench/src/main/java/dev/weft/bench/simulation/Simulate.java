@@ -1,0 +1,119 @@
+package dev.weft.bench.simulation;
+
+import dev.weft.bench.workload.Workload;
+import dev.weft.language.Precision;
+import dev.weft.language.Program;
+import dev.weft.planner.layout.Geometry;
+import dev.weft.planner.layout.Layout;
+import dev.weft.planner.layout.LinkCosts;
+import dev.weft.planner.layout.Machine;
+import dev.weft.training.job.layout.IterationSplit;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import picocli.CommandLine;
+
+/** {@code weft bench simulate}: what a cluster that is not there would do, so that an idea can be tried before machines are paid for. */
+@CommandLine.Command(
+        name = "simulate",
+        description =
+                "Runs the real schedules and balancing of the main job on recorded speeds, without the arithmetic.")
+public final class Simulate implements Runnable {
+    @CommandLine.Parameters(description = "One of ${COMPLETION-CANDIDATES}.")
+    Workload workload;
+
+    @CommandLine.Option(names = "--workers", description = "If not the workload's number.")
+    int workers;
+
+    @CommandLine.Option(names = "--width", description = "Of all hidden layers, if not the workload's.")
+    int width;
+
+    @CommandLine.Option(names = "--cores-per-node", description = "Default: ${DEFAULT-VALUE}.")
+    int cores = 1;
+
+    @CommandLine.Option(
+            names = "--gigaflops",
+            description = "Of the mean core in a large product (default: ${DEFAULT-VALUE}).")
+    double gigaflops = 200;
+
+    @CommandLine.Option(
+            names = "--precision",
+            description = "One of ${COMPLETION-CANDIDATES} (default: ${DEFAULT-VALUE}).")
+    Precision precision = Precision.FLOAT32;
+
+    @CommandLine.Option(names = "--geometry", description = "Such as 'micro_batch = 64'.")
+    String geometry = "";
+
+    @CommandLine.Option(
+            names = "--speeds",
+            description = "A file of recorded speeds (default: those of 100 virtual machines).")
+    Path speeds;
+
+    @CommandLine.Option(names = "--fixed-shares", description = "Never shift tiles.")
+    boolean fixedShares;
+
+    @CommandLine.Option(names = "--iterations", description = "Default: ${DEFAULT-VALUE}.")
+    int iterations = 24;
+
+    @CommandLine.Option(names = "--seed", description = "Draws the machines (default: ${DEFAULT-VALUE}).")
+    long seed = 1;
+
+    @Override
+    public void run() {
+        SimulatedJob.Outcome outcome = simulate();
+        List<IterationSplit> splits = IterationSplit.of(outcome.times());
+        IterationSplit mean = IterationSplit.mean(splits.subList(splits.size() / 4, splits.size()));
+        Layout layout = outcome.firstPlan().layout();
+        double flops = 6.0 * Workload.parameters(hidden()) * workload.batch();
+        System.out.printf(
+                Locale.ROOT,
+                "%.2f s an iteration, %.1f%% of peak: arithmetic %.2f, links %.2f, slowest node %.2f, round trip %.2f; %d shifts; planned as %.2f s with micro-batches of %s, pieces of %d%n",
+                mean.seconds(),
+                100 * flops / mean.seconds() / (1e9 * gigaflops * cores * workers()),
+                mean.arithmetic(),
+                mean.links(),
+                mean.slowestNode(),
+                mean.roundTrip(),
+                outcome.shifts(),
+                outcome.firstPlan().seconds(),
+                layout.microBatches(),
+                layout.pieceWidth());
+    }
+
+    SimulatedJob.Outcome simulate() {
+        Machine machine = new Machine(1e9 * gigaflops, cores, cores * Workload.TRAINING_BYTES_PER_CORE);
+        Program program = precision.applyTo(workload.program(hidden()));
+        return new SimulatedJob(
+                        program,
+                        Geometry.parse(geometry),
+                        workers(),
+                        machine,
+                        LinkCosts.NETWORK,
+                        new RecordedSpeeds(recorded()),
+                        !fixedShares,
+                        seed)
+                .run(iterations);
+    }
+
+    private int workers() {
+        return workers > 0 ? workers : workload.workers();
+    }
+
+    private List<Integer> hidden() {
+        return Workload.hidden(width > 0 ? width : workload.width());
+    }
+
+    private String recorded() {
+        try (InputStream in =
+                speeds == null ? Simulate.class.getResourceAsStream("machines.csv") : Files.newInputStream(speeds)) {
+            return new String(in.readAllBytes(), StandardCharsets.UTF_8);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,230 @@
+package dev.weft.bench.simulation;
+
+import dev.weft.cluster.rpc.Peer;
+import dev.weft.executor.RunProfile;
+import dev.weft.executor.WorkCounters;
+import dev.weft.executor.flow.Dataflow;
+import dev.weft.language.Program;
+import dev.weft.planner.Plan;
+import dev.weft.planner.Planner;
+import dev.weft.planner.frame.Frame;
+import dev.weft.planner.layout.ArithmeticProfile;
+import dev.weft.planner.layout.Geometry;
+import dev.weft.planner.layout.Layout;
+import dev.weft.planner.layout.LinkCosts;
+import dev.weft.planner.layout.Machine;
+import dev.weft.planner.schedule.FrameScheduler;
+import dev.weft.planner.schedule.Schedule;
+import dev.weft.planner.task.Task;
+import dev.weft.tensor.Exp;
+import dev.weft.training.job.control.GrantPolicy;
+import dev.weft.training.job.control.JobGoal;
+import dev.weft.training.job.control.NodeProcessId;
+import dev.weft.training.job.layout.Balancer;
+import dev.weft.training.job.layout.IterationLog;
+import dev.weft.training.job.layout.IterationTime;
+import dev.weft.training.job.layout.NodeAssignment;
+import dev.weft.training.job.layout.SpeedObservations;
+import dev.weft.training.job.protocol.AttemptAssignment;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** One attempt of a job on {@link SimulatedNode}s, under the real planner, the real grants and the real balancing. */
+final class SimulatedJob {
+    private static final double REPORT_SECONDS = 2;
+    private static final double TICK_SECONDS = 0.1;
+    /** The work of deriving a node's new schedule, on a core of 200 GFLOP/s. */
+    private static final double PLANNING_FLOPS = 0.1 * 200e9;
+    /** A node's first reading of its speed is this far off, as a share. */
+    private static final double FIRST_READING_ERROR = 0.08;
+
+    private final EventQueue time = new EventQueue();
+    private final List<SimulatedNode> nodes = new ArrayList<>();
+    private final Machine machine;
+    private final Frame steady;
+    private final Optional<Balancer> balancer;
+    private final SpeedObservations observations;
+    private final IterationLog log;
+    private final GrantPolicy grants;
+    private final Map<Long, Integer> finishers = new HashMap<>();
+    private final List<Double> finishedAt = new ArrayList<>();
+    private FrameScheduler scheduler;
+    private List<PricedFlow> flows;
+    private long begun;
+    private int frames;
+    private int shifts;
+
+    record Outcome(Plan firstPlan, List<Double> finishedAt, List<IterationTime> times, int shifts) {}
+
+    SimulatedJob(
+            Program program,
+            Geometry geometry,
+            int count,
+            Machine machine,
+            LinkCosts links,
+            RecordedSpeeds speeds,
+            boolean shifting,
+            long seed) {
+        this.machine = machine;
+        RandomGenerator random = new SplittableRandom(seed);
+        var slowdowns = Stream.generate(() -> speeds.draw(random)).limit(count).toList();
+        List<Machine> machines = slowdowns.stream()
+                .map(slowdown -> new Machine(
+                        machine.flops()
+                                / slowdown.apply(0).arithmetic()
+                                * (1 + FIRST_READING_ERROR * random.nextDouble(-1, 1)),
+                        machine.cores(),
+                        machine.memoryBytes()))
+                .toList();
+        Plan plan = Planner.plan(program, geometry, machines, links);
+        var world = new SimulatedNode.World(time, nodes, machine, links, random);
+        List<NodeProcessId> workers = new ArrayList<>();
+        List<AttemptAssignment.AssignedNode> assigned = new ArrayList<>();
+        for (int index : plan.layout().machines()) {
+            int place = nodes.size();
+            nodes.add(new SimulatedNode(world, slowdowns.get(index), iteration -> finished(place, iteration)));
+            workers.add(new NodeProcessId(String.valueOf(place), "", ""));
+            assigned.add(new AttemptAssignment.AssignedNode(new Peer.Named("", null), 0));
+        }
+        var assignment = new NodeAssignment(
+                plan,
+                machines,
+                links,
+                workers,
+                assigned,
+                ArithmeticProfile.of(program).stateBytes());
+        this.steady = Planner.steadyIteration(program);
+        this.balancer = Optional.of(new Balancer(program, geometry)).filter(_ -> shifting);
+        this.observations = new SpeedObservations(assignment);
+        this.log = new IterationLog(nodes.size(), 0);
+        this.grants = new GrantPolicy(
+                0, new JobGoal(JobGoal.NONE, JobGoal.NONE, JobGoal.NONE), 0, assignment.iterationMillis(), 0);
+    }
+
+    Outcome run(int iterations) {
+        Plan first = observations.assignment().plan();
+        scheduler = new FrameScheduler(first.layout(), steady, _ -> true);
+        flows = flowsOf(scheduler.next(steady));
+        time.every(TICK_SECONDS, () -> grant(iterations));
+        time.every(
+                REPORT_SECONDS,
+                () -> IntStream.range(0, nodes.size()).forEach(place -> report(place, Optional.empty())));
+        grant(iterations);
+        time.runUntil(() -> grants.finished() >= iterations);
+        return new Outcome(first, finishedAt, log.times(), shifts);
+    }
+
+    private void report(int place, Optional<RunProfile> wholeIterations) {
+        observations.add(
+                String.valueOf(place),
+                wholeIterations,
+                WorkCounters.of(nodes.get(place).profile()));
+    }
+
+    private void finished(int place, long iteration) {
+        RunProfile profile = nodes.get(place).profile();
+        report(place, Optional.of(profile));
+        log.add(place, profile);
+        if (finishers.merge(iteration, 1, Integer::sum) == nodes.size()) {
+            finishedAt.add(time.now());
+            grants.finished(iteration, time.millis());
+            int parts = (int) Exp.get("parts", 1);
+            if (finishedAt.size() > 1)
+                for (int part = 1; part < parts; part++)
+                    time.at(
+                            time.now()
+                                    + (time.now() - finishedAt.get(finishedAt.size() - 2)) * (0.1 + 0.7 * part / parts),
+                            () -> within(iteration + 1));
+        }
+    }
+
+    private void grant(long last) {
+        grants.advance(last, time.millis());
+        if (grants.granted() > begun && begun > 0) {
+            balancer.filter(due -> due.isDue(time.millis()))
+                    .flatMap(this::newShares)
+                    .ifPresent(this::shiftTo);
+        }
+        while (begun < grants.granted()) {
+            begin(++begun, flows);
+        }
+    }
+
+    private Optional<NodeAssignment> newShares(Balancer due) {
+        List<Long> free = Collections.nCopies(nodes.size(), machine.memoryBytes());
+        return observations
+                .forecast()
+                .flatMap(forecast ->
+                        due.propose(observations.assignment(), forecast, free, Double.MAX_VALUE, time.millis()))
+                .filter(Balancer.Proposal::live)
+                .map(Balancer.Proposal::assignment);
+    }
+
+    private void shiftTo(NodeAssignment next) {
+        shifts++;
+        observations.retiled(next);
+        FrameScheduler before = scheduler;
+        scheduler = new FrameScheduler(next.plan().layout(), steady, _ -> true);
+        begin(begun + 1, flowsOf(scheduler.takeOver(before)));
+        flows = flowsOf(scheduler.next(steady));
+        // Planning shares the core with the arithmetic and the links, a little at a time.
+        int slices = 50;
+        double slice = PLANNING_FLOPS / machine.flops() / slices;
+        IntStream.range(0, slices)
+                .forEach(index ->
+                        time.at(time.now() + 2 * slice * index, () -> nodes.forEach(node -> node.interrupt(slice))));
+    }
+
+    private void begin(long iteration, List<PricedFlow> byNode) {
+        for (int place = 0; place < nodes.size(); place++) {
+            nodes.get(place)
+                    .begin(
+                            frames,
+                            iteration,
+                            byNode.get(place),
+                            observations.assignment().plan().layout());
+        }
+        frames++;
+    }
+
+    private List<PricedFlow> flowsOf(Schedule schedule) {
+        Layout layout = observations.assignment().plan().layout();
+        Map<Integer, List<Task>> byNode = schedule.tasks().stream().collect(Collectors.groupingBy(Task::node));
+        return IntStream.range(0, nodes.size())
+                .parallel()
+                .mapToObj(place -> new PricedFlow(
+                        new Dataflow(new Schedule(schedule.frame(), byNode.getOrDefault(place, List.of())), layout)))
+                .toList();
+    }
+
+    void within(long iteration) {
+        int per = nodes.size() / 10;
+        double cost = Exp.get("cost", 1);
+        for (int layer = 0; layer < 10; layer++) {
+            var members = nodes.subList(layer * per, (layer + 1) * per);
+            double
+                    work =
+                            members.stream()
+                                    .mapToDouble(n -> n.remaining(iteration))
+                                    .sum(),
+                    speed = members.stream().mapToDouble(n -> 1 / n.pace()).sum();
+            if (work <= 0) continue;
+            double[] f = members.stream()
+                    .mapToDouble(
+                            n -> Math.clamp(work / speed / n.pace() / Math.max(1, n.remaining(iteration)), 0.7, 1.3))
+                    .toArray();
+            double sum = 0;
+            for (int i = 0; i < per; i++) sum += f[i] * members.get(i).remaining(iteration);
+            for (int i = 0; i < per; i++) members.get(i).adopt(iteration, f[i] * work / sum, cost);
+        }
+    }
+}

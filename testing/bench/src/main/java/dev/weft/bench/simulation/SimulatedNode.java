@@ -1,0 +1,358 @@
+package dev.weft.bench.simulation;
+
+import dev.weft.executor.Activity;
+import dev.weft.executor.RunProfile;
+import dev.weft.executor.flow.InputPacer;
+import dev.weft.language.Slot;
+import dev.weft.planner.cost.Estimator;
+import dev.weft.planner.layout.Layout;
+import dev.weft.planner.layout.LinkCosts;
+import dev.weft.planner.layout.Machine;
+import dev.weft.planner.task.BroadcastTree;
+import dev.weft.planner.task.Task;
+import dev.weft.planner.task.Work;
+import dev.weft.tensor.Exp;
+import dev.weft.tensor.Span;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.PriorityQueue;
+import java.util.TreeMap;
+import java.util.function.DoubleFunction;
+import java.util.function.LongConsumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/**
+ * A node that runs its real dataflow in the executor's order, but only counts the time that each operation would take.
+ *
+ * <p>Sending and receiving take a core from the arithmetic at once. Some of their cost comes later, in stalls, as it does on virtual
+ * machines whose host runs their network on the same cores.
+ */
+final class SimulatedNode {
+    private static final double STALL_SECONDS = 0.015;
+    private static final double SHARE_IN_STALLS = 0.25;
+
+    /** What all nodes of a simulation share. */
+    record World(
+            EventQueue time, List<SimulatedNode> nodes, Machine machine, LinkCosts links, RandomGenerator random) {}
+
+    /** One execution of a frame. */
+    private static final class Frame {
+        final int number;
+        final long iteration;
+        final PricedFlow flow;
+        final Layout layout;
+        final int[] waits;
+        final Map<Integer, Tile> exports = new HashMap<>();
+
+        Frame(int number, long iteration, PricedFlow flow, Layout layout) {
+            this.number = number;
+            this.iteration = iteration;
+            this.flow = flow;
+            this.layout = layout;
+            this.waits = flow.waits.clone();
+        }
+    }
+
+    private record Operation(Frame frame, int index) implements Comparable<Operation> {
+        Task task() {
+            return frame.flow.tasks[index];
+        }
+
+        @Override
+        public int compareTo(Operation other) {
+            return frame != other.frame
+                    ? Integer.compare(frame.number, other.frame.number)
+                    : Long.compare(frame.flow.ranks[index], frame.flow.ranks[other.index]);
+        }
+    }
+
+    /** A tile that one frame hands to the next. */
+    private static final class Tile {
+        final List<Operation> waiting = new ArrayList<>();
+        boolean made;
+    }
+
+    private static final class Core {
+        Operation running;
+        double startedAt;
+        double doneAt;
+        double linksDoneAt;
+    }
+
+    private record Message(int frame, int transfer, int row, double bytes) {}
+
+    private final World world;
+    private final EventQueue time;
+    private final DoubleFunction<RecordedSpeeds.Slowdown> slowdown;
+    private final LongConsumer finished;
+    private final List<Core> cores;
+    private final PriorityQueue<Operation> ready = new PriorityQueue<>();
+    private final Map<Integer, Frame> frames = new HashMap<>();
+    private final Map<List<Object>, Tile> tiles = new HashMap<>();
+    private final NavigableMap<Long, Integer> unfinished = new TreeMap<>();
+    private final Map<Long, Double> batchEnteredAt = new HashMap<>();
+    private final Map<Activity, Double> seconds = new EnumMap<>(Activity.class);
+    private double busySeconds;
+    private double flops;
+    private double bytesSent;
+    private double bytesReceived;
+    private long iterations;
+    private double finishedAt;
+    private double lastIterationSeconds;
+    private int turn;
+
+    SimulatedNode(World world, DoubleFunction<RecordedSpeeds.Slowdown> slowdown, LongConsumer finished) {
+        this.world = world;
+        this.time = world.time;
+        this.slowdown = slowdown;
+        this.finished = finished;
+        this.cores = Stream.generate(Core::new).limit(world.machine.cores()).toList();
+    }
+
+    /** All nodes must begin the same frames, with the same numbers, before any of them runs an operation of one. */
+    void begin(int number, long iteration, PricedFlow flow, Layout layout) {
+        Frame frame = new Frame(number, iteration, flow, layout);
+        frames.put(number, frame);
+        unfinished.merge(iteration, flow.tasks.length, Integer::sum);
+        for (int index = 0; index < flow.tasks.length; index++) {
+            if (flow.tasks[index].work() instanceof Work.Import(Slot slot)
+                    && tiles.get(List.of(
+                                    slot,
+                                    flow.tasks[index].write().orElseThrow().rect()))
+                            instanceof Tile tile
+                    && !tile.made) {
+                tile.waiting.add(new Operation(frame, index));
+                frame.waits[index]++;
+            }
+        }
+        for (int index = 0; index < flow.tasks.length; index++) {
+            if (flow.tasks[index].work() instanceof Work.Export(Slot slot)) {
+                frame.exports.put(index, new Tile());
+                tiles.put(List.of(slot, flow.tasks[index].reads().getFirst().rect()), frame.exports.get(index));
+            }
+            if (frame.waits[index] == 0) {
+                ready.add(new Operation(frame, index));
+            }
+        }
+        time.at(time.now(), () -> {
+            dispatch();
+            reportFinished();
+        });
+    }
+
+    /** Takes a core from the arithmetic for a while, and returns when that ends. */
+    double interrupt(double length) {
+        Core core = cores.get(turn++ % cores.size());
+        for (Core other : cores) {
+            core = other.running == null && other.linksDoneAt <= time.now() ? other : core;
+        }
+        core.linksDoneAt = Math.max(time.now(), core.linksDoneAt) + length;
+        core.doneAt += length;
+        return core.linksDoneAt;
+    }
+
+    RunProfile profile() {
+        Map<Activity, Double> spent = new EnumMap<>(seconds);
+        spent.put(Activity.WAITING, cores.size() * time.now() - busySeconds);
+        return new RunProfile(
+                time.now(),
+                cores.size(),
+                iterations,
+                spent,
+                flops,
+                Map.of("", (long) bytesSent),
+                (long) bytesReceived,
+                0,
+                RunProfile.Spills.NONE,
+                0);
+    }
+
+    private void dispatch() {
+        for (Core core : cores) {
+            while (core.running == null && !ready.isEmpty()) {
+                Operation operation = ready.remove();
+                double due = dueAt(operation);
+                if (due > time.now()) {
+                    time.at(due, () -> {
+                        ready.add(operation);
+                        dispatch();
+                    });
+                } else {
+                    start(core, operation);
+                }
+            }
+        }
+    }
+
+    /** The batch enters the pipeline over a part of an iteration, as the executor lets it. */
+    private double dueAt(Operation operation) {
+        PricedFlow flow = operation.frame.flow;
+        if (!flow.entersBatch.get(operation.index)) {
+            return 0;
+        }
+        double part = (double) flow.rows[operation.index].from()
+                / operation.task().rows().to();
+        return batchEnteredAt.computeIfAbsent(operation.frame.iteration, _ -> time.now())
+                + part * InputPacer.SHARE_OF_AN_ITERATION * lastIterationSeconds;
+    }
+
+    private void start(Core core, Operation operation) {
+        double length = factor(operation.frame.iteration)
+                * operation.frame.flow.prices[operation.index]
+                / world.machine.flops()
+                * slowdown.apply(time.now()).arithmetic();
+        done.merge(operation.frame.iteration, (double) operation.frame.flow.prices[operation.index], Double::sum);
+        if (operation.frame.flow.tasks.length > 500) current = Math.max(current, operation.frame.iteration);
+        seconds.merge(Activity.of(operation.task().work()), length, Double::sum);
+        core.running = operation;
+        core.startedAt = time.now();
+        core.doneAt = Math.max(time.now(), core.linksDoneAt) + length;
+        time.at(core.doneAt, () -> finish(core));
+    }
+
+    private void finish(Core core) {
+        if (core.doneAt > time.now()) {
+            time.at(core.doneAt, () -> finish(core));
+            return;
+        }
+        Operation operation = core.running;
+        Frame frame = operation.frame;
+        core.running = null;
+        busySeconds += time.now() - core.startedAt;
+        double share = frame.flow.shareOfTask(operation.index);
+        switch (operation.task().work()) {
+            case Work.Send send -> {
+                Span rows = frame.flow.rows[operation.index];
+                double bytes = share * Estimator.bytes(operation.task(), frame.layout.wire());
+                send(
+                        new Message(frame.number, send.transfer(), rows.from(), bytes),
+                        SOURCE > 0
+                                ? sorted(BroadcastTree.turned(
+                                        send.route(), send.transfer() + rows.from() / rows.length()))
+                                : BroadcastTree.turned(send.route(), send.transfer() + rows.from() / rows.length()));
+            }
+            case Work.Export _ -> {
+                frame.exports.get(operation.index).made = true;
+                frame.exports.get(operation.index).waiting.forEach(this::satisfy);
+            }
+            case Work.Multiply _, Work.MultiplyUnpacked _ ->
+                flops += factor(frame.iteration) * share * operation.task().flops();
+            default -> {}
+        }
+        for (int follower : frame.flow.followers[operation.index]) {
+            satisfy(new Operation(frame, follower));
+        }
+        if (unfinished.merge(frame.iteration, -1, Integer::sum) == 0) {
+            reportFinished();
+        }
+        dispatch();
+    }
+
+    private void reportFinished() {
+        while (!unfinished.isEmpty() && unfinished.firstEntry().getValue() == 0) {
+            long iteration = unfinished.pollFirstEntry().getKey();
+            frames.values().removeIf(frame -> frame.iteration == iteration);
+            lastIterationSeconds = time.now() - finishedAt;
+            finishedAt = time.now();
+            iterations++;
+            finished.accept(iteration);
+        }
+    }
+
+    private void satisfy(Operation operation) {
+        if (--operation.frame.waits[operation.index] == 0) {
+            ready.add(operation);
+        }
+    }
+
+    private void send(Message message, List<Integer> route) {
+        bytesSent += message.bytes;
+        SimulatedNode next = world.nodes.get(route.getFirst());
+        time.at(
+                carry(message) + world.links.latencySeconds(),
+                () -> time.at(next.carry(message), () -> next.receive(message, route.subList(1, route.size()))));
+    }
+
+    private void receive(Message message, List<Integer> onward) {
+        bytesReceived += message.bytes;
+        BroadcastTree.branches(shed(onward)).forEach(branch -> send(message, branch));
+        Frame frame = frames.get(message.frame);
+        satisfy(new Operation(frame, frame.flow.receiver(message.transfer, message.row)));
+        dispatch();
+    }
+
+    /** Does one end's half of the work of a message, and returns when that is done. */
+    private double carry(Message message) {
+        double price = (message.bytes * world.links.flopsPerByte() + world.links.flopsPerMessage()) / 2;
+        double length = Math.sqrt(factor(current))
+                * price
+                / world.machine.flops()
+                * slowdown.apply(time.now()).links();
+        boolean stalls = world.random.nextDouble() < SHARE_IN_STALLS * length / STALL_SECONDS;
+        return interrupt((1 - SHARE_IN_STALLS) * length + (stalls ? STALL_SECONDS : 0));
+    }
+
+    static final double SHED = Exp.get("shed", 0), SOURCE = Exp.get("source", 0);
+    double idle = 0.2, idleAt, idleBusy;
+
+    boolean late() {
+        if (time.now() > idleAt + 0.3) {
+            idle = 0.5 * idle + 0.5 * (1 - (busySeconds - idleBusy) / (time.now() - idleAt) / cores.size());
+            idleAt = time.now();
+            idleBusy = busySeconds;
+        }
+        return SHED == 1
+                ? slowdown.apply(time.now()).links() > 1.25
+                : SHED == 2 ? !ready.isEmpty() && ready.size() > 60 : SHED == 3 && idle < 0.03;
+    }
+
+    List<Integer> sorted(List<Integer> route) {
+        List<Integer> all = new ArrayList<>(
+                route.stream().filter(n -> !world.nodes.get(n).late()).toList());
+        all.addAll(route.stream().filter(n -> !all.contains(n)).toList());
+        return all;
+    }
+
+    List<Integer> shed(List<Integer> onward) {
+        if (SHED == 0) return onward;
+        List<Integer> s = sorted(onward), a = new ArrayList<>(), b = new ArrayList<>();
+        for (int i = 0; i < s.size(); i++) (i % 2 == 0 ? a : b).add(s.get(i));
+        a.addAll(b);
+        return a;
+    }
+
+    Map<Long, Double> factors = new HashMap<>(), done = new HashMap<>();
+    long current;
+
+    double factor(long iteration) {
+        return factors.getOrDefault(iteration, 1.0);
+    }
+
+    double remaining(long iteration) {
+        double all = 0;
+        for (Frame f : frames.values()) if (f.iteration == iteration) for (float p : f.flow.prices) all += p;
+        return all - done.getOrDefault(iteration, 0.0);
+    }
+
+    double pace() {
+        var s = slowdown.apply(time.now() - 0.7);
+        return 0.75 * s.arithmetic() + 0.25 * s.links();
+    }
+
+    void adopt(long iteration, double f, double cost) {
+        interrupt(cost
+                * Math.abs(f - factor(iteration))
+                * 2
+                * 50e6
+                * world.links.flopsPerByte()
+                / 2
+                / world.machine.flops()
+                * slowdown.apply(time.now()).links());
+        factors.put(iteration, f);
+    }
+}
