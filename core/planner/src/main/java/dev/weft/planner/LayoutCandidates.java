@@ -8,11 +8,9 @@ import dev.weft.planner.layout.Layout;
 import dev.weft.planner.layout.LayoutSkeleton;
 import dev.weft.planner.layout.Machine;
 import dev.weft.planner.layout.MemoryPolicy;
-import dev.weft.planner.layout.MicroBatches;
 import dev.weft.planner.layout.StageAssigner;
 import dev.weft.planner.layout.Tiler;
 import dev.weft.planner.layout.Tiler.Share;
-import dev.weft.tensor.Exp;
 import dev.weft.tensor.wire.MatrixCodec;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -187,10 +185,9 @@ record LayoutCandidates(
                 replicas,
                 homes,
                 geometry.block(),
-                new MicroBatches(
-                        microBatch, (int) Exp.get("small", microBatch), (int) Exp.get("run", 8), workload.batchRows()),
-                (int) Exp.get("group", GROUP_ROWS),
-                (int) Exp.get("piece", PIECE_WIDTH),
+                microBatch,
+                GROUP_ROWS,
+                PIECE_WIDTH,
                 MemoryPolicy.NONE,
                 wire);
     }

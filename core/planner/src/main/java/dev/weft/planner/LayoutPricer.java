@@ -9,7 +9,6 @@ import dev.weft.planner.layout.Layout;
 import dev.weft.planner.layout.LinkCosts;
 import dev.weft.planner.layout.Machine;
 import dev.weft.planner.layout.MemoryPolicy;
-import dev.weft.planner.layout.MicroBatches;
 import dev.weft.planner.schedule.FrameScheduler;
 import dev.weft.planner.schedule.Recomputation;
 import dev.weft.planner.schedule.Schedule;
@@ -41,7 +40,7 @@ final class LayoutPricer {
     private final LinkCosts costs;
     private final int batchRows;
     private final Schedule schedule;
-    private final Map<List<Object>, Estimate> times = new HashMap<>();
+    private final Map<List<Integer>, Estimate> times = new HashMap<>();
     private MemoryModel memoryModel;
 
     LayoutPricer(
@@ -64,24 +63,24 @@ final class LayoutPricer {
     }
 
     /** As if no node needed any. */
-    Plan withoutMemory(MicroBatches microBatches) {
-        Layout layout = tiling.with(microBatches);
+    Plan withoutMemory(int microBatch) {
+        Layout layout = tiling.withMicroBatch(microBatch);
         return new Plan(layout, time(layout));
     }
 
     private Estimate time(Layout layout) {
         return times.computeIfAbsent(
-                List.of(layout.microBatches(), layout.groupRows()),
+                List.of(layout.microBatch(), layout.groupRows()),
                 _ -> Estimator.estimate(schedule, layout, machines, costs));
     }
 
     /** If nothing fits, the plan that comes nearest. */
-    Plan at(MicroBatches microBatches) {
-        return at(microBatches, tiling.groupRowsMax());
+    Plan at(int microBatch) {
+        return at(microBatch, tiling.groupRowsMax());
     }
 
-    Plan at(MicroBatches microBatches, int groupRowsMax) {
-        Layout layout = tiling.with(microBatches).withGroupRowsMax(groupRowsMax);
+    Plan at(int microBatch, int groupRowsMax) {
+        Layout layout = tiling.withMicroBatch(microBatch).withGroupRowsMax(groupRowsMax);
         Estimate time = time(layout);
         if (memoryModel == null) {
             memoryModel = new MemoryModel(schedule, tiling.nodeCount(), batchRows);

@@ -9,7 +9,6 @@ import dev.weft.planner.layout.ArithmeticProfile;
 import dev.weft.planner.layout.Layout;
 import dev.weft.planner.layout.LinkCosts;
 import dev.weft.planner.layout.Machine;
-import dev.weft.planner.layout.MicroBatches;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -196,7 +195,7 @@ final class LayoutSearch {
             // Surveying memory is a third of the work, and as a rule only the winner needs it.
             long effortBefore = effort;
             Trial fastest = balanced(first, mustUseAll, LayoutPricer::withoutMemory);
-            Plan plan = fastest.pricing().at(fastest.plan().layout().microBatches());
+            Plan plan = fastest.pricing().at(fastest.plan().layout().microBatch());
             if (fits(plan)) {
                 return new Trial(fastest.arrangement(), fastest.shares(), fastest.means(), fastest.pricing(), plan);
             }
@@ -205,7 +204,7 @@ final class LayoutSearch {
         return balanced(first, mustUseAll, LayoutPricer::at);
     }
 
-    private Trial balanced(Trial first, boolean mustUseAll, BiFunction<LayoutPricer, MicroBatches, Plan> price) {
+    private Trial balanced(Trial first, boolean mustUseAll, BiFunction<LayoutPricer, Integer, Plan> price) {
         boolean mindsBudgets = wasShort && !layoutCandidates.haveEqualBudgets();
         Trial best = first;
         Trial latest = first;
@@ -243,7 +242,7 @@ final class LayoutSearch {
         Plan best = trial.plan();
         for (int rows : layoutCandidates.geometry().microBatch() > 0 ? List.<Integer>of() : MICRO_BATCHES) {
             if (rows != trial.plan().layout().microBatch()) {
-                Plan plan = trial.pricing().at(MicroBatches.even(rows));
+                Plan plan = trial.pricing().at(rows);
                 best = LayoutPricer.cost(plan) < LayoutPricer.cost(best) && fits(plan) ? plan : best;
             }
         }
@@ -256,7 +255,7 @@ final class LayoutSearch {
             return plan;
         }
         int rows = Math.min(plan.layout().groupRowsMax(), arithmeticProfile.batchRows()) / 2;
-        Plan halved = trial.pricing().at(plan.layout().microBatches(), rows);
+        Plan halved = trial.pricing().at(plan.layout().microBatch(), rows);
         return LayoutPricer.cost(halved) < LayoutPricer.cost(plan) && fits(halved) ? halved : plan;
     }
 
@@ -268,11 +267,11 @@ final class LayoutSearch {
             Arrangement arrangement,
             double[] shares,
             MemoryOptions means,
-            BiFunction<LayoutPricer, MicroBatches, Plan> price) {
+            BiFunction<LayoutPricer, Integer, Plan> price) {
         Layout layout = layoutCandidates.layout(arrangement, shares, costs.wireEffort());
         LayoutPricer pricing =
                 new LayoutPricer(layout, means, iteration, arithmeticProfile.batchRows(), machines, costs);
         effort += pricing.taskCount() * (means.thrifty() ? THRIFTY_EFFORT : 1L);
-        return new Trial(arrangement, shares, means, pricing, price.apply(pricing, layout.microBatches()));
+        return new Trial(arrangement, shares, means, pricing, price.apply(pricing, layout.microBatch()));
     }
 }

@@ -78,7 +78,7 @@ public final class Planner {
         int batchRows = ArithmeticProfile.of(program).batchRows();
         return new LayoutPricer(
                         layout, LayoutPricer.MemoryOptions.NONE, steadyIteration(program), batchRows, machines, costs)
-                .at(layout.microBatches());
+                .at(layout.microBatch());
     }
 
     private static Plan search(LayoutCandidates layoutCandidates, Frame iteration, LinkCosts costs) {

@@ -11,7 +11,6 @@ import dev.weft.planner.task.Task;
 import dev.weft.planner.task.View;
 import dev.weft.planner.task.ViewBuffers;
 import dev.weft.planner.task.Work;
-import dev.weft.tensor.Exp;
 import dev.weft.tensor.Rect;
 import dev.weft.tensor.Span;
 import java.util.ArrayList;
@@ -30,7 +29,7 @@ import java.util.function.Supplier;
  * those of running the schedule in order, whatever the threads and the network do.
  */
 public final class Dataflow {
-    private static final double SHARE_IN_FLIGHT = Exp.get("flight", 0.5);
+    private static final double SHARE_IN_FLIGHT = 0.5;
 
     /** @param rect in the value's coordinates */
     public record Access(int chunk, Rect rect) {}
@@ -57,7 +56,7 @@ public final class Dataflow {
         }
     }
 
-    private record ChunkKey(ViewBuffers.Buffer buffer, int firstRow) {}
+    private record ChunkKey(ViewBuffers.Buffer buffer, int number) {}
 
     private record Touch(Operation operation, Rect rect) {}
 
@@ -211,8 +210,10 @@ public final class Dataflow {
     }
 
     private int chunkOf(ViewBuffers.Buffer buffer, Rect rect) {
-        Span rows = buffer.pace().around(rect.rows().from(), layout);
-        return chunkIds.computeIfAbsent(new ChunkKey(buffer, rows.from()), _ -> {
+        long size = buffer.pace().rows(layout);
+        int number = (int) (rect.rows().from() / size);
+        return chunkIds.computeIfAbsent(new ChunkKey(buffer, number), _ -> {
+            Span rows = new Span((int) (number * size), (int) Math.min(Integer.MAX_VALUE, (number + 1) * size));
             chunks.add(new Chunk(
                     new Rect(buffer.rect().rows().intersect(rows), buffer.rect().cols())));
             return chunks.size() - 1;

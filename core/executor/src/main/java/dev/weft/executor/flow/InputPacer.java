@@ -1,6 +1,5 @@
 package dev.weft.executor.flow;
 
-import dev.weft.tensor.Exp;
 import dev.weft.tensor.Span;
 import java.util.HashMap;
 import java.util.Map;
@@ -14,7 +13,7 @@ import java.util.function.Consumer;
  */
 public final class InputPacer {
     /** The forward pass is about a third of an iteration, so spreading it over less than that never holds it up. */
-    public static final double SHARE_OF_AN_ITERATION = Exp.get("pace", 0.25);
+    public static final double SHARE_OF_AN_ITERATION = 0.25;
 
     /** Short iterations are not worth a timer. */
     private static final long SPREAD_NANOS_MIN = 100_000_000;

@@ -378,7 +378,7 @@ final class ExecutorTest {
                 planned.replicas(),
                 planned.homes(),
                 planned.block(),
-                planned.microBatches(),
+                planned.microBatch(),
                 planned.groupRowsMax(),
                 pick(random, 64, 1024),
                 random.nextInt(4) == 0 ? new MemoryPolicy(0, true, true, List.of()) : MemoryPolicy.NONE,

@@ -20,7 +20,7 @@ public record Layout(
         int replicas,
         List<Home> homes,
         int block,
-        MicroBatches microBatches,
+        int microBatch,
         int groupRowsMax,
         int pieceWidth,
         MemoryPolicy thrift,
@@ -49,14 +49,9 @@ public record Layout(
                 (int) ((long) batchRows * replica / replicas), (int) ((long) batchRows * (replica + 1) / replicas));
     }
 
-    /** The most rows that flow together. */
-    public int microBatch() {
-        return microBatches.largest();
-    }
-
     public int groupRows() {
         int rows = thrift.window() == 0 ? groupRowsMax : Math.min(groupRowsMax, thrift.window() / GROUPS_IN_A_WINDOW);
-        return Math.max(1, rows / microBatch()) * microBatch();
+        return Math.max(1, rows / microBatch) * microBatch;
     }
 
     /** How many groups of rows a node may have under way. */
@@ -66,19 +61,19 @@ public record Layout(
 
     public Layout withHomes(List<Home> others) {
         return new Layout(
-                strategy, machines, replicas, others, block, microBatches, groupRowsMax, pieceWidth, thrift, wire);
+                strategy, machines, replicas, others, block, microBatch, groupRowsMax, pieceWidth, thrift, wire);
     }
 
-    public Layout with(MicroBatches other) {
-        return new Layout(strategy, machines, replicas, homes, block, other, groupRowsMax, pieceWidth, thrift, wire);
+    public Layout withMicroBatch(int rows) {
+        return new Layout(strategy, machines, replicas, homes, block, rows, groupRowsMax, pieceWidth, thrift, wire);
     }
 
     public Layout withGroupRowsMax(int rows) {
-        return new Layout(strategy, machines, replicas, homes, block, microBatches, rows, pieceWidth, thrift, wire);
+        return new Layout(strategy, machines, replicas, homes, block, microBatch, rows, pieceWidth, thrift, wire);
     }
 
     public Layout with(MemoryPolicy other) {
         return new Layout(
-                strategy, machines, replicas, homes, block, microBatches, groupRowsMax, pieceWidth, other, wire);
+                strategy, machines, replicas, homes, block, microBatch, groupRowsMax, pieceWidth, other, wire);
     }
 }

@@ -1,8 +1,6 @@
 package dev.weft.planner.task;
 
 import dev.weft.planner.layout.Layout;
-import dev.weft.planner.layout.MicroBatches;
-import dev.weft.tensor.Span;
 
 /** How often a task runs in an iteration. */
 public enum Granularity {
@@ -15,21 +13,12 @@ public enum Granularity {
      */
     GROUP;
 
-    /** The most rows that a slice has. */
+    /** Slices begin at multiples of this many rows of the batch. */
     public int rows(Layout layout) {
         return switch (this) {
             case ONCE -> Integer.MAX_VALUE;
             case MICRO_BATCH -> layout.microBatch();
             case GROUP -> layout.groupRows();
         };
-    }
-
-    /** The slice that holds a row. It may reach beyond the batch. */
-    public Span around(int row, Layout layout) {
-        return slicing(layout).around(row);
-    }
-
-    MicroBatches slicing(Layout layout) {
-        return this == MICRO_BATCH ? layout.microBatches() : MicroBatches.even(rows(layout));
     }
 }

@@ -51,17 +51,21 @@ public record Task(Work work, int node, TaskPosition origin, Granularity pace, L
     }
 
     public int sliceCount(Layout layout) {
-        return pace.slicing(layout).count(rows());
+        if (pace == Granularity.ONCE) {
+            return 1;
+        }
+        Span rows = rows();
+        int size = pace.rows(layout);
+        return (rows.to() - 1) / size - rows.from() / size + 1;
     }
 
     public List<Span> slices(Layout layout) {
         Span rows = rows();
-
+        long size = pace.rows(layout);
         List<Span> slices = new ArrayList<>();
         for (int from = rows.from(); from < rows.to(); from = slices.getLast().to()) {
             Cancellation.pass();
-            slices.add(
-                    new Span(from, Math.min(rows.to(), pace.around(from, layout).to())));
+            slices.add(new Span(from, (int) Math.min(rows.to(), (from / size + 1) * size)));
         }
         return slices;
     }

@@ -14,8 +14,12 @@ import dev.weft.tensor.Summation;
 import dev.weft.tensor.product.ProductKernel.Rounds;
 import dev.weft.tensor.raw.Raw;
 import dev.weft.tensor.raw.Scratch;
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
 
 /**
  * Cuts a product into register tiles, in an order that suits the caches. A slab of a block of left rows stays in the
@@ -42,6 +46,8 @@ final class CacheBlocking {
     static final int STREAMS = 4;
 
     static final int STREAM_BYTES = DEPTH * PANEL_ROW_BYTES / STREAMS;
+    /** The fewer rows a block has, the faster it must read ahead. On AMD's processors with AVX-512, that stalls it when memory is busy. */
+    private static final int READING_AHEAD_ROWS_MIN = LANES < 16 || isIntel() ? 0 : 192;
     /** The sums of this many rows are fetched at once, so that their cache misses overlap. */
     private static final int FETCH_ROWS = 8 * TALL_ROWS;
 
@@ -182,7 +188,7 @@ final class CacheBlocking {
         int tall = Math.max(0, height / TALL_ROWS - (height % TALL_ROWS == SHORT_ROWS ? 1 : 0));
         // The tall tiles share the reading of the next panel. If they must not, they read zeros instead.
         long end = right.data().address() + Packing.rightBytes(right.inner(), right.outer());
-        boolean readsAhead = next + (long) (STREAMS + 1) * STREAM_BYTES <= end;
+        boolean readsAhead = height >= READING_AHEAD_ROWS_MIN && next + (long) (STREAMS + 1) * STREAM_BYTES <= end;
         long ahead = readsAhead ? next : ZEROS;
         long step = readsAhead ? Math.ceilDiv(TALL_STEPS * PANEL_ROW_BYTES, STREAMS * Math.max(1, tall)) : 0;
         int rubbish = 0;
@@ -276,5 +282,13 @@ final class CacheBlocking {
             seen ^= Raw.ALL.get(Raw.INT, start + PANEL_ROW_BYTES - Float.BYTES);
         }
         return seen;
+    }
+
+    private static boolean isIntel() {
+        try (Stream<String> lines = Files.lines(Path.of("/proc/cpuinfo"))) {
+            return lines.limit(5).anyMatch(line -> line.endsWith("GenuineIntel"));
+        } catch (IOException _) {
+            return false;
+        }
     }
 }

@@ -72,7 +72,7 @@ public final class Simulate implements Runnable {
         double flops = 6.0 * Workload.parameters(hidden()) * workload.batch();
         System.out.printf(
                 Locale.ROOT,
-                "%.2f s an iteration, %.1f%% of peak: arithmetic %.2f, links %.2f, slowest node %.2f, round trip %.2f; %d shifts; planned as %.2f s with micro-batches of %s, pieces of %d%n",
+                "%.2f s an iteration, %.1f%% of peak: arithmetic %.2f, links %.2f, slowest node %.2f, round trip %.2f; %d shifts; planned as %.2f s with micro-batches of %d rows and pieces of %d%n",
                 mean.seconds(),
                 100 * flops / mean.seconds() / (1e9 * gigaflops * cores * workers()),
                 mean.arithmetic(),
@@ -81,7 +81,7 @@ public final class Simulate implements Runnable {
                 mean.roundTrip(),
                 outcome.shifts(),
                 outcome.firstPlan().seconds(),
-                layout.microBatches(),
+                layout.microBatch(),
                 layout.pieceWidth());
     }
 

@@ -16,7 +16,6 @@ import dev.weft.planner.layout.Machine;
 import dev.weft.planner.schedule.FrameScheduler;
 import dev.weft.planner.schedule.Schedule;
 import dev.weft.planner.task.Task;
-import dev.weft.tensor.Exp;
 import dev.weft.training.job.control.GrantPolicy;
 import dev.weft.training.job.control.JobGoal;
 import dev.weft.training.job.control.NodeProcessId;
@@ -137,13 +136,6 @@ final class SimulatedJob {
         if (finishers.merge(iteration, 1, Integer::sum) == nodes.size()) {
             finishedAt.add(time.now());
             grants.finished(iteration, time.millis());
-            int parts = (int) Exp.get("parts", 1);
-            if (finishedAt.size() > 1)
-                for (int part = 1; part < parts; part++)
-                    time.at(
-                            time.now()
-                                    + (time.now() - finishedAt.get(finishedAt.size() - 2)) * (0.1 + 0.7 * part / parts),
-                            () -> within(iteration + 1));
         }
     }
 
@@ -204,27 +196,5 @@ final class SimulatedJob {
                 .mapToObj(place -> new PricedFlow(
                         new Dataflow(new Schedule(schedule.frame(), byNode.getOrDefault(place, List.of())), layout)))
                 .toList();
-    }
-
-    void within(long iteration) {
-        int per = nodes.size() / 10;
-        double cost = Exp.get("cost", 1);
-        for (int layer = 0; layer < 10; layer++) {
-            var members = nodes.subList(layer * per, (layer + 1) * per);
-            double
-                    work =
-                            members.stream()
-                                    .mapToDouble(n -> n.remaining(iteration))
-                                    .sum(),
-                    speed = members.stream().mapToDouble(n -> 1 / n.pace()).sum();
-            if (work <= 0) continue;
-            double[] f = members.stream()
-                    .mapToDouble(
-                            n -> Math.clamp(work / speed / n.pace() / Math.max(1, n.remaining(iteration)), 0.7, 1.3))
-                    .toArray();
-            double sum = 0;
-            for (int i = 0; i < per; i++) sum += f[i] * members.get(i).remaining(iteration);
-            for (int i = 0; i < per; i++) members.get(i).adopt(iteration, f[i] * work / sum, cost);
-        }
     }
 }

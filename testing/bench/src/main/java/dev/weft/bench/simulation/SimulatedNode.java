@@ -11,7 +11,6 @@ import dev.weft.planner.layout.Machine;
 import dev.weft.planner.task.BroadcastTree;
 import dev.weft.planner.task.Task;
 import dev.weft.planner.task.Work;
-import dev.weft.tensor.Exp;
 import dev.weft.tensor.Span;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -202,12 +201,10 @@ final class SimulatedNode {
     }
 
     private void start(Core core, Operation operation) {
-        double length = factor(operation.frame.iteration)
-                * operation.frame.flow.prices[operation.index]
+        double length = operation.frame.flow.prices[operation.index]
                 / world.machine.flops()
                 * slowdown.apply(time.now()).arithmetic();
-        done.merge(operation.frame.iteration, (double) operation.frame.flow.prices[operation.index], Double::sum);
-        if (operation.frame.flow.tasks.length > 500) current = Math.max(current, operation.frame.iteration);
+
         seconds.merge(Activity.of(operation.task().work()), length, Double::sum);
         core.running = operation;
         core.startedAt = time.now();
@@ -231,17 +228,14 @@ final class SimulatedNode {
                 double bytes = share * Estimator.bytes(operation.task(), frame.layout.wire());
                 send(
                         new Message(frame.number, send.transfer(), rows.from(), bytes),
-                        SOURCE > 0
-                                ? sorted(BroadcastTree.turned(
-                                        send.route(), send.transfer() + rows.from() / rows.length()))
-                                : BroadcastTree.turned(send.route(), send.transfer() + rows.from() / rows.length()));
+                        BroadcastTree.turned(send.route(), send.transfer() + rows.from() / rows.length()));
             }
             case Work.Export _ -> {
                 frame.exports.get(operation.index).made = true;
                 frame.exports.get(operation.index).waiting.forEach(this::satisfy);
             }
             case Work.Multiply _, Work.MultiplyUnpacked _ ->
-                flops += factor(frame.iteration) * share * operation.task().flops();
+                flops += share * operation.task().flops();
             default -> {}
         }
         for (int follower : frame.flow.followers[operation.index]) {
@@ -280,7 +274,7 @@ final class SimulatedNode {
 
     private void receive(Message message, List<Integer> onward) {
         bytesReceived += message.bytes;
-        BroadcastTree.branches(shed(onward)).forEach(branch -> send(message, branch));
+        BroadcastTree.branches(onward).forEach(branch -> send(message, branch));
         Frame frame = frames.get(message.frame);
         satisfy(new Operation(frame, frame.flow.receiver(message.transfer, message.row)));
         dispatch();
@@ -289,70 +283,9 @@ final class SimulatedNode {
     /** Does one end's half of the work of a message, and returns when that is done. */
     private double carry(Message message) {
         double price = (message.bytes * world.links.flopsPerByte() + world.links.flopsPerMessage()) / 2;
-        double length = Math.sqrt(factor(current))
-                * price
-                / world.machine.flops()
-                * slowdown.apply(time.now()).links();
+        double length =
+                price / world.machine.flops() * slowdown.apply(time.now()).links();
         boolean stalls = world.random.nextDouble() < SHARE_IN_STALLS * length / STALL_SECONDS;
         return interrupt((1 - SHARE_IN_STALLS) * length + (stalls ? STALL_SECONDS : 0));
-    }
-
-    static final double SHED = Exp.get("shed", 0), SOURCE = Exp.get("source", 0);
-    double idle = 0.2, idleAt, idleBusy;
-
-    boolean late() {
-        if (time.now() > idleAt + 0.3) {
-            idle = 0.5 * idle + 0.5 * (1 - (busySeconds - idleBusy) / (time.now() - idleAt) / cores.size());
-            idleAt = time.now();
-            idleBusy = busySeconds;
-        }
-        return SHED == 1
-                ? slowdown.apply(time.now()).links() > 1.25
-                : SHED == 2 ? !ready.isEmpty() && ready.size() > 60 : SHED == 3 && idle < 0.03;
-    }
-
-    List<Integer> sorted(List<Integer> route) {
-        List<Integer> all = new ArrayList<>(
-                route.stream().filter(n -> !world.nodes.get(n).late()).toList());
-        all.addAll(route.stream().filter(n -> !all.contains(n)).toList());
-        return all;
-    }
-
-    List<Integer> shed(List<Integer> onward) {
-        if (SHED == 0) return onward;
-        List<Integer> s = sorted(onward), a = new ArrayList<>(), b = new ArrayList<>();
-        for (int i = 0; i < s.size(); i++) (i % 2 == 0 ? a : b).add(s.get(i));
-        a.addAll(b);
-        return a;
-    }
-
-    Map<Long, Double> factors = new HashMap<>(), done = new HashMap<>();
-    long current;
-
-    double factor(long iteration) {
-        return factors.getOrDefault(iteration, 1.0);
-    }
-
-    double remaining(long iteration) {
-        double all = 0;
-        for (Frame f : frames.values()) if (f.iteration == iteration) for (float p : f.flow.prices) all += p;
-        return all - done.getOrDefault(iteration, 0.0);
-    }
-
-    double pace() {
-        var s = slowdown.apply(time.now() - 0.7);
-        return 0.75 * s.arithmetic() + 0.25 * s.links();
-    }
-
-    void adopt(long iteration, double f, double cost) {
-        interrupt(cost
-                * Math.abs(f - factor(iteration))
-                * 2
-                * 50e6
-                * world.links.flopsPerByte()
-                / 2
-                / world.machine.flops()
-                * slowdown.apply(time.now()).links());
-        factors.put(iteration, f);
     }
 }

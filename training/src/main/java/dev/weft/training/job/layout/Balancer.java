@@ -12,7 +12,6 @@ import dev.weft.planner.layout.Machine;
 import dev.weft.planner.layout.MemoryPolicy;
 import dev.weft.planner.layout.Tile;
 import dev.weft.planner.layout.TileRebalancer;
-import dev.weft.tensor.Exp;
 import dev.weft.training.model.ModelException;
 import dev.weft.training.model.PlanningWatchdog;
 import java.util.ArrayList;
@@ -25,13 +24,13 @@ import java.util.stream.IntStream;
 /** Decides when the nodes of an attempt should have other shares, and which. */
 public final class Balancer {
     private static final long GAP_MILLIS = 6_000;
-    private static final double GAIN_MIN = Exp.get("gain", 1.04);
+    private static final double GAIN_MIN = 1.04;
 
     /** Beyond this, shifting borders has left so much undone that nodes may have to serve other matrices. */
-    private static final double UNEVEN = Exp.get("uneven", 1.1);
+    private static final double UNEVEN = 1.2;
 
     /** Speeds drift, so shares are not expected to suit for longer than this. */
-    private static final double HORIZON_SECONDS = 40;
+    private static final double HORIZON_SECONDS = 25;
 
     /** For each node to derive its new schedule. */
     private static final double PLANNING_SECONDS = 0.2;

@@ -4,7 +4,6 @@ import dev.weft.executor.RunProfile;
 import dev.weft.executor.WorkCounters;
 import dev.weft.planner.cost.NodeLoad;
 import dev.weft.planner.layout.Machine;
-import dev.weft.tensor.Exp;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -20,6 +19,7 @@ public final class SpeedObservations {
 
     private static final double RECENT_SECONDS = 6;
     private static final double RECENT_ITERATIONS = 0.7;
+    private static final double SUDDEN_CHANGE = 0.75;
     private static final double USUAL_SECONDS = 40;
     private static final double USUAL_ITERATIONS = 3;
     private static final double LASTING_SECONDS = 12;
@@ -82,7 +82,10 @@ public final class SpeedObservations {
         return Optional.of(machines);
     }
 
-    /** Bad news is believed at once, and good news only as it lasts. */
+    /**
+     * About half of a change in a node's speed is gone an iteration later, so the forecast lies midway between its recent and its usual
+     * time. Following the recent one in full foretells no better, and moves twice as many tiles.
+     */
     private OptionalDouble expectedFlops(int place) {
         SpeedEstimate gauge = gauges.get(place);
         double iteration = prices(place).perIteration();
@@ -90,12 +93,10 @@ public final class SpeedObservations {
         if (gauge.flops(RECENT_SECONDS, 0).isEmpty()) {
             return OptionalDouble.empty();
         }
-        double w = Exp.get("recent", -1);
-        if (w >= 0)
-            return OptionalDouble.of(
-                    1 / (w / gauge.flopsUpTo(RECENT_SECONDS, iteration).orElseThrow() + (1 - w) / usual.orElseThrow()));
-        return OptionalDouble.of(Math.min(
-                gauge.flopsUpTo(RECENT_SECONDS, RECENT_ITERATIONS * iteration).orElseThrow(), usual.orElseThrow()));
+        double recent = gauge.flopsUpTo(RECENT_SECONDS, iteration).orElseThrow();
+        // No machine's ordinary noise is this large, so something has happened to the node.
+        boolean changed = recent < SUDDEN_CHANGE * usual.orElseThrow();
+        return OptionalDouble.of(changed ? recent : 2 / (1 / recent + 1 / usual.orElseThrow()));
     }
 
     /** By node id, the speeds that have lasted too long to be a burst. */
