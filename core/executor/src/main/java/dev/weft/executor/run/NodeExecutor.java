@@ -98,7 +98,7 @@ public final class NodeExecutor implements BlockExecutor {
     /** Until then no run watches the link, so nobody else would notice that it has gone silent. */
     private static LinkProtocol.Greeting greetingOn(SocketChannel channel, PeerConnection peerConnection)
             throws IOException {
-        try (ChannelDeadline _ = ChannelDeadline.closing(channel, RunLinks.SILENCE_MAX)) {
+        try (ChannelDeadline _ = ChannelDeadline.closing(channel, Duration.ofSeconds(RunLinks.SILENT_SECONDS_MIN))) {
             return LinkProtocol.readGreeting(peerConnection);
         }
     }

@@ -222,6 +222,7 @@ public final class Run implements BlockExecutor.Running, AutoCloseable {
             rows.release().run();
             kept.forEach(tile -> tile.held().release());
             readyQueue.saved(version);
+            links.saved();
             meter.add(Activity.COMMIT, System.nanoTime() - frozenAt);
             pool.leave();
         });

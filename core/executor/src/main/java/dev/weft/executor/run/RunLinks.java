@@ -15,7 +15,6 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.channels.SocketChannel;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
@@ -29,7 +28,10 @@ import java.util.function.Consumer;
  * sockets can form, and a message that is only passing through goes on at once.
  */
 final class RunLinks {
-    static final Duration SILENCE_MAX = Duration.ofSeconds(8);
+    /** A link may be silent for as long as it would take to repeat the unsaved work, within these bounds. */
+    static final int SILENT_SECONDS_MIN = 8;
+
+    private static final int SILENT_SECONDS_MAX = 16;
 
     private static final int CONNECT_MILLIS_MAX = 15_000;
 
@@ -42,10 +44,13 @@ final class RunLinks {
     private final Map<Integer, BlockingQueue<Envelope>> outboxes = new ConcurrentHashMap<>();
     private final Map<LinkProtocol, Watch> inbound = new ConcurrentHashMap<>();
 
+    private volatile int unsavedSeconds;
+
     private static final class Watch {
         final int peer;
         long bytesSeen;
         int silentSeconds;
+        int silentSecondsAllowed = SILENT_SECONDS_MIN;
 
         Watch(int peer) {
             this.peer = peer;
@@ -79,6 +84,11 @@ final class RunLinks {
                         .forEach(stride -> outbox(route.get((position + stride) % route.size())));
             }
         }
+    }
+
+    /** Notes that this node has saved its share of a version. */
+    void saved() {
+        unsavedSeconds = 0;
     }
 
     /** Takes over the caller's hold on the message. */
@@ -151,13 +161,15 @@ final class RunLinks {
     private void watch() throws InterruptedException {
         while (true) {
             TimeUnit.SECONDS.sleep(1);
+            unsavedSeconds++;
             inbound.forEach((linkProtocol, watch) -> {
                 long seen = linkProtocol.bytesRead();
                 watch.silentSeconds = seen == watch.bytesSeen ? watch.silentSeconds + 1 : 0;
                 watch.bytesSeen = seen;
-                if (watch.silentSeconds >= SILENCE_MAX.toSeconds()) {
-                    threads.fail(
-                            watch.peer, new IOException("The link was silent for " + SILENCE_MAX.toSeconds() + " s"));
+                if (watch.silentSeconds == 0) {
+                    watch.silentSecondsAllowed = Math.clamp(unsavedSeconds, SILENT_SECONDS_MIN, SILENT_SECONDS_MAX);
+                } else if (watch.silentSeconds >= watch.silentSecondsAllowed) {
+                    threads.fail(watch.peer, new IOException("The link was silent for " + watch.silentSeconds + " s"));
                 }
             });
         }

@@ -106,7 +106,12 @@ final class SimulatedJob {
         this.observations = new SpeedObservations(assignment);
         this.log = new IterationLog(nodes.size(), 0);
         this.grants = new GrantPolicy(
-                0, new JobGoal(JobGoal.NONE, JobGoal.NONE, JobGoal.NONE), 0, assignment.iterationMillis(), 0);
+                0,
+                new JobGoal(JobGoal.NONE, JobGoal.NONE, JobGoal.NONE),
+                0,
+                assignment.iterationMillis(),
+                _ -> Double.POSITIVE_INFINITY,
+                0);
     }
 
     Outcome run(int iterations) {

@@ -19,6 +19,7 @@ import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongToDoubleFunction;
 
 /** One attempt at a job, by one set of nodes. It goes on until it is over or broken, and is never repaired. */
 final class Attempt {
@@ -28,7 +29,10 @@ final class Attempt {
     /** How long to gather reports after a failure, before deciding who caused it. */
     private static final long INQUEST_MILLIS = 300;
 
-    private static final long GRACE_MILLIS = 4_000;
+    private static final long GRACE_MILLIS_MAX = 12_000;
+    /** With less unsaved work than this, a new attempt is cheaper than any wait. */
+    private static final long WORTH_WAITING_MILLIS = 4_000;
+
     private static final long NOTICEABLE_MILLIS = 5_000;
 
     /**
@@ -80,14 +84,24 @@ final class Attempt {
     private long forgivenAt = Long.MIN_VALUE;
 
     /** @param failuresBefore how many attempts in a row have broken down since the last commit */
-    Attempt(OpenedAttempt openedAttempt, JobGoal goal, int failuresBefore, long now) {
+    Attempt(
+            OpenedAttempt openedAttempt,
+            JobGoal goal,
+            int failuresBefore,
+            LongToDoubleFunction millisBetweenFailures,
+            long now) {
         this.openedAttempt = openedAttempt;
         // A restored version is the only one to save: all those before it have their records already.
         this.goal = openedAttempt.restoring().isPresent()
                 ? new JobGoal(openedAttempt.restoring().getAsLong(), JobGoal.NONE, JobGoal.NONE)
                 : goal;
         this.grantPolicy = new GrantPolicy(
-                openedAttempt.from(), this.goal, openedAttempt.bytesPerNode(), openedAttempt.iterationMillis(), now);
+                openedAttempt.from(),
+                this.goal,
+                openedAttempt.bytesPerNode(),
+                openedAttempt.iterationMillis(),
+                millisBetweenFailures,
+                now);
         this.spoolPrefetch = new SpoolPrefetch(openedAttempt.from());
         // If the nodes were merely slow, or faults come faster than commits, the same again would never get anywhere.
         this.patience = 1 << Math.min(failuresBefore, PATIENCE_DOUBLINGS_MAX);
@@ -175,9 +189,9 @@ final class Attempt {
         Set<NodeProcessId> up = new HashSet<>(alive);
         for (Node node : nodes.values()) {
             node.upAt = up.contains(node.worker) ? now : node.upAt;
-            if (!up.contains(node.worker) && now - node.upAt >= graceMillis()) {
+            if (!up.contains(node.worker) && now - node.upAt >= graceMillis(node.upAt)) {
                 lose(node, "is down or cut off", now);
-            } else if (now - node.heardAt > SILENCE_MILLIS) {
+            } else if (now - node.heardAt > SILENCE_MILLIS + graceMillis(node.heardAt) / 2) {
                 lose(node, "has fallen silent", now);
             }
         }
@@ -190,12 +204,12 @@ final class Attempt {
     }
 
     /**
-     * How long to wait for a node that seems to be down. Among hundreds of machines one now and then stands still for a
-     * few seconds. Where iterations are long, waiting for it is cheaper than computing up to a minute again. A node
-     * that has died breaks its links, and gets no grace.
+     * Among hundreds of machines one now and then stands still for a few seconds. Giving up on it costs all the work that was unsaved
+     * when it stopped, so the job waits for up to that long. A node that has died breaks its links, and gets no grace.
      */
-    private long graceMillis() {
-        return openedAttempt.iterationMillis() >= GRACE_MILLIS ? GRACE_MILLIS : 0;
+    private long graceMillis(long stoppedAt) {
+        long unsaved = Math.max(stoppedAt - grantPolicy.committedAt(), openedAttempt.iterationMillis());
+        return unsaved < WORTH_WAITING_MILLIS ? 0 : Math.min(unsaved, GRACE_MILLIS_MAX);
     }
 
     /** Restarts the timers after the driver itself was held up, when the nodes' silence means nothing. */

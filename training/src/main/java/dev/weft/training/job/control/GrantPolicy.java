@@ -3,6 +3,7 @@ package dev.weft.training.job.control;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.LongToDoubleFunction;
 
 /** Decides, within one attempt, how far the nodes may run and which versions they save. Times are in milliseconds. */
 public final class GrantPolicy {
@@ -18,6 +19,9 @@ public final class GrantPolicy {
     private static final double SAMPLING_MARGIN = 1.25;
     private static final double PLAN_ERROR = 2;
     private static final double COMMIT_SHARE = 0.03;
+    /** Training goes on while a version is saved, and is delayed by about this share of the time that the saving takes. */
+    private static final double SHARE_THAT_DELAYS = 0.3;
+
     private static final long COMMIT_INTERVAL_MIN = 1_000;
     private static final long COMMIT_INTERVAL_MAX = 60_000;
 
@@ -41,6 +45,7 @@ public final class GrantPolicy {
     private final long deadline;
     private final int uncommittedMax;
     private final long plannedMillis;
+    private final LongToDoubleFunction millisBetweenFailures;
     private final NavigableSet<Long> uncommitted = new TreeSet<>();
 
     private long end;
@@ -57,7 +62,14 @@ public final class GrantPolicy {
     private double iterationMillis;
     private boolean commitAtOnce;
 
-    public GrantPolicy(long from, JobGoal goal, long bytesPerNode, long plannedMillis, long now) {
+    public GrantPolicy(
+            long from,
+            JobGoal goal,
+            long bytesPerNode,
+            long plannedMillis,
+            LongToDoubleFunction millisBetweenFailures,
+            long now) {
+        this.millisBetweenFailures = millisBetweenFailures;
         this.plannedMillis = plannedMillis;
         this.end = goal.version();
         this.deadline = goal.deadline();
@@ -147,13 +159,23 @@ public final class GrantPolicy {
         if (iteration == fed) {
             return true;
         }
-        long interval = Math.clamp((long) (commitCost / COMMIT_SHARE), COMMIT_INTERVAL_MIN, COMMIT_INTERVAL_MAX);
+        long interval = commitInterval(now);
         // A commit just before the last one would save little, so then the interval may stretch.
         boolean nearlyOver =
                 Math.min(deadline, expectedEndOf(Math.min(end, finished + ITERATIONS_FORESEEN), now)) + commitCost
                         < committedAt + Math.min(2 * interval, COMMIT_INTERVAL_MAX);
         boolean overdue = expectedEndOf(iteration + 1, now) + commitCost > committedAt + interval;
         return uncommitted.isEmpty() && (commitAtOnce || (overdue && !nearlyOver));
+    }
+
+    /**
+     * Commits come as often as is cheap, and more often while nodes keep failing. By Young's rule, the least is lost if they are
+     * {@code sqrt(2 * cost * time between failures)} apart.
+     */
+    private long commitInterval(long now) {
+        double young =
+                Math.sqrt(2 * SHARE_THAT_DELAYS * Math.max(1, commitCost) * millisBetweenFailures.applyAsDouble(now));
+        return Math.clamp((long) Math.min(commitCost / COMMIT_SHARE, young), COMMIT_INTERVAL_MIN, COMMIT_INTERVAL_MAX);
     }
 
     private long expectedEndOf(long iteration, long now) {
@@ -202,6 +224,10 @@ public final class GrantPolicy {
 
     public long finished() {
         return finished;
+    }
+
+    long committedAt() {
+        return committedAt;
     }
 
     long committed() {

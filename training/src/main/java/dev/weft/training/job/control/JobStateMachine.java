@@ -44,6 +44,7 @@ public final class JobStateMachine {
     private final JobGoal goal;
     private final BannedNodes bannedNodes = new BannedNodes();
 
+    private final FailureHistory failures = new FailureHistory();
     private Phase phase = new Resting(Long.MIN_VALUE);
     private Optional<List<NodeProcessId>> alive = Optional.empty();
     private Set<NodeProcessId> considered = Set.of();
@@ -108,7 +109,8 @@ public final class JobStateMachine {
                 considered = Set.copyOf(((Awaiting) phase).offered());
                 openedAt = now;
                 consideredAt = now;
-                Attempt attempt = new Attempt(opening, goal, failuresInARow, now);
+                failures.begin(now);
+                Attempt attempt = new Attempt(opening, goal, failuresInARow, failures::meanMillisBetween, now);
                 phase = new Running(attempt);
                 setback = setback.filter(_ -> failuresInARow >= FAILURES_THAT_ARE_A_STALL);
                 if (!attempt.isOver()) {
@@ -163,6 +165,7 @@ public final class JobStateMachine {
             end(Optional.of(breakdown.reason()), commands);
             return;
         }
+        failures.record(now);
         breakdown.culprits().forEach(worker -> bannedNodes.ban(worker, now));
         setback = Optional.of("Recovering: " + breakdown.reason());
         close(attempt, breakdown.reason(), now + Math.min(RETRY_MILLIS * failuresInARow++, RETRY_MILLIS_MAX), commands);
