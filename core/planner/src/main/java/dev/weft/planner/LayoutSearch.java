@@ -168,7 +168,7 @@ final class LayoutSearch {
         for (Trial trial : promising) {
             // Evening out can at best bring the busiest node down to the mean.
             if (best == null || (effort < EFFORT_MAX && trial.plan().estimate().meanSeconds() < best.seconds())) {
-                Plan plan = withBestMicroBatch(balanced(trial, mustUseAll));
+                Plan plan = withBestPieces(balanced(trial, mustUseAll));
                 best = best == null || isBetter(plan, best) ? plan : best;
             }
         }
@@ -235,6 +235,27 @@ final class LayoutSearch {
             }
         }
         return best;
+    }
+
+    /** Wide pieces take fewer messages, and narrow ones let the next node of a chain begin sooner. */
+    private Plan withBestPieces(Trial trial) {
+        Plan narrow = withBestMicroBatch(trial);
+        Layout layout = narrow.layout();
+        // Where the round trip is not hidden, a longer one cannot pay.
+        boolean hidden = narrow.seconds() < GAIN_MIN * narrow.estimate().busiestSeconds();
+        if (!hidden || layout.nodeCount() == 1 || !trial.means().equals(MemoryOptions.NONE)) {
+            return narrow;
+        }
+        var pricer = new LayoutPricer(
+                layout.withPieceWidth(2 * layout.pieceWidth()),
+                trial.means(),
+                iteration,
+                arithmeticProfile.batchRows(),
+                machines,
+                costs);
+        Plan wide = withBestMicroBatch(
+                new Trial(trial.arrangement(), trial.shares(), trial.means(), pricer, pricer.at(layout.microBatch())));
+        return wide.seconds() < narrow.seconds() && fits(wide) ? wide : narrow;
     }
 
     /** Small micro-batches shorten the round trip, and large ones make better use of the cache. */

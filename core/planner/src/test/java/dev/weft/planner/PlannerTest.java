@@ -3,6 +3,7 @@ package dev.weft.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weft.language.Precision;
 import dev.weft.language.Program;
 import dev.weft.language.Signature;
 import dev.weft.language.compile.ProgramCompiler;
@@ -86,6 +87,60 @@ final class PlannerTest {
             Files.writeString(golden, text);
         }
         assertThat(golden).hasContent(text);
+    }
+
+    @Test
+    void explainsWhichValuesMixedPrecisionMakesNarrow() throws IOException {
+        assertGolden(
+                "rack-mixed",
+                Explanation.of(Precision.MIXED.applyTo(RACK), 1, 30, Geometry.DEFAULT, workers(25), LinkCosts.NETWORK)
+                        .text());
+    }
+
+    @ParameterizedTest(name = "{0} nodes")
+    @ValueSource(ints = {400, 1000})
+    void mixedPrecisionHalvesTheFullJobsBytesAndMakesNoHotNode(int nodes) {
+        Estimate mixed = plan(Precision.MIXED.applyTo(FULL), workers(nodes)).estimate();
+
+        assertThat(mixed.reliefs()).as("spilled or recomputed").isEmpty();
+        assertThat(mixed.networkBytes())
+                .isLessThan(plan(FULL, workers(nodes)).estimate().networkBytes() / 2);
+        assertThat(mixed.nodes())
+                .extracting(NodeLoad::bytesMoved)
+                .allMatch(bytes -> bytes <= 1.5 * 2 * mixed.networkBytes() / nodes);
+    }
+
+    @ParameterizedTest(name = "{1} after {0}")
+    @CsvSource(
+            delimiter = '|',
+            value = {"relu(m) | b.m * sign(a.m)", "relu(m) | 0.5 * (b.m * step(a.m))", "maximum(m, 0) | step(a.m) * b.m"
+            })
+    void aGateSavesAsManyBytesHoweverItIsSpelled(String activation, String error) {
+        assertThat(bytesWith(activation, error))
+                .isEqualTo(bytesWith("relu(m)", "b.m * step(a.m)"))
+                .isLessThan(bytesWith("relu(m)", "b.m * sigmoid(a.m)"));
+    }
+
+    private static long bytesWith(String activation, String error) {
+        String text = """
+                w[0][l:1...3] AS (SELECT r, c, m FROM TABLE(random_blocks(2048, 2048, stream => l, scale => 0.01))),
+                a[i:1...][0] AS (SELECT r, c, m FROM features[i]),
+                z[i:1...][l:1...3] AS (SELECT a.r, w.c, sum(matmul(a.m, w.m)) AS m FROM a[i][l-1] a JOIN w[i-1][l] w ON a.c = w.r GROUP BY a.r, w.c),
+                a[i:1...][l:1...2] AS (SELECT r, c, %s AS m FROM z[i][l]),
+                e[i:1...][3] AS (SELECT r, c, m / 1024 AS m FROM z[i][3]),
+                b[i:1...][l:1...2] AS (SELECT e.r, w.r AS c, sum(matmul(e.m, transpose(w.m))) AS m FROM e[i][l+1] e JOIN w[i-1][l+1] w ON e.c = w.c GROUP BY e.r, w.r),
+                e[i:1...][l:1...2] AS (SELECT r, c, %s AS m FROM b[i][l] b JOIN a[i][l] a USING (r, c)),
+                g[i:1...][l:1...3] AS (SELECT a.c AS r, e.c, sum(matmul(transpose(a.m), e.m)) AS m FROM a[i][l-1] a JOIN e[i][l] e ON a.r = e.r GROUP BY a.c, e.c),
+                w[i:1...][l:1...3] AS (SELECT r, c, w.m - 0.01 * g.m AS m FROM w[i-1][l] w JOIN g[i][l] g USING (r, c))""";
+        Signature signature = new Signature(1024, 2048, 0, 1, Map.of());
+        Program usual = ProgramCompiler.bind(text.formatted("relu(m)", "b.m * step(a.m)"), signature);
+        Layout layout = Planner.plan(
+                        usual, Geometry.parse("nodes = 12, layout = pipeline"), workers(12), LinkCosts.NETWORK)
+                .layout();
+        Program program = ProgramCompiler.bind(text.formatted(activation, error), signature);
+        return Planner.price(program, layout, workers(12), LinkCosts.NETWORK)
+                .estimate()
+                .networkBytes();
     }
 
     @Test

@@ -273,6 +273,15 @@ final class Training implements Callable<Integer> {
         figures.put("first_loss", firstLoss);
         figures.put("last_loss", lastLoss);
         figures.put("steady_iteration_seconds", steadySeconds);
+        List<List<Object>> heldOut = sql.rows(
+                "SELECT iteration, holdout_loss FROM " + model + ".history WHERE holdout_loss IS NOT NULL ORDER BY 1");
+        if (!heldOut.isEmpty()) {
+            figures.put(
+                    "holdout_losses",
+                    heldOut.stream()
+                            .collect(Collectors.toMap(
+                                    List::getFirst, List::getLast, (first, _) -> first, LinkedHashMap::new)));
+        }
         reportCommits(sql);
         reportTime(sql, done);
         rate("steady", "steady", batch / steadySeconds, parameters);

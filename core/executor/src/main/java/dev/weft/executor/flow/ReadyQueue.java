@@ -10,6 +10,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.PriorityQueue;
 import java.util.TreeSet;
@@ -188,6 +189,17 @@ public final class ReadyQueue {
     public void done(ReadyOperation readyOperation) {
         readyOperation.pass().release(readyOperation.operation());
         locked(() -> finish(readyOperation));
+    }
+
+    /** Takes a lane's most urgent operation if one may run now, for a caller that runs all operations by itself. */
+    Optional<ReadyOperation> poll(Lane lane) {
+        lock.lock();
+        try {
+            PriorityQueue<ReadyOperation> queue = lane == Lane.FEED ? feeding : mostUrgentQueue();
+            return queue != null && hasRunnable(queue) ? Optional.of(queue.remove()) : Optional.empty();
+        } finally {
+            lock.unlock();
+        }
     }
 
     private ReadyOperation takeFeeding() throws InterruptedException {

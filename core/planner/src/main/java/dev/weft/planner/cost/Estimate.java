@@ -1,6 +1,8 @@
 package dev.weft.planner.cost;
 
+import dev.weft.tensor.Summation;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /**
@@ -12,10 +14,22 @@ public record Estimate(
         List<NodeLoad> nodes,
         double roundTripSeconds,
         long blockOperations,
+        Map<SentKind, Long> bytesByKind,
         InFlight inFlight,
         List<MemorySaving> reliefs) {
     /** On real nodes a micro-batch also waits for the tasks that it finds under way. */
     private static final double QUEUEING = 1.3;
+    /** The node that sets the pace is about this much slower than was planned, and so has more work with which to fill a wait. */
+    private static final double PACE_SETTER = 1.3;
+
+    /** The properties of a value that decide how many bytes it takes on a link. */
+    public record SentKind(boolean gated, boolean sparse, int bits) {
+        @Override
+        public String toString() {
+            return (gated ? "gated" : sparse ? "sparse" : "dense")
+                    + (bits < Summation.FLOAT32_BITS ? " and narrow (" + bits + " significant bits)" : "");
+        }
+    }
 
     /** The shares of the batch that a node may have under way, and that it finishes with at a time. */
     public record InFlight(double window, double group) {
@@ -43,7 +57,7 @@ public record Estimate(
     /** The first node waits for its own last rows to come back, which their gradient cannot fill. */
     private double unfilled(double trip, double deferred) {
         double atTheHead = trip - deferred * (1 - inFlight.group());
-        return Math.max(0, Math.max(QUEUEING * trip - deferred * inFlight.window(), atTheHead));
+        return Math.max(0, Math.max(QUEUEING * trip - PACE_SETTER * deferred * inFlight.window(), atTheHead));
     }
 
     public boolean spills() {
@@ -55,6 +69,7 @@ public record Estimate(
                 nodes,
                 roundTripSeconds,
                 blockOperations,
+                bytesByKind,
                 inFlight,
                 Stream.concat(reliefs.stream(), others.stream()).toList());
     }

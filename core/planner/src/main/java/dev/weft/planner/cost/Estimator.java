@@ -15,6 +15,7 @@ import dev.weft.tensor.wire.MatrixCodec;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -54,6 +55,7 @@ public final class Estimator {
     private final List<Machine> machines;
     private final List<Tally> tallies = new ArrayList<>();
     private final Map<Integer, Set<Integer>> strides = new HashMap<>();
+    private final Map<Estimate.SentKind, Long> bytesByKind = new LinkedHashMap<>();
     private long blockOperations;
 
     private Estimator(Layout layout, List<Machine> offered, LinkCosts costs) {
@@ -91,7 +93,13 @@ public final class Estimator {
                     0,
                     tally.senders.cardinality()));
         }
-        return new Estimate(loads, trip.seconds(), estimator.blockOperations, Estimate.InFlight.ALL, List.of());
+        return new Estimate(
+                loads,
+                trip.seconds(),
+                estimator.blockOperations,
+                estimator.bytesByKind,
+                Estimate.InFlight.ALL,
+                List.of());
     }
 
     private void price(Task task, RoundTrip trip) {
@@ -247,6 +255,9 @@ public final class Estimator {
         double hop = bytes * costs.flopsPerByte() + slices * costs.flopsPerMessage();
         Tally sender = tallies.get(task.node());
         sender.sent += bytes;
+        var kind = new Estimate.SentKind(
+                task.reads().size() > 1, send.form().sparse(), send.form().bits());
+        bytesByKind.merge(kind, (long) bytes * send.route().size(), Long::sum);
         Machine machine = machines.get(task.node());
         sender.network += hop / 2 / machine.flops();
         List<Integer> route = send.route();

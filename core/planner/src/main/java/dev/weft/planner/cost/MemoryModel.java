@@ -60,7 +60,8 @@ public final class MemoryModel {
             loads.add(time.nodes().get(node).holding(spillPlanner.peakBytes() + keyed, seconds));
             reliefs.addAll(spillPlanner.reliefs());
         }
-        return new Estimate(loads, time.roundTripSeconds(), time.blockOperations(), inFlight(layout), reliefs);
+        return new Estimate(
+                loads, time.roundTripSeconds(), time.blockOperations(), time.bytesByKind(), inFlight(layout), reliefs);
     }
 
     private Estimate.InFlight inFlight(Layout layout) {

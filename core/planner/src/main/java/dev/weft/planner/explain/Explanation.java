@@ -219,6 +219,7 @@ public record Explanation(
                 size(2 * estimate.networkBytes() / layout.nodeCount()),
                 size(mostMoved()),
                 estimate.maxFanIn());
+        estimate.bytesByKind().forEach((kind, bytes) -> line(text, "    %s of values that are %s", size(bytes), kind));
         line(
                 text,
                 "  the busiest node: %s arithmetic, %s packing, %s network; the mean node: %s in all",

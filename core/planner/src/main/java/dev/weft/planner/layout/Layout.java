@@ -68,6 +68,10 @@ public record Layout(
         return new Layout(strategy, machines, replicas, homes, block, rows, groupRowsMax, pieceWidth, thrift, wire);
     }
 
+    public Layout withPieceWidth(int cols) {
+        return new Layout(strategy, machines, replicas, homes, block, microBatch, groupRowsMax, cols, thrift, wire);
+    }
+
     public Layout withGroupRowsMax(int rows) {
         return new Layout(strategy, machines, replicas, homes, block, microBatch, rows, pieceWidth, thrift, wire);
     }

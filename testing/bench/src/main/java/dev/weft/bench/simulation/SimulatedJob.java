@@ -55,14 +55,14 @@ final class SimulatedJob {
     private final IterationLog log;
     private final GrantPolicy grants;
     private final Map<Long, Integer> finishers = new HashMap<>();
-    private final List<Double> finishedAt = new ArrayList<>();
+
     private FrameScheduler scheduler;
     private List<PricedFlow> flows;
     private long begun;
     private int frames;
     private int shifts;
 
-    record Outcome(Plan firstPlan, List<Double> finishedAt, List<IterationTime> times, int shifts) {}
+    record Outcome(Plan firstPlan, List<IterationTime> times, int shifts) {}
 
     SimulatedJob(
             Program program,
@@ -124,7 +124,7 @@ final class SimulatedJob {
                 () -> IntStream.range(0, nodes.size()).forEach(place -> report(place, Optional.empty())));
         grant(iterations);
         time.runUntil(() -> grants.finished() >= iterations);
-        return new Outcome(first, finishedAt, log.times(), shifts);
+        return new Outcome(first, log.times(), shifts);
     }
 
     private void report(int place, Optional<RunProfile> wholeIterations) {
@@ -139,7 +139,7 @@ final class SimulatedJob {
         report(place, Optional.of(profile));
         log.add(place, profile);
         if (finishers.merge(iteration, 1, Integer::sum) == nodes.size()) {
-            finishedAt.add(time.now());
+
             grants.finished(iteration, time.millis());
         }
     }

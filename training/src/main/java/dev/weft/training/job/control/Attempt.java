@@ -30,6 +30,8 @@ final class Attempt {
     private static final long INQUEST_MILLIS = 300;
 
     private static final long GRACE_MILLIS_MAX = 12_000;
+    /** Most nodes that stay away for long do not come back soon, so the job risks only a fifth of what it could save. */
+    private static final long UNSAVED_PER_GRACE = 5;
     /** With less unsaved work than this, a new attempt is cheaper than any wait. */
     private static final long WORTH_WAITING_MILLIS = 4_000;
 
@@ -205,11 +207,13 @@ final class Attempt {
 
     /**
      * Among hundreds of machines one now and then stands still for a few seconds. Giving up on it costs all the work that was unsaved
-     * when it stopped, so the job waits for up to that long. A node that has died breaks its links, and gets no grace.
+     * when it stopped, so the job waits longer the more of it there is. A node that has died breaks its links, and gets no grace.
      */
     private long graceMillis(long stoppedAt) {
         long unsaved = Math.max(stoppedAt - grantPolicy.committedAt(), openedAttempt.iterationMillis());
-        return unsaved < WORTH_WAITING_MILLIS ? 0 : Math.min(unsaved, GRACE_MILLIS_MAX);
+        return unsaved < WORTH_WAITING_MILLIS
+                ? 0
+                : Math.clamp(unsaved / UNSAVED_PER_GRACE, WORTH_WAITING_MILLIS, GRACE_MILLIS_MAX);
     }
 
     /** Restarts the timers after the driver itself was held up, when the nodes' silence means nothing. */

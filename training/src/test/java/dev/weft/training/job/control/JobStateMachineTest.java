@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** All times here are simulated. */
@@ -47,6 +48,43 @@ final class JobStateMachineTest {
     @Test
     void costlyCommitsStillComeOnceAMinute() {
         assertThat(gapsBetweenCommits(10_000, 7_000)).allMatch(gap -> gap > 45_000 && gap <= 60_000);
+    }
+
+    @Test
+    void commitsComeMoreOftenAfterFailuresAndLessOftenOnceThoseStop() {
+        World world = new World(3, ENDLESS);
+        world.commitMillis = 2_000;
+        world.iterationMillis = 1_000;
+        world.runFor(300_000);
+        assertThat(lastGap(world)).isGreaterThan(55_000);
+
+        world.breakLink(world.alive.getFirst(), world.alive.getLast());
+        world.runFor(120_000);
+        assertThat(lastGap(world)).isBetween(15_000L, 25_000L);
+
+        world.runFor(3_000_000);
+        assertThat(lastGap(world)).isGreaterThan(55_000);
+    }
+
+    private static long lastGap(World world) {
+        return world.commits.getLast().at()
+                - world.commits.get(world.commits.size() - 2).at();
+    }
+
+    @ParameterizedTest(name = "{1} ms of silence with {0} ms unsaved")
+    @CsvSource({"50000, 9000, 1", "20000, 9000, 2", "1000, 2000, 2"})
+    void aPausedNodeIsWaitedForWhileThatIsCheaperThanANewAttempt(long unsavedMillis, long pauseMillis, long attempt) {
+        World world = new World(3, ENDLESS);
+        world.commitMillis = 2_000;
+        world.iterationMillis = 1_000;
+        world.runUntil(() -> world.commits.size() == 3);
+        world.runFor(unsavedMillis);
+
+        NodeProcessId paused = world.alive.removeLast();
+        world.runFor(pauseMillis);
+        world.alive.add(paused);
+
+        assertThat(world.attempt).isEqualTo(attempt);
     }
 
     private static List<Long> gapsBetweenCommits(long commitMillis, long iterationMillis) {
