@@ -33,7 +33,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 |---|---|
 | [The SQL engine](sql-engine.md) | Why Trino runs the queries but not the training, and which of its parts we replaced |
 | [The table format](table-format.md) | How a table of a million files commits in one small record |
-| [Analysts beside training](analysts.md) | A ration of processor time, and queues |
+| [Analysts beside training](analysts.md) | A quota of processor time, and queues |
 | [Tasks without HTTP](tasks-without-http.md) | Why queries run over our own links |
 | [Admission](admission.md) | One controller ahead of the engine, against overload and hostile clients |
 | [Queries that fill the heap](full-heaps.md) | How a node survives memory that Trino does not count |
@@ -72,6 +72,5 @@ The [glossary](../docs/glossary.md) has the words of the code and the documents.
 | Bubble | The time at the start and end of an iteration in which a pipeline's nodes wait for the first micro-batch to arrive, or the last to return |
 | Fence | To make the catalog refuse whatever an older attempt still sends |
 | Packing | Copying a product's operand into the order in which the kernel reads it |
-| Ration | The processor time that queries may use on a node that trains |
 | C1, C2 | The JVM's quick compiler, and its optimizing one |
 | Load | Linux's load average, on a machine of 32 cores unless said otherwise. Above that, wall times mean little |

@@ -7,7 +7,7 @@
 - Of six large joins at once, one was killed for memory ([the SQL engine](sql-engine.md)).
 - In the first trial of Trino on 400 workers, a trivial aggregate cost the gateway 3 s of CPU.
 
-## A ration of CPU, rather than priorities
+## A quota of CPU, rather than priorities
 
 We considered lowering the SQL threads' priority, and did not try it. The kernel shares a core by thread, so no one value serves both
 cases: fifty threads at the lowest priority still take about 40%, and a lone lookup gets 1.5%. Control groups would do it, but need rights
@@ -27,10 +27,10 @@ queries on each worker, over 8 to 12 s, one run each. The load makes rates meani
 | The same, with scoring's own threads charged | 0.18 |
 
 **What failed.**
-- Scoring does its arithmetic on threads of its own, so at first it escaped the ration. Work now takes its `CpuAccount` along.
+- Scoring does its arithmetic on threads of its own, so at first it escaped the quota. Work now takes its `CpuAccount` along.
 - With one balance, brief tasks starved long ones: a test that polled `system.runtime.tasks` took 44 s to see a scan use 2 s. Long work
   now has a reserve of 5%.
-- The flood gets half of its ration, probably because each request is charged twice to stand for its reply. We left it so.
+- The flood gets half of its quota, probably because each request is charged twice to stand for its reply. We left it so.
 
 ## Queues after planning
 
@@ -75,5 +75,5 @@ heap dump. Nodes now keep a further tenth of the heap, at most 64 MB, out of the
 
 ## Not done
 
-- The ration does not count serving files.
+- The quota does not count serving files.
 - Statements with table functions, and writes, still keep their whole snapshot.

@@ -26,9 +26,9 @@ evicting the least recently used, so a panel in recent use is never evicted and 
 Every activation returns to the scoring node between tiles. Passing sums from holder to holder would halve the traffic,
 but would need a protocol where this needs one call with a fallback. It has not been measured at the target's size.
 
-## Keeping to the ration
+## Keeping to the quota
 
-The ration of CPU was charged after each page, and forgives debt beyond two seconds. But a page can have 131,072 rows, which is minutes of
+The quota of CPU was charged after each page, and forgives debt beyond two seconds. But a page can have 131,072 rows, which is minutes of
 arithmetic for a wide model, and a gigabyte of probabilities for one with a thousand classes. Holders were not charged at all.
 
 Pages are now cut into slices. That alone is not enough, since a slice cannot usefully be smaller than a chunk, and a chunk of a large model takes
@@ -36,8 +36,8 @@ seconds. So long scoring also waits between panels, on threads of its own, where
 prediction. Each request says whether it is such work, and the holder then does the same. Hundreds of nodes may all come to the first layer's holders,
 each with megabytes of activations, so a holder refuses more than eight waiting requests, and their senders back off. That has not been tried on many machines.
 
-Two endless queries with a model of 69 MB, on two nodes that each train with one thread, one run each: the scoring threads took 1.9 cores in all without the ration, and 0.20 with it.
-The first version of that test passed without the ration too, as it counted the queries' start as time in which they had been held back.
+Two endless queries with a model of 69 MB, on two nodes that each train with one thread, one run each: the scoring threads took 1.9 cores in all without the quota, and 0.20 with it.
+The first version of that test passed without the quota too, as it counted the queries' start as time in which they had been held back.
 
 ## evaluate
 

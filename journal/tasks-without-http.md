@@ -9,7 +9,7 @@
 
 The record of the 13-machine fault run showed reads of a model of a few hundred kilobytes taking 5 s and more, one after another. Such
 a read scans four tables and groups each, and every grouping started a task on every node. From Trino's source, a task costs about a dozen HTTP
-requests, even when it runs on the gateway itself, and a node that trains pays for those out of its [ration](analysts.md). A restart then
+requests, even when it runs on the gateway itself, and a node that trains pays for those out of its [quota](analysts.md). A restart then
 pays for all of them again. So we took the cost of a task, and the number of tasks, for the common cause.
 
 ## Options
@@ -84,7 +84,7 @@ things were worse, and we changed both:
 
 - 11.4 s under packet loss. Probably one connection was stuck in TCP's back-off while pings got through, so a call is now made again after 5 s.
 - Up to 11 s **with no fault at all**, whenever a crowd sent 150 lookups a second to a gateway that trained. By our reading, its requests kept that node's
-  ration in debt, and every task there waited 5 s for each turn. A task that has used under 30 ms now waits 2 s in all.
+  quota in debt, and every task there waited 5 s for each turn. A task that has used under 30 ms now waits 2 s in all.
 
 With both changes (9187190, seed 7103, small queries spread out, 16 faults, a load of about 40) every rule held, and the longest wait for a read was
 5.8 s, in a broken link. It was 5.0 s after six pauses, four of them of the leader, 4.9 s under packet loss and 3.0 s in three jumps of a clock.

@@ -7,11 +7,11 @@ public enum Activity {
     PRODUCTS,
     ELEMENTWISE,
     PACKING,
-    /** Encoding, and writing to sockets. */
+    /** Encoding messages, and writing them to sockets. */
     SENDING,
     RECEIVING,
     FEED,
-    /** From the moment a version is frozen until it is saved. Training goes on meanwhile. */
+    /** The time from the moment a version is frozen until it is saved. Training goes on meanwhile. */
     COMMIT,
     /** A compute thread had nothing to do. */
     WAITING,

@@ -4,13 +4,16 @@ import java.io.Closeable;
 import java.util.Collection;
 import java.util.List;
 
-/** All that a job asks of the {@link Executor}, so that a simulation can run jobs without arithmetic or sockets. */
+/**
+ * All that a job asks of the block executor. It is an interface so that a simulation can run jobs without arithmetic or
+ * sockets.
+ */
 public interface BlockExecutor extends Closeable {
-    /** See {@link Run}. */
+    /** This node's part in one attempt, while it runs. {@code run.Run} says what each method does. */
     interface Running {
         void allow(long upToIteration, Collection<Long> versionsToKeep);
 
-        /** Must come before the call that allows its iteration. */
+        /** Gives the nodes new shares. It must come before the call that allows the retiling's first iteration. */
         void retile(Retiling retiling);
 
         RunProfile profile();

@@ -14,7 +14,10 @@ public interface FrozenRows {
     /** How many rows the share has in all. */
     long storedKeys();
 
-    /** Ascending. They changed since the version that the run kept before, or else the one that it started from. */
+    /**
+     * The keys, in ascending order, whose rows changed since the version that the run kept before, or else the one that
+     * it started from.
+     */
     long[] changedKeys();
 
     /** The sum of the fingerprints that those rows had then, if they were stored. */

@@ -45,7 +45,7 @@ public final class FrozenVersion implements AutoCloseable {
         return tiles.isEmpty() && rows.isEmpty();
     }
 
-    /** One for each keyed table. */
+    /** This node's share of each keyed table. */
     public List<FrozenRows> rows() {
         return rows;
     }

@@ -11,7 +11,10 @@ import java.util.OptionalDouble;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 
-/** What a run needs from the world. Reads may block, and are interrupted when the run is closed. */
+/**
+ * What a run needs from its node: state, batches, and someone to report to. Reads may block, and are interrupted when
+ * the run is closed.
+ */
 public interface RunCallbacks {
     /** Runs one step of the run's own planning. The caller may watch the step, and stop it by throwing. */
     default <T> T plan(Supplier<T> step) {
@@ -48,11 +51,14 @@ public interface RunCallbacks {
      */
     void keep(FrozenVersion version);
 
-    /** This node has done its part of an iteration. Calls come in order, from one thread. One node has the loss. */
+    /**
+     * Reports that this node has done its part of an iteration. Calls come in order, from one thread. One node has the
+     * loss.
+     */
     void finished(long iteration, OptionalDouble loss);
 
     /**
-     * The run has stopped, for the first and only time.
+     * Reports that the run has stopped. It is called at most once.
      *
      * @param peer the node whose link broke or fell silent, or -1 if the cause lies here
      */

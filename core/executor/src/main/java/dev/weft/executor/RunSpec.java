@@ -21,7 +21,10 @@ public record RunSpec(
         int threads,
         long memoryBytes) {
 
-    /** The run's first shares hold at least this far, so that a node can plan while it waits for its first batch. */
+    /**
+     * The last iteration that is sure to run with the first shares, so that a node can plan that far while it waits for
+     * its first batch.
+     */
     public static long lastFixedIteration(long fromVersion) {
         return Math.max(1, fromVersion + 1);
     }

@@ -21,12 +21,21 @@ import java.util.Set;
 
 /** Prices one tiling by its real schedule and, if memory is short, finds the cheapest way to make it fit. */
 final class LayoutPricer {
-    /** A window needs its iteration in one frame, and frames are bounded. */
+    /**
+     * The largest iteration that may have a row window. A window needs its iteration in one frame, and frames are
+     * bounded.
+     */
     private static final int WINDOWED_OPERATORS_MAX = 20_000;
-    /** Waiting for saves, or spilling what they hold, costs nothing on most days and much on some. It counts as this. */
+    /**
+     * The factor by which waiting for saves, or spilling what they hold, is taken to slow a run. It costs nothing on
+     * most days and much on some.
+     */
     private static final double SLOW_SAVES = 1.03;
 
-    /** Work that is added to a node which does not set the pace is still taken from its queries. */
+    /**
+     * The factor for any recomputing or spilling at all. Work that is added to a node which does not set the pace is
+     * still taken from its queries.
+     */
     private static final double ANY_RELIEF = 1.01;
 
     /** What a plan may give up for the sake of memory. */
@@ -62,7 +71,7 @@ final class LayoutPricer {
         return schedule.tasks().size();
     }
 
-    /** As if no node needed any. */
+    /** Prices time and traffic only, and leaves out how much memory the nodes need. */
     Plan withoutMemory(int microBatch) {
         Layout layout = tiling.withMicroBatch(microBatch);
         return new Plan(layout, time(layout));
@@ -74,7 +83,9 @@ final class LayoutPricer {
                 _ -> Estimator.estimate(schedule, layout, machines, costs));
     }
 
-    /** If nothing fits, the plan that comes nearest. */
+    /**
+     * The cheapest plan at this size of micro-batch that fits in memory or, if none fits, the one that comes nearest.
+     */
     Plan at(int microBatch) {
         return at(microBatch, tiling.groupRowsMax());
     }
@@ -101,7 +112,10 @@ final class LayoutPricer {
                         .orElseThrow()));
     }
 
-    /** From the widest window down, until a narrower one could only be slower than what already fits. */
+    /**
+     * Roughly prices the row windows from the widest down, until a narrower one could only be slower than what already
+     * fits.
+     */
     private List<Plan> sketches(Layout layout, Estimate time) {
         List<Plan> sketches = new ArrayList<>();
         double best = Double.MAX_VALUE;
@@ -124,7 +138,10 @@ final class LayoutPricer {
         return sketches;
     }
 
-    /** A copy is made only when the window reaches it. The disk comes last, after the spare version has been given up. */
+    /**
+     * The sets of ways to save memory that are worth trying. Recomputing needs a window, since a copy is made only when
+     * the window reaches it. The disk comes last, after the spare version has been given up.
+     */
     private List<Set<MemorySaving.Kind>> reliefs(MemoryPolicy memoryPolicy) {
         List<Set<MemorySaving.Kind>> reliefs = new ArrayList<>();
         if (memoryPolicy.window() > 0) {
@@ -139,7 +156,7 @@ final class LayoutPricer {
         return reliefs;
     }
 
-    /** For comparing plans. */
+    /** The figure by which plans are compared: their time, with penalties for what they give up. */
     static double cost(Plan plan) {
         return plan.seconds()
                 * (plan.layout().thrift().waitsForSaves() ? SLOW_SAVES : 1)
@@ -147,7 +164,10 @@ final class LayoutPricer {
                 * (plan.estimate().spills() ? SLOW_SAVES : 1);
     }
 
-    /** A sum that passes from replica to replica takes each one's rows in turn, so none can finish with a window. */
+    /**
+     * The row windows to try, where 0 is none. A sum that passes from replica to replica takes each one's rows in turn,
+     * so a layout with replicas cannot have a window.
+     */
     private List<Integer> windows(Layout layout) {
         List<Integer> windows = new ArrayList<>(List.of(0));
         if (layout.replicas() == 1 && schedule.frame().operators().size() <= WINDOWED_OPERATORS_MAX) {

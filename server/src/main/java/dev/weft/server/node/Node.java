@@ -85,7 +85,7 @@ final class Node implements AutoCloseable {
                 EngineSettings.of(settings.directory(), listenerSettings, training::isComputing),
                 extensions));
         own(new ThirdCopyService(cluster, store));
-        scorers.limitBy(engine.ration());
+        scorers.limitBy(engine.cpuQuota());
         if (cluster.self().gateway()) {
             own(new CronRunner(cluster.catalog(), training));
         }

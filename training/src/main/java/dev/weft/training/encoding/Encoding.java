@@ -32,7 +32,7 @@ public record Encoding(
         int exampleBytes,
         List<ColumnReport> reports,
         Optional<String> sampleWeight) {
-    /** Stands for rare, unseen and NULL values in {@link #inputs}. */
+    /** The category that stands for rare, unseen and NULL values in {@link #inputs}. */
     public static final String OTHER = "(other)";
 
     /** Stands in {@link #inputs} for the rows in which an embedded column is NULL or empty. */
@@ -126,7 +126,10 @@ public record Encoding(
         return names;
     }
 
-    /** For weights that were learned under another encoding of the same columns. */
+    /**
+     * Takes over another encoding's features, so that weights which were learned under it can be used. It must be an
+     * encoding of the same columns.
+     */
     public Encoding withFeaturesOf(Encoding other) {
         if (!outline().equals(other.outline())) {
             throw new EncodingException(

@@ -48,10 +48,10 @@ import java.util.function.UnaryOperator;
 public final class TrainingService implements AutoCloseable {
     private static final Duration TRACE_TIMEOUT = Duration.ofSeconds(20);
 
-    /** What became of an order. */
+    /** What became of a request to train. */
     public sealed interface Receipt {}
 
-    /** A job is at work on it: a new one, or the one that the same {@code TO VERSION} started before. */
+    /** A job is at work on the request: a new one, or the one that the same {@code TO VERSION} started before. */
     public record Accepted(Job job) implements Receipt {}
 
     /** The model is at or past the version asked for. */
@@ -99,7 +99,7 @@ public final class TrainingService implements AutoCloseable {
                 : Optional.empty();
     }
 
-    /** Returns once the job is in the catalog. It trains on the source as it is now. */
+    /** Starts a job, and returns once it is in the catalog. It trains on the source as it is now. */
     public Receipt submit(ModelRef wanted, TrainRequest trainRequest) {
         Receipt receipt = submit(wanted, trainRequest, UnaryOperator.identity());
         // A job of no iterations computes a lost version again, or says that it cannot.
@@ -204,7 +204,10 @@ public final class TrainingService implements AutoCloseable {
         return drivers.orElseThrow().statuses();
     }
 
-    /** Of a job that runs or has just ended, in its layout's order. Empty if the leader has changed since. */
+    /**
+     * The nodes' profiles of a job that runs or has just ended, in its layout's order. The list is empty if the leader
+     * has changed since.
+     */
     public List<NodeProfile> profiles(long job) {
         return drivers.orElseThrow().profiles(job);
     }

@@ -10,7 +10,10 @@ import java.lang.foreign.MemorySegment;
  * @param row the first row of the batch that it belongs to
  */
 public record BlockMessage(long frame, int transfer, int row, MemoryPool.Block block, int length, int checksum) {
-    /** A sender never waits for its receiver, so messages can pile up. They are spilled only when all else has been. */
+    /**
+     * Lets the message be spilled, though only after everything else. A sender never waits for its receiver, so
+     * messages can pile up.
+     */
     public void maySpill() {
         block.maySpill(() -> 0);
     }

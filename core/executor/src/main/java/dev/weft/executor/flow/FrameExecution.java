@@ -16,9 +16,9 @@ public final class FrameExecution {
     final long number;
     final long firstIteration;
     final Dataflow flow;
-    /** Guarded by the agenda. */
+    /** For each operation, how many others it still waits for. The {@link ReadyQueue}'s lock guards it. */
     final int[] waits;
-    /** Guarded by the agenda. */
+    /** The {@link ReadyQueue}'s lock guards this. */
     final RowWindow window;
 
     final BlockMessage[] messages;
@@ -47,7 +47,7 @@ public final class FrameExecution {
         this.nonZeros = new SparseRows[uses.length];
     }
 
-    /** A chunk gets its memory when it is first touched. */
+    /** The matrix that an access touches. A chunk gets its memory when it is first touched. */
     public synchronized PooledMatrix held(Access access) {
         Rect whole = flow.chunkRect(access.chunk());
         if (blocks[access.chunk()] == null) {
@@ -57,7 +57,7 @@ public final class FrameExecution {
         return whole.equals(access.rect()) ? matrix : matrix.part(access.rect().within(whole));
     }
 
-    /** Uses a matrix made by an earlier pass as it is, if it is all that the chunk is to contain. */
+    /** Uses a matrix made by an earlier frame as it is, if it is all that the chunk is to contain. */
     public void adopt(Access access, PooledMatrix earlier, PinnedBlocks pinnedBlocks) {
         if (flow.chunkRect(access.chunk()).equals(access.rect())) {
             hold(access, earlier.share());
@@ -74,7 +74,7 @@ public final class FrameExecution {
             packed = packings[access.chunk()];
         }
         pinnedBlocks.add(block, false);
-        // It may have been to disk, and come back to another place.
+        // The block may have been to disk, and come back to another place.
         return new Packed(block.memory(), packed.outer(), packed.inner(), packed.side());
     }
 
@@ -116,7 +116,10 @@ public final class FrameExecution {
         block.maySpill(() -> nextUse(chunk));
     }
 
-    /** Only a hint, so it takes no lock. A block that this pass is done with is held for a later one, or for a save. */
+    /**
+     * When a chunk will next be needed, by which the pool chooses what to spill. This is only a hint, so it takes no
+     * lock. A block that this frame is done with is held for a later one, or for a save.
+     */
     private long nextUse(int chunk) {
         int left = uses[chunk];
         return left == 0

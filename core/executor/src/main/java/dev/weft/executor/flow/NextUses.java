@@ -7,7 +7,10 @@ import dev.weft.planner.task.Work;
 import java.util.Comparator;
 import java.util.List;
 
-/** The order in which a dataflow's operations are likely to run, which says what is best spilled. */
+/**
+ * The order in which a dataflow's operations are likely to run. It tells which block will be needed last, which is the
+ * best one to spill (Belady's rule).
+ */
 final class NextUses {
     private static final Comparator<Operation> LIKELY_ORDER = Comparator.<Operation>comparingInt(
                     operation -> operation.task().iteration())
@@ -39,7 +42,7 @@ final class NextUses {
         return turns[chunk][usesLeft - 1];
     }
 
-    /** A sum over a group of rows comes after the last of them. */
+    /** The row at which an operation is likely to run. A sum over a group of rows comes after the last of them. */
     private static int row(Operation operation) {
         if (operation.task().pace() == Granularity.ONCE) {
             return -1;

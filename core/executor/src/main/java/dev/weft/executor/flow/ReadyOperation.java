@@ -3,7 +3,7 @@ package dev.weft.executor.flow;
 import dev.weft.executor.flow.Dataflow.Operation;
 import dev.weft.planner.task.Work;
 
-/** An operation of one pass. The lesser firing is the more urgent. */
+/** An operation in one execution of a frame. Of two, the lesser is the more urgent. */
 public record ReadyOperation(FrameExecution pass, Operation operation) implements Comparable<ReadyOperation> {
     public long iteration() {
         return pass.firstIteration + operation.task().iteration();
@@ -13,12 +13,12 @@ public record ReadyOperation(FrameExecution pass, Operation operation) implement
         return operation.task().work();
     }
 
-    /** Counts the run's frames from 0. */
+    /** The number of the operation's frame, counting the run's frames from 0. */
     public long frame() {
         return pass.number;
     }
 
-    /** What a receive has been waiting for. */
+    /** The message that a receive has been waiting for. */
     public BlockMessage message() {
         return pass.messages[operation.index()];
     }

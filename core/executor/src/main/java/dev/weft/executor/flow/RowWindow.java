@@ -12,7 +12,7 @@ import java.util.TreeMap;
 
 /**
  * Bounds the rows that a node has under way, and so the activations that it holds: work on a group of rows waits until
- * all work on a group some way before it is done, gradients included. Guarded by the agenda.
+ * all work on a group some way before it is done, gradients included. The {@link ReadyQueue}'s lock guards it.
  *
  * <p>This cannot deadlock. Each phase has a window of its own, and within a phase nothing on any node waits for a later
  * group, so the cluster's oldest group can always go on.
@@ -72,7 +72,10 @@ final class RowWindow {
         return admitted;
     }
 
-    /** A message is taken in at once, since it has its memory already and only then can it be spilled. */
+    /**
+     * Whether the window applies to an operation. A message is taken in at once, since it has its memory already and
+     * only then can it be spilled.
+     */
     private boolean covers(Operation operation) {
         return groupsInFlight != Integer.MAX_VALUE
                 && operation.task().pace() != Granularity.ONCE

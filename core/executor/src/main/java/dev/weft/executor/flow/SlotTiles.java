@@ -10,12 +10,14 @@ import java.util.Map;
 
 /**
  * The tiles that cross from one frame to the next on this node. They stay in memory, and a later frame may be under way
- * before they exist. Guarded by the agenda.
+ * before they exist. The {@link ReadyQueue}'s lock guards this object.
  */
 public final class SlotTiles {
     private final Map<Slot, Map<Rect, Cell>> cells = new HashMap<>();
 
-    /** A tile that is or will be. It is freed once its slot has moved on and its last reader has taken it. */
+    /**
+     * A tile that exists or is yet to be made. It is freed once its slot has moved on and its last reader has taken it.
+     */
     public static final class Cell {
         private final List<ReadyOperation> waiting = new ArrayList<>();
         private int claims = 1;
@@ -25,13 +27,13 @@ public final class SlotTiles {
             return tile;
         }
 
-        /** Claims the tile for a firing, and says whether the firing must wait for it. */
+        /** Claims the tile for an operation, and says whether the operation must wait for it. */
         boolean claim(ReadyOperation readyOperation) {
             claims++;
             return tile == null && waiting.add(readyOperation);
         }
 
-        /** Returns the firings that were waiting. */
+        /** Supplies the tile, and returns the operations that were waiting for it. */
         List<ReadyOperation> fill(PooledMatrix made) {
             tile = made;
             if (claims == 0) {

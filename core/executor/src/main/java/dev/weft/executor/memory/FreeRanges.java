@@ -12,7 +12,10 @@ final class FreeRanges {
         }
     }
 
-    /** In ascending order. Nearly every operation takes or frees a range, and there are seldom more than a few hundred. */
+    /**
+     * The starts of the free ranges, in ascending order. Arrays suffice: nearly every operation takes or frees a range,
+     * and there are seldom more than a few hundred.
+     */
     private long[] offsets = new long[16];
 
     private long[] lengths = new long[16];
@@ -26,7 +29,7 @@ final class FreeRanges {
         return copy;
     }
 
-    /** Returns the offset, or {@link #NO_ROOM}. */
+    /** Takes the lowest free range that is long enough, and returns its offset, or {@link #NO_ROOM}. */
     long takeLowest(long length) {
         for (int index = 0; index < count; index++) {
             if (lengths[index] >= length) {
@@ -50,7 +53,7 @@ final class FreeRanges {
         return NO_ROOM;
     }
 
-    /** Returns the free range that it is now a part of. */
+    /** Frees a range, and returns the free range that it is now a part of. */
     Range add(long offset, long length) {
         int next = -Arrays.binarySearch(offsets, 0, count, offset) - 1;
         boolean joinsBefore = next > 0 && offsets[next - 1] + lengths[next - 1] == offset;

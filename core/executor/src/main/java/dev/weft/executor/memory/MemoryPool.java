@@ -24,7 +24,10 @@ import java.util.function.Supplier;
  */
 public final class MemoryPool {
     private static final int LARGE_SHARE = 16;
-    /** Less than a link may be silent, since its reader may be the one who waits. */
+    /**
+     * How long a thread waits for room. That is less than a link may be silent, since its reader may be the one who
+     * waits.
+     */
     private static final long PATIENCE_NANOS = 5_000_000_000L;
 
     private static final long PAUSE_NANOS_MAX = 4_000_000;
@@ -39,7 +42,7 @@ public final class MemoryPool {
     private final AtomicInteger users = new AtomicInteger(1);
     private final ScratchFile scratch;
     private final OverflowFile overflow;
-    /** Held while a block goes to disk or comes back, and taken before a block's lock or the pool's. */
+    /** This lock is held while a block goes to disk or comes back, and is taken before a block's lock or the pool's. */
     private final Object disk = new Object();
 
     private final AtomicLong bytesSpilled = new AtomicLong();
@@ -48,7 +51,7 @@ public final class MemoryPool {
     private long highWater;
     private long largeWater;
 
-    /** Memory with a count of its holders. It starts with one. */
+    /** A piece of the pool with a count of its holders, which starts at one. */
     public final class Block {
         private final AtomicInteger holders = new AtomicInteger(1);
         private volatile long offset;
@@ -58,7 +61,7 @@ public final class MemoryPool {
 
         /** Where it is among the blocks that may be spilled. Guarded by the pool. */
         private int place = NOT_SPILLABLE;
-        /** Null unless the disk has the present contents. */
+        /** The block's copy on disk, or null unless the disk has the present contents. */
         private ScratchFile.Copy copy;
 
         private Block(long offset, long length) {
@@ -66,7 +69,7 @@ public final class MemoryPool {
             this.length = length;
         }
 
-        /** Of a block that may be spilled, valid only while it is pinned. */
+        /** The block's memory. If the block may be spilled, this is valid only while it is pinned. */
         public MemorySegment memory() {
             return memory.asSlice(offset, length);
         }
@@ -80,7 +83,11 @@ public final class MemoryPool {
             }
         }
 
-        /** @param when it will next be needed, on any scale that all blocks share */
+        /**
+         * Lets the block be spilled.
+         *
+         * @param when tells when it will next be needed, on any scale that all blocks share
+         */
         public void maySpill(LongSupplier when) {
             boolean first = nextUse == null;
             nextUse = when;
@@ -89,7 +96,9 @@ public final class MemoryPool {
             }
         }
 
-        /** Brings it back if it was spilled, and keeps it in place. Must be undone even if it throws. */
+        /**
+         * Brings the block back if it was spilled, and keeps it in place. The pin must be undone even if this throws.
+         */
         void pin(boolean toWrite) {
             synchronized (this) {
                 pins++;
@@ -118,7 +127,7 @@ public final class MemoryPool {
 
         public void release() {
             if (holders.decrementAndGet() == 0) {
-                // Or each pass would be kept from the collector by the next.
+                // Otherwise each frame's execution would be kept from the garbage collector by the next.
                 nextUse = NEVER;
                 discardCopy();
                 if (offset != ON_DISK) {
@@ -166,8 +175,8 @@ public final class MemoryPool {
     }
 
     /**
-     * Tries again while other threads' pins may be what is in the way. An attempt that fails must leave nothing pinned,
-     * so that no two threads wait for each other.
+     * Runs something that needs memory, and tries again while other threads' pins may be what is in the way. An attempt
+     * that fails must leave nothing pinned, so that no two threads wait for each other.
      */
     public <T> T patiently(Supplier<T> attempt) {
         long firstFailure = 0;
@@ -200,7 +209,7 @@ public final class MemoryPool {
         return new RunProfile.Spills(bytesSpilled.get(), bytesRestored.get(), diskNanos.get() / 1e9);
     }
 
-    /** Keeps the mapping until {@link #leave}. False if it is gone, and then no block may be touched. */
+    /** Keeps the mapping until {@link #leave}. Returns false if it is gone, and then no block may be touched. */
     public boolean enter() {
         return users.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
     }
@@ -235,8 +244,8 @@ public final class MemoryPool {
     }
 
     /**
-     * Large blocks come from the far end. Otherwise small ones would settle in the hole that an old version's tile has
-     * left, and the next version's tile, which has the same size, would no longer fit in it.
+     * Takes a free range. Large blocks come from the far end. Otherwise small ones would settle in the hole that an old
+     * version's tile has left, and the next version's tile, which has the same size, would no longer fit in it.
      */
     private synchronized long take(long length) {
         boolean large = length > memory.byteSize() / LARGE_SHARE;
@@ -248,7 +257,10 @@ public final class MemoryPool {
         return offset;
     }
 
-    /** The blocks in the first hole that would be large enough if all were spilled in turn, the one needed last first. */
+    /**
+     * Chooses what to spill. It imagines spilling the blocks in turn, the one needed last first, and returns those in
+     * the first hole that would be large enough.
+     */
     private List<Block> victims(long length) {
         List<Block> candidates = neededLastFirst();
         synchronized (this) {

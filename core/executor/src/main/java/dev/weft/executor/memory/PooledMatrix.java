@@ -11,7 +11,10 @@ import dev.weft.tensor.Rect;
 public record PooledMatrix(MemoryPool.Block block, int stride, Rect window) {
     private static final int FLOATS_PER_LINE = Matrix.ALIGNMENT / Float.BYTES;
 
-    /** Rows begin on cache lines, and not a large power of two apart, which would put them all in one cache set. */
+    /**
+     * Allocates a matrix. Its rows begin on cache lines, and not a large power of two apart, which would put them all
+     * in one cache set.
+     */
     public static PooledMatrix allocate(MemoryPool pool, Rect rect) {
         int rows = rect.rows().length();
         int cols = rect.cols().length();
@@ -42,7 +45,7 @@ public record PooledMatrix(MemoryPool.Block block, int stride, Rect window) {
         return new PooledMatrix(block, stride, moved);
     }
 
-    /** Another hold on the same memory. */
+    /** Takes another hold on the same memory. */
     public PooledMatrix share() {
         block.retain();
         return this;

@@ -73,7 +73,7 @@ final class ScratchFile implements AutoCloseable {
         }
     }
 
-    /** Any thread may call this. */
+    /** Frees a copy's place in the file. Any thread may call this. */
     synchronized void discard(Copy copy) {
         free.add(copy.position(), copy.length());
     }

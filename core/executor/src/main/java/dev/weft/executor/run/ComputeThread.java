@@ -27,7 +27,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** One thread's loop: takes the most urgent firing, and calls its kernel. */
+/** One thread's loop, which takes the most urgent operation and calls its kernel. */
 final class ComputeThread {
     private static final int FORMULAS_CACHED_MAX = 4096;
 
@@ -81,7 +81,9 @@ final class ComputeThread {
         }
     }
 
-    /** An operation gets all its memory before it changes any, so one that finds no room can be begun again. */
+    /**
+     * Tries an operation. It gets all its memory before it changes any, so one that finds no room can be begun again.
+     */
     private ReadyOperation attempt(ReadyOperation readyOperation) {
         try (pinnedBlocks) {
             run(readyOperation);
@@ -192,7 +194,7 @@ final class ComputeThread {
         }
     }
 
-    /** A sum over the batch goes on from where the previous rows left it. */
+    /** Whether the operation is a sum over the batch that goes on from where the previous rows left it. */
     private static boolean continuesOwnSums(ReadyOperation readyOperation) {
         return !readyOperation.operation().firstSlice()
                 && !readyOperation.operation().task().write().orElseThrow().sliced();

@@ -71,7 +71,7 @@ final class LinkProtocol {
         return bytesRead;
     }
 
-    /** Returns the bytes written. */
+    /** Writes a message, and returns how many bytes that took. */
     long write(Envelope envelope) throws IOException {
         BlockMessage message = envelope.message();
         header.clear()

@@ -22,7 +22,7 @@ import java.util.function.LongConsumer;
 /** Accounts for a run's time and bytes, and keeps a trace of its latest operations. */
 final class RunMeter {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
-    /** A node of the largest jobs runs about 8,000 operations in an iteration. */
+    /** How many operations the trace keeps. A node of the largest jobs runs about 8,000 in an iteration. */
     private static final int TRACE_EVENTS_MAX = 30_000;
 
     private final long startNanos = System.nanoTime();
@@ -37,7 +37,7 @@ final class RunMeter {
     private long bytesReceived;
     private long iterations;
 
-    /** Times the firings of one worker. */
+    /** Times the operations of one compute thread. */
     final class Stopwatch {
         private final int thread;
         private long changedAt = startNanos;

@@ -6,7 +6,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 
-/** A run's started. When one fails they all stop, and the run's memory goes only after the last has left it. */
+/**
+ * The threads of a run. When one fails they all stop, and the run's memory is freed only after the last has left it.
+ */
 final class RunThreads {
     interface Duty {
         void perform() throws IOException, InterruptedException;
@@ -50,7 +52,10 @@ final class RunThreads {
         }
     }
 
-    /** True the first time. An interrupt also closes the channel that a thread is blocked on. */
+    /**
+     * Stops all threads, and returns true unless they were stopped already. An interrupt also closes the channel that a
+     * thread is blocked on.
+     */
     synchronized boolean stop() {
         if (stopped) {
             return false;

@@ -18,7 +18,10 @@ import java.util.Optional;
  * the shares keep changing, and grow to their full length once the nodes' speeds have settled.
  */
 final class ScheduleStream {
-    /** As much as keeps one core busy for a few seconds. */
+    /**
+     * An iteration counts as long if it has this much arithmetic for each node, which keeps one core busy for a few
+     * seconds.
+     */
     private static final double LONG_ITERATION_FLOPS_PER_NODE = 3e11;
 
     private static final int ITERATIONS_TO_SETTLE = 8;
@@ -44,7 +47,7 @@ final class ScheduleStream {
         this.longIterations = flops / layout.nodeCount() > LONG_ITERATION_FLOPS_PER_NODE;
     }
 
-    /** That with which the next frame begins. */
+    /** The first iteration of the next frame. */
     long iteration() {
         return iteration;
     }

@@ -22,32 +22,55 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * What one node holds at each moment of an iteration. A task that runs once is a moment. So are all of a phase's tasks
- * that run for each slice of the batch, since their order is not known beforehand.
+ * Works out how much memory one node holds at each moment of an iteration. A task that runs once is a moment. So are all
+ * of a phase's tasks that run for each slice of the batch, since their order is not known beforehand.
+ *
+ * <p>For example, a node has one layer: it receives {@code a}, sends {@code z = a * w} on, later receives the errors
+ * {@code e}, sums the gradient {@code g = a' * e}, and makes the next {@code w}. Leaving packed copies aside, it holds:
+ *
+ * <pre>
+ *                 before the batch   the batch flows   the update   how it is held
+ *   w, old              all                all            all       WHOLE
+ *   a                               rows in flight                  IN_FLIGHT: each row waits for its error
+ *   e                               rows in flight                  IN_FLIGHT: it waits for a group's gradient
+ *   z                                                               passing: sent as soon as it is made
+ *   g, then new w                          all            all       WHOLE: the update writes over it
+ * </pre>
+ *
+ * <p>On top of that, every moment has a few slices of passing values for each core and, unless training waits for saves,
+ * one more version of the state. A narrower row window shrinks only the rows in flight; {@link SpillPlanner} deals with
+ * what is still too much.
  */
 final class MemoryTimeline {
-    /** Neighbouring moments of a larger program count as one. */
+    /** The most moments that are told apart. In a larger program, neighbouring ones count as one. */
     private static final int MOMENTS_MAX = 512;
     /** Rows that have been received and wait for a core, as a share of those in flight. */
     private static final double BACKLOG_SHARE = 0.25;
-    /** Operands, a result and a message. */
+    /** How many slices of passing values each core holds: two operands, a result and a message. */
     private static final int SLICES_PER_CORE = 4;
-    /** Padded rows, and holes between blocks. */
+    /** The factor for padded rows, and for holes between blocks. */
     private static final double WASTE = 1.1;
 
     enum Stay {
-        /** All of it, from its first moment to its last. */
+        /** All of the value is held, from its first moment to its last. */
         WHOLE,
         /** State that is no longer read, but that a save may still hold. */
         UNSAVED,
-        /** The rows that are in flight. */
+        /** Only the rows that are in flight are held. */
         IN_FLIGHT,
-        /** An idle core packs a gradient's operand early. One with no idle time holds errors instead, so half counts. */
+        /**
+         * The packed copy of a gradient's operand, of which half counts. An idle core packs it early, but one with no
+         * idle time holds the errors instead.
+         */
         SECOND_COPY,
         BACKLOG
     }
 
-    /** @param slot that it is imported from or exported to, or null */
+    /**
+     * A value that the node holds from one moment to another.
+     *
+     * @param slot that it is imported from or exported to, or null
+     */
     record Holding(LocalValue value, Stay stay, int first, int last, Slot slot) {
         long bytes(Layout layout) {
             long rows = Math.min(value.rows(), (long) layout.groupsInFlight() * layout.groupRows());
@@ -65,7 +88,10 @@ final class MemoryTimeline {
     private final List<Task> tasks;
     private final Map<Integer, LocalValue> values;
     private final Map<Integer, BitSet> uses = new HashMap<>();
-    /** Rows then flow one way, and no window holds back a sender that is faster than this node. */
+    /**
+     * Whether some value must be held for the whole batch. Rows then flow one way, and no window holds back a sender
+     * that is faster than this node.
+     */
     private final boolean waitsForWholeBatch;
 
     /** Values whose rows are used as soon as they are made. */
@@ -114,7 +140,7 @@ final class MemoryTimeline {
         return (long) (WASTE * bytes);
     }
 
-    /** For each moment. */
+    /** The bytes that the node holds at each moment. */
     long[] bytes(Layout layout, Machine machine) {
         long[] bytes = new long[end + 2];
         long passingBytes = 0;

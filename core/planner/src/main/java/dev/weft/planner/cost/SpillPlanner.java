@@ -29,7 +29,7 @@ import java.util.stream.IntStream;
  * moment when the node holds too much it gives up those that cost the least for each byte.
  */
 final class SpillPlanner {
-    /** A modest local disk, each way. The thread that wants the memory waits for it. */
+    /** The speed of a modest local disk, each way. The thread that wants the memory waits for it. */
     private static final double DISK_BYTES_PER_SECOND = 500e6;
 
     /** @param sources the values that recomputing it reads */
@@ -59,7 +59,7 @@ final class SpillPlanner {
         }
     }
 
-    /** Over the budget, if not enough could be given up. */
+    /** The most that the node holds at once. That is over the budget if not enough could be given up. */
     long peakBytes() {
         return MemoryTimeline.withWaste(Arrays.stream(bytes).max().orElseThrow());
     }
@@ -120,7 +120,7 @@ final class SpillPlanner {
         }
     }
 
-    /** What is still held of it at a moment when it is used. */
+    /** What is still held of a value that has been given up, at a moment when it is used. */
     private long bytesInUse(Holding holding, MemorySaving.Kind kind) {
         if (!holding.value().sliced()) {
             return holding.bytes(layout);

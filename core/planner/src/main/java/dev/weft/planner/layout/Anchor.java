@@ -10,7 +10,7 @@ public enum Anchor {
     RIGHT,
     RESULT;
 
-    /** Weights stay and the batch moves. Where there is no batch, the largest matrix stays. */
+    /** Chooses the anchor. Weights stay and the batch moves; where there is no batch, the largest matrix stays. */
     public static Anchor of(Operator.Product product, List<Operator> operators) {
         Shape left = operators.get(product.left()).shape();
         Shape right = operators.get(product.right()).shape();

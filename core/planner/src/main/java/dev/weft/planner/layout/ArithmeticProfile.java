@@ -23,14 +23,17 @@ import java.util.Set;
  * @param keyedBytes what the keyed tables are expected to grow to, which is not a part of {@code stateBytes}
  */
 public record ArithmeticProfile(List<Load> heavy, double flops, long stateBytes, int batchRows, long keyedBytes) {
-    /** Light matrices go wherever their inputs are, so together they must be too little to unbalance the nodes. */
+    /**
+     * The most arithmetic that the light matrices may have together. They go wherever their inputs are, so they must be
+     * too little to unbalance the nodes.
+     */
     private static final double LIGHT_SHARE_OF_ALL = 0.05;
 
     private static final double LIGHT_SHARE_OF_HEAVIEST = 1.0 / 8;
 
     public record Load(Slot slot, Shape shape, double flops) {}
 
-    /** Of a typical iteration. */
+    /** The profile of a program's typical iteration. */
     public static ArithmeticProfile of(Program program) {
         Step step = program.step(program.steadyFrom());
         List<Operator> operators = step.operators();

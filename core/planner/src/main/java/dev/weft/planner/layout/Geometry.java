@@ -13,7 +13,7 @@ import java.util.StringJoiner;
 public record Geometry(int block, int nodes, Strategy layout, int microBatch) {
     public static final Geometry DEFAULT = new Geometry(128, 0, Strategy.AUTO, 0);
 
-    /** A stored block is at most 4 MB. */
+    /** The longest side of a block, which keeps a stored block within 4 MB. */
     private static final int BLOCK_MAX = 1000;
 
     public enum Strategy {

@@ -15,7 +15,7 @@ public final class Rects {
 
     private Rects() {}
 
-    /** Near-equal pieces of at most about the given length. */
+    /** Cuts a span into near-equal pieces of at most about the given length. */
     public static List<Span> pieces(Span span, int most) {
         int count = Math.ceilDiv(span.length(), most);
         long length = (long) Math.ceilDiv(Math.ceilDiv(span.length(), count), PIECE_ALIGN) * PIECE_ALIGN;

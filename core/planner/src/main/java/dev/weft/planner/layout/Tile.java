@@ -9,7 +9,7 @@ public record Tile(Rect rect, int node) {
         return tiles.stream().map(Tile::rect).reduce(Rect::hull).orElseThrow();
     }
 
-    // Written out for speed, as Rect's are.
+    // These methods are written out for speed, as Rect's are.
     @Override
     public boolean equals(Object other) {
         return other instanceof Tile tile && node == tile.node && rect.equals(tile.rect);

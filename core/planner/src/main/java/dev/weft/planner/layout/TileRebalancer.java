@@ -51,7 +51,7 @@ public final class TileRebalancer {
 
     private TileRebalancer() {}
 
-    /** @param costs by node; of twins, the last replica's entry counts */
+    /** @param costs by node; where there are replicas, the last replica's entries count */
     public static Layout evenOut(Layout layout, List<Cost> costs) {
         List<Grid> grids = layout.homes().stream().map(Grid::of).toList();
         double[] scales = scales(grids, costs);
@@ -65,7 +65,10 @@ public final class TileRebalancer {
                 .toList());
     }
 
-    /** Each gets a block, so that its speed stays known, and each further block goes to whoever it overloads least. */
+    /**
+     * Divides a length into whole blocks by weight. Each share gets a block, so that its node's speed stays known, and
+     * each further block goes to whoever it overloads least.
+     */
     private static List<Span> deal(int length, List<Double> weights, int block) {
         int[] blocks = new int[weights.size()];
         Arrays.fill(blocks, 1);
@@ -87,7 +90,10 @@ public final class TileRebalancer {
         return spans;
     }
 
-    /** Work passes from one matrix to the next through the nodes that serve both. */
+    /**
+     * Finds the factor by which each node's share should change. Work passes from one matrix to the next through the
+     * nodes that serve both.
+     */
     private static double[] scales(List<Grid> grids, List<Cost> costs) {
         double[] scales = new double[costs.size()];
         Arrays.fill(scales, 1);

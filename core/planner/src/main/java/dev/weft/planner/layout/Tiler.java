@@ -13,8 +13,8 @@ import java.util.function.BiFunction;
  */
 public final class Tiler {
     /**
-     * A cut between rows sends dense partial sums forward and sparse errors back. A cut between columns sends only
-     * sparse values both ways, so there should be more of those.
+     * How much more a cut between rows costs than one between columns. It sends dense partial sums forward and sparse
+     * errors back, whereas a cut between columns sends only sparse values both ways.
      */
     static final double ROW_CUT_PRICE = 1.5;
 
@@ -22,7 +22,7 @@ public final class Tiler {
 
     private Tiler() {}
 
-    /** A node whose share rounds to no block gets no tile. */
+    /** Cuts a matrix into tiles. A node whose share rounds to no block gets no tile. */
     public static List<Tile> tile(Shape shape, List<Share> shares, int block) {
         return cut(
                 shape.whole(),
@@ -56,7 +56,10 @@ public final class Tiler {
         return Math.clamp(ideal, least, most);
     }
 
-    /** Strips with a member more go to the end whose share is smaller, so that no strip is a sliver. */
+    /**
+     * Deals the shares to strips. Strips with one member more go to the end whose share is smaller, so that no strip is
+     * a sliver.
+     */
     private static List<List<Share>> strips(List<Share> shares, int count) {
         boolean fullerFirst = shares.getFirst().weight() < shares.getLast().weight();
         int extra = shares.size() % count;

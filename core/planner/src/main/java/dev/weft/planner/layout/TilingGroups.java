@@ -8,13 +8,13 @@ import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
- * Groups the matrices that meet element by element, such as a weight, its gradient, its moments and its next version.
- * Kin are tiled alike, which is why a gradient never leaves its node.
+ * Groups the matrices that meet element by element, such as a weight, its gradient, its moments and its next version,
+ * by union-find. All matrices of a group are tiled alike, which is why a gradient never leaves its node.
  */
 public final class TilingGroups {
     private final int[] parents;
 
-    /** @param writes which operator fills which slot; a slot's versions are kin */
+    /** @param writes which operator fills which slot; all versions of a slot are in one group */
     public TilingGroups(List<Operator> operators, Iterable<Map.Entry<Slot, Integer>> writes) {
         parents = IntStream.range(0, operators.size()).toArray();
         Map<Slot, Integer> versions = new HashMap<>();
@@ -42,7 +42,7 @@ public final class TilingGroups {
         }
     }
 
-    /** One operator that stands for all its kin. */
+    /** The one operator that stands for this operator's whole group. */
     public int head(int operator) {
         int head = operator;
         while (parents[head] != head) {

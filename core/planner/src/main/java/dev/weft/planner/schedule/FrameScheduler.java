@@ -81,7 +81,7 @@ public final class FrameScheduler {
         return moves.schedule();
     }
 
-    /** A frame that repeats gets the very same schedule again. */
+    /** Schedules the next frame. A frame that repeats gets the very same schedule again. */
     public Schedule next(Frame frame) {
         Map<Slot, List<Tile>> imports = new HashMap<>();
         for (Operator operator : frame.operators()) {

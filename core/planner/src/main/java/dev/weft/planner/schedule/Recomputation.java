@@ -23,6 +23,21 @@ import java.util.stream.Collectors;
  * Rewrites a node's tasks so that a value's late readers get a copy that is computed just for them, and the value itself
  * can be dropped early. The copy comes from the same operations on the same inputs, so it has the same bits. It is made
  * from what the node keeps anyway, and so changes no message.
+ *
+ * <p>For example, the backward pass of a GELU layer reads {@code z}, so each row of {@code z} waits for its error. The
+ * node keeps {@code x} in any case, for the gradient of {@code w}. So if {@code z} is chosen:
+ *
+ * <pre>
+ *   before                      after
+ *   z = x * w                   z = x * w
+ *   a = gelu(z)                 a = gelu(z)            z is freed here
+ *   b = receive                 b = receive
+ *                               await b                or the copy would be made at once, and be held instead
+ *                               z2 = x * w
+ *   e = b * gelu_slope(z)       e = b * gelu_slope(z2)
+ * </pre>
+ *
+ * <p>A value that was received from another node, or whose inputs have since been overwritten, cannot be recomputed.
  */
 public final class Recomputation {
     /** How many values, themselves long gone, may lie between a value and those that it is made from. */
@@ -47,7 +62,10 @@ public final class Recomputation {
         this.nextValue = values.keySet().stream().max(Integer::compare).orElse(0) + 1;
     }
 
-    /** A value that cannot be recomputed on its node is left alone, so any choice is safe in any frame. */
+    /**
+     * Recomputes the chosen values. One that cannot be recomputed on its node is left alone, so any choice is safe in
+     * any frame.
+     */
     public static Schedule apply(Schedule schedule, List<MemoryPolicy.Recomputed> chosen) {
         if (chosen.isEmpty()) {
             return schedule;
@@ -68,7 +86,7 @@ public final class Recomputation {
         return new Schedule(schedule.frame(), rewritten);
     }
 
-    /** Empty if the node cannot make the value again. */
+    /** What it takes to recompute a value, or nothing if the node cannot make it again. */
     public Optional<Recipe> recipe(LocalValue value) {
         List<Copy> copies = copiesOf(value);
         if (copies.isEmpty()) {
@@ -163,7 +181,7 @@ public final class Recomputation {
                 return true;
             }
             if (input.writers().getLast() >= position) {
-                // It has since been overwritten in place.
+                // The input has since been overwritten in place.
                 return false;
             }
             // A packed slice can only be read as the whole that it was packed as.
@@ -182,7 +200,10 @@ public final class Recomputation {
                     && !(task.work() instanceof Work.Receive);
         }
 
-        /** The reader's operand that comes last. Without waiting for it, the copy would be made at once, and be held. */
+        /**
+         * The reader's operand that comes last, for which the copy waits. Otherwise it would be made at once, and be
+         * held.
+         */
         private Optional<View> cue(int first) {
             List<View> operands = new ArrayList<>();
             for (int position = first; position < tasks.size(); position++) {
@@ -197,7 +218,9 @@ public final class Recomputation {
                     .filter(view -> writtenAt(view) > original.writers().getLast());
         }
 
-        /** Not counting what the reader itself does to it in place. */
+        /**
+         * The position of the task that last writes a view, not counting what the reader itself does to it in place.
+         */
         private int writtenAt(View view) {
             List<Integer> writers = values.get(view.value()).writers();
             return writers.stream()

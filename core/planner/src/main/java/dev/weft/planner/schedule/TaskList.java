@@ -27,7 +27,7 @@ import java.util.function.IntPredicate;
  * operator has a range of numbers to itself, so a node can pass over those that it has no part in.
  */
 final class TaskList {
-    /** Bounds a message that is not cut by micro-batch. */
+    /** The most elements in a message that is not cut by micro-batch. */
     private static final int MESSAGE_ELEMENTS_MAX = 1 << 20;
 
     private record Packing(int node, int value, Rect rect, Work.Pack pack, Granularity pace) {

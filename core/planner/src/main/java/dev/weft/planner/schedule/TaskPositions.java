@@ -8,7 +8,22 @@ import dev.weft.planner.task.TaskPosition;
 import java.util.Arrays;
 import java.util.List;
 
-/** Works out how often each operator of a frame runs, and where it stands in its iteration. */
+/**
+ * Works out how often each operator of a frame runs, and its {@link TaskPosition}: its phase, depth and place.
+ *
+ * <p>For example, take a layer whose output is centred by the batch's mean:
+ *
+ * <pre>
+ *                            runs for each   phase   depth
+ *   z = features * w1        micro-batch       0       1
+ *   s = col_sums(z)          group             0       1
+ *   m = s / batch_size       iteration         1       0     it needs s whole, so the batch must have passed once
+ *   c = z - m                micro-batch       1       1     all rows of z wait for m, whatever the row window
+ *   y = c * w2               micro-batch       1       2
+ * </pre>
+ *
+ * <p>A network without such a sum has its forward and backward passes in phase 0, and its update in phase 1.
+ */
 final class TaskPositions {
     private final List<Operator> operators;
     private final Granularity[] paces;
@@ -41,7 +56,7 @@ final class TaskPositions {
         return origins[operator];
     }
 
-    /** For tasks that take an operator's result as a whole. */
+    /** The position for tasks that take an operator's result as a whole. */
     TaskPosition after(int operator, int iteration) {
         TaskPosition own = origins[operator];
         int phase = own.phase() + (paces[operator] == Granularity.ONCE ? 0 : 1);
@@ -72,7 +87,10 @@ final class TaskPositions {
         return paces[operator] != Granularity.ONCE && isBatched(input) && !stays;
     }
 
-    /** Rows that are made a phase early would be held for the whole batch. */
+    /**
+     * Moves each operator to the last phase that it can have. Rows that are made a phase early would be held for the
+     * whole batch.
+     */
     private void putOffUntilNeeded() {
         int[] needed = new int[phases.length];
         Arrays.fill(needed, Integer.MAX_VALUE);

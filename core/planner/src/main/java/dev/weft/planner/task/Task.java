@@ -12,12 +12,12 @@ import java.util.Optional;
  * that touch the same memory, and for its message or import.
  */
 public record Task(Work work, int node, TaskPosition origin, Granularity pace, List<View> reads, Optional<View> write) {
-    /** Counted from the frame's first. */
+    /** The task's iteration, counted from the frame's first. */
     public int iteration() {
         return origin.iteration();
     }
 
-    /** Its floating-point operations, if those of an element-wise formula count as one. */
+    /** The task's floating-point operations, if those of an element-wise formula count as one. */
     public double flops() {
         double written = write.isPresent() ? write.get().rect().elements() : 0;
         return switch (work) {

@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
  * @param overrides Trino's configuration properties, which replace those that the engine would choose
  */
 public record EngineSettings(
-        Path directory, ListenerSettings exposure, BooleanSupplier training, Map<String, String> overrides) {
+        Path directory, ListenerSettings listeners, BooleanSupplier training, Map<String, String> overrides) {
     private static final String OVERRIDE_PREFIX = "weft.trino.";
 
     public EngineSettings {
@@ -22,10 +22,10 @@ public record EngineSettings(
     }
 
     /** Takes overrides from the JVM's properties, as in {@code -Dweft.trino.query.max-memory=10GB}. */
-    public static EngineSettings of(Path directory, ListenerSettings exposure, BooleanSupplier training) {
+    public static EngineSettings of(Path directory, ListenerSettings listeners, BooleanSupplier training) {
         return new EngineSettings(
                 directory,
-                exposure,
+                listeners,
                 training,
                 System.getProperties().stringPropertyNames().stream()
                         .filter(name -> name.startsWith(OVERRIDE_PREFIX))

@@ -90,9 +90,9 @@ public final class SqlEngine implements AutoCloseable {
         var catalogStatements = new CatalogStatements(node.catalog(), access, credentials, lake);
         Commands commands = new Commands(
                 Stream.concat(extensions.stream(), Stream.of(catalogStatements)).toList(), store);
-        TokenBucketQuota ration = new TokenBucketQuota(node.self().cores(), settings.training(), System::nanoTime);
+        TokenBucketQuota cpuQuota = new TokenBucketQuota(node.self().cores(), settings.training(), System::nanoTime);
         SqlEngine engine = new SqlEngine(new Bootstrap(TrinoModules.of(
-                        node, settings.exposure(), commands, scopes, ration, access.audit(), extensions))
+                        node, settings.listeners(), commands, scopes, cpuQuota, access.audit(), extensions))
                 .doNotInitializeLogging()
                 .setRequiredConfigurationProperties(
                         TrinoConfig.of(node, settings, Runtime.getRuntime().maxMemory()))
@@ -120,7 +120,7 @@ public final class SqlEngine implements AutoCloseable {
                 functions,
                 Set.of(commands.procedure()),
                 access,
-                settings.exposure()::internalAddress)));
+                settings.listeners()::internalAddress)));
 
         RowExpressions expressions = new CompiledExpressions(engine.trino);
         extensions.forEach(extension -> extension.nodeStarted(expressions));
@@ -154,7 +154,7 @@ public final class SqlEngine implements AutoCloseable {
      * The quota of processor time for clients' queries, to which work that they cause outside the engine is charged
      * too.
      */
-    public CpuQuota ration() {
+    public CpuQuota cpuQuota() {
         return part(TokenBucketQuota.class);
     }
 

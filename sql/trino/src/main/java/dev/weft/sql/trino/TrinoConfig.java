@@ -20,7 +20,7 @@ final class TrinoConfig {
         Member self = node.self();
         TrinoConfig config = new TrinoConfig();
         config.identity(node, settings.scratch());
-        config.properties.putAll(settings.exposure().prepare(node, settings.scratch()));
+        config.properties.putAll(settings.listeners().prepare(node, settings.scratch()));
         config.threads(self.cores());
         config.memory(heapBytes, settings.scratch());
         config.failures();

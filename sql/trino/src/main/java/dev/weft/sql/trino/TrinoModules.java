@@ -117,7 +117,7 @@ final class TrinoModules {
             ListenerSettings listenerSettings,
             Commands commands,
             OpenScopes scopes,
-            TokenBucketQuota ration,
+            TokenBucketQuota cpuQuota,
             Audit audit,
             List<Extension> extensions) {
         Module replacements = binder -> {
@@ -133,7 +133,7 @@ final class TrinoModules {
             jaxrsBinder(binder).bindInstance(probes);
             binder.bind(ClusterNode.class).toInstance(node);
             binder.install(new TaskModule(node.self().gateway()));
-            binder.bind(TokenBucketQuota.class).toInstance(ration);
+            binder.bind(TokenBucketQuota.class).toInstance(cpuQuota);
             binder.bind(AbandonedQueryReaper.OfTasks.class).in(Singleton.class);
             binder.bind(StuckThreads.class).in(Singleton.class);
             binder.bind(HeapGuard.class).in(Singleton.class);

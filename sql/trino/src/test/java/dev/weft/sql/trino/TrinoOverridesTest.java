@@ -196,10 +196,10 @@ final class TrinoOverridesTest {
         return rows;
     }
 
-    /** The page writes {@code execution/SqlTask} for {@code io.trino.execution.SqlTask}. */
+    /** The page writes {@code execution/SqlTask} for {@code io.trino.execution.SqlTask}, and a leading slash before a full name. */
     private static Class<?> trinoClass(String name) throws ClassNotFoundException {
         return Class.forName(
-                name.contains(".") ? name : "io.trino." + name.replace('/', '.'),
+                (name.startsWith("/") ? name.substring(1) : "io/trino/" + name).replace('/', '.'),
                 false,
                 SqlEngine.class.getClassLoader());
     }

@@ -201,7 +201,7 @@ final class HungryQueriesTest {
 
     /** The model's 69 MB are more than a node caches, so each node computes for the other. */
     @Test
-    void scoringABillionRowsWithAModelThatNoNodeHoldsKeepsToTheRation() {
+    void scoringABillionRowsWithAModelThatNoNodeHoldsKeepsToTheQuota() {
         sql.execute("""
                 CREATE MODEL wide WITH (label = 'z', task = 'regression', hidden = ARRAY[4201, 4099], optimizer = 'sgd',
                     batch_size = 16, learning_rate = 0.00001, geometry = 'layout=grid')

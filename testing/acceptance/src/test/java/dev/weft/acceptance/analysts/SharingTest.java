@@ -133,7 +133,7 @@ final class SharingTest {
     }
 
     @Test
-    void anEndlessQueryGetsOnlyItsRationWhileTheNodesTrain() {
+    void anEndlessQueryGetsOnlyItsQuotaWhileTheNodesTrain() {
         sql.execute("TRAIN MODEL parity FOR INTERVAL '1' HOUR WITH (wait = false, nodes = 2)");
         try {
             Await.until(

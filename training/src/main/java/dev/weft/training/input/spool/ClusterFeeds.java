@@ -38,9 +38,9 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 
-/** The feed on one node of a cluster. */
+/** Implements {@link Feeds} on one node of a cluster. */
 public final class ClusterFeeds implements Feeds {
-    /** A statement that waits for a scan should outlast the loss of a node. */
+    /** How often a scan is tried. A statement that waits for one should outlast the loss of a node. */
     private static final int ATTEMPTS = 3;
 
     private final ClusterNode node;
@@ -127,13 +127,16 @@ public final class ClusterFeeds implements Feeds {
         return new SpoolReader(store, scratch);
     }
 
-    /** On a gateway: the id's column in one run, whose tables may have been replaced since the model was created. */
+    /**
+     * The id's column in one run, whose tables may have been replaced since the model was created. It runs on a
+     * gateway.
+     */
     public SourceColumn idColumn(FrozenQuery source, Encoding.Id id) {
         List<SourceColumn> columns = sourceEngine.columns(source);
         return ColumnRoles.checkedId(columns.get(SourceColumn.positionOf(id.column(), columns)));
     }
 
-    /** On a gateway: the text of each id in a batch, found by drawing that batch again. */
+    /** The text of each id in a batch, found by drawing that batch again. It runs on a gateway. */
     public List<Optional<String>> ids(FeedSpec spec, long iteration) {
         return persistently(() -> {
             try (Feed feed = open(spec, SourceScan.Payload.ID);

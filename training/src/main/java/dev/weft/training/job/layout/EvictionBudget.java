@@ -7,11 +7,11 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Rations the attempts that a job spends on laggards. A node may be fast when it is measured alone and slow at work, say
+ * Limits the attempts that a job spends on laggards. A node may be fast when it is measured alone and slow at work, say
  * for its links, so it waits four times as long for each new chance. Times are in milliseconds.
  */
 final class EvictionBudget {
-    /** If nodes keep seeming to lag, it is not their fault. */
+    /** The most evictions in an hour. If nodes keep seeming to lag, it is not their fault. */
     private static final int PER_HOUR_MAX = 5;
 
     private static final long HOUR = 3_600_000;
@@ -22,7 +22,7 @@ final class EvictionBudget {
     private final Deque<Long> recent = new ArrayDeque<>();
     private final Map<String, Sentence> sentences = new HashMap<>();
 
-    /** Returns false, and records nothing, if the ration is used up. */
+    /** Records an eviction. It returns false, and records nothing, if there have been too many lately. */
     synchronized boolean record(Collection<String> nodes, long now) {
         recent.removeIf(at -> now - at >= HOUR);
         if (recent.size() == PER_HOUR_MAX) {

@@ -12,7 +12,7 @@ final class LinkCalibration {
     private static final String KEY = "costs";
     private static final long BYTES_PER_NODE_MIN = 2_000_000_000L;
 
-    /** Analysts' queries look like slow links, so one job may move the figure only so far. */
+    /** The most by which one job may move the figure, since analysts' queries look like slow links. */
     private static final double CHANGE_MAX = 2;
 
     private LinkCalibration() {}

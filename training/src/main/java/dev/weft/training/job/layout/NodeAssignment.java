@@ -25,7 +25,7 @@ public record NodeAssignment(
         return ATTEMPT_SECONDS + ATTEMPT_ITERATIONS * iterationSeconds;
     }
 
-    /** For a gain that is only a guess, which must therefore be several times the cost. */
+    /** Whether a gain is worth a new attempt. The gain is only a guess, and so must be several times the cost. */
     boolean repaysAnAttempt(double secondsGained) {
         return secondsGained > MARGIN * epochSeconds(plan.seconds());
     }

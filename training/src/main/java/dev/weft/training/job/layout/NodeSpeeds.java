@@ -24,7 +24,10 @@ final class NodeSpeeds {
     private static final Duration TIMEOUT = Duration.ofSeconds(4);
     private static final double FLOPS_OF_THE_SILENT = 1e9;
 
-    /** Well above the speed at which a node is left out, or one near that would come and go. */
+    /**
+     * The share of the usual speed at which a laggard counts as recovered. It is well above the speed at which a node
+     * is left out, or one near that would come and go.
+     */
     private static final double RECOVERED = 0.6;
 
     private final ClusterNode cluster;
@@ -34,7 +37,7 @@ final class NodeSpeeds {
         this.cluster = cluster;
     }
 
-    /** By node id. A node that is missing is to be taken for a typical one. */
+    /** The speeds by node id. A node that is missing is to be taken for a typical one. */
     Map<String, Double> of(double iterationFlops) {
         if (byNode.isEmpty() && iterationFlops > ITERATION_FLOPS_WORTH_MEASURING && spansHosts()) {
             learn(cautious(measure(_ -> true)));
@@ -42,14 +45,17 @@ final class NodeSpeeds {
         return byNode;
     }
 
-    /** Of all the cores of the nodes that have a reading, which is for one core. */
+    /** The speed of all the cores of the nodes that have a reading, which is for one core. */
     double total(Map<String, Double> readings) {
         return cluster.membership().members().stream()
                 .mapToDouble(member -> readings.getOrDefault(member.id(), 0.0) * member.cores())
                 .sum();
     }
 
-    /** On one host the cores are alike, and a reading shows only which of them had a busy sibling at that moment. */
+    /**
+     * Whether the nodes are on several hosts. On one host the cores are alike, and a reading shows only which of them
+     * had a busy sibling at that moment.
+     */
     private boolean spansHosts() {
         return cluster.membership().members().stream()
                         .filter(Member::takesWork)
@@ -59,14 +65,17 @@ final class NodeSpeeds {
                 > 1;
     }
 
-    /** Those that were left out keep their reading, so that they stay out until they are measured again. */
+    /**
+     * Takes new readings. Nodes that were left out keep their old one, so that they stay out until they are measured
+     * again.
+     */
     synchronized void learn(Map<String, Double> shown) {
         Map<String, Double> learned = new HashMap<>(byNode);
         learned.putAll(shown);
         byNode = Map.copyOf(learned);
     }
 
-    /** Those of these laggards that have recovered get a new reading. */
+    /** Measures some laggards again. Those that have recovered get a new reading. */
     void measureAgain(List<String> laggards) {
         double usual = median(byNode);
         Map<String, Double> recovered =
@@ -74,7 +83,10 @@ final class NodeSpeeds {
         learn(Maps.transformValues(recovered, flops -> Math.min(usual, flops)));
     }
 
-    /** One reading is partly luck. Good luck does not last, and believing in bad luck costs little. */
+    /**
+     * Caps readings at their median. One reading is partly luck; good luck does not last, and believing in bad luck
+     * costs little.
+     */
     private static Map<String, Double> cautious(Map<String, Double> readings) {
         double median = median(readings);
         return Maps.transformValues(readings, flops -> Math.min(median, flops));

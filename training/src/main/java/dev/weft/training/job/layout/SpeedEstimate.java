@@ -19,7 +19,7 @@ final class SpeedEstimate {
 
     private record Reading(double elapsedSeconds, double busySeconds, double work, double linkWork) {}
 
-    /** Newest first. */
+    /** The latest readings, newest first. */
     private final Deque<Reading> readings = new ArrayDeque<>();
 
     private WorkCounters last = WorkCounters.NONE;
@@ -44,18 +44,21 @@ final class SpeedEstimate {
         }
     }
 
-    /** Over the latest readings that cover both this much time and this much work, if there are enough. */
+    /** The speed over the latest readings that cover both this much time and this much work, if there are enough. */
     OptionalDouble flops(double seconds, double work) {
         Reading sum = latest(seconds, work);
         return sum.elapsedSeconds >= seconds && sum.work >= work ? flops(sum) : OptionalDouble.empty();
     }
 
-    /** The same, but it makes do with the readings that there are. */
+    /** The speed over as many of those readings as there are. */
     OptionalDouble flopsUpTo(double seconds, double work) {
         return flops(latest(seconds, work));
     }
 
-    /** Links also work while a node waits. If it never had to wait, that time would no longer be free. */
+    /**
+     * The speed that a sum of readings shows. Links also work while a node waits, and if it never had to wait, that
+     * time would no longer be free.
+     */
     private static OptionalDouble flops(Reading sum) {
         if (sum.work <= 0 || sum.busySeconds <= 0) {
             return OptionalDouble.empty();

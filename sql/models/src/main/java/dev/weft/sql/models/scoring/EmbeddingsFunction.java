@@ -69,7 +69,7 @@ public final class EmbeddingsFunction extends AbstractConnectorTableFunction imp
     /** The most floats in one page of the result. */
     private static final int SLICE_ELEMENTS = 1 << 17;
 
-    /** After so many rows, a query's further work keeps to the node's ration. */
+    /** After so many rows, a query's further work keeps to the node's quota. */
     private static final int BRIEF_ROWS = 8192;
 
     /** @param request as JSON */

@@ -24,7 +24,8 @@ import java.util.function.Supplier;
 
 /**
  * Ends the statements whose clients, and the tasks whose gateways, no longer ask after them. Trino would go by the wall
- * clock, and end them all when that jumps or the node has been paused. So we take its limits over, and count {@link IdleTracker}.
+ * clock, and end them all when that jumps or the node has been paused. So this class takes its limits over, and counts
+ * rounds with an {@link IdleTracker}.
  */
 public abstract sealed class AbandonedQueryReaper {
     static final String CLIENT_IS_SILENT =

@@ -51,7 +51,10 @@ public final class Admission {
 
     private static final int OPEN_EACH_MAX = 100;
 
-    /** Of texts and headers. Trino holds a text as up to two bytes a character, and copies it while it arrives. */
+    /**
+     * The limit on the bytes of texts and headers. Trino holds a text as up to two bytes a character, and copies it
+     * while it arrives.
+     */
     private static final long BYTES_MAX = Heap.BYTES / 20;
 
     /** Shorter statements are not counted in bytes, since their number bounds them. */
@@ -68,7 +71,7 @@ public final class Admission {
     /** In the lane that its text chose, together with the time that it takes to parse. */
     private static final int WAITING_ROUNDS_MAX = 120 * ROUNDS_A_SECOND;
 
-    /** As long as Trino keeps every statement that has ended, for its client to ask about. */
+    /** A statement that has ended is remembered for as long as Trino keeps it, for its client to ask about. */
     private static final int REMEMBERED_ROUNDS = 10 * ROUNDS_A_SECOND;
 
     private final Map<Lane, FairQueue> lanes = new EnumMap<>(Lane.class);
@@ -110,17 +113,20 @@ public final class Admission {
                 .count();
     }
 
-    /** Whether it looks like a lookup, and comes from a user who has not sent many lately. */
+    /** Whether a statement looks like a lookup, and comes from a user who has not sent many lately. */
     public synchronized boolean isWithinShare(QueryId id) {
         return find(id).filter(statement -> statement.withinShare).isPresent();
     }
 
-    /** For a statement that will wait for something else, such as a job, and should not hold a slot meanwhile. */
+    /** Frees the slot of a statement that will wait for something else, such as a job. */
     public synchronized void leaveLane(QueryId id) {
         find(id).ifPresent(this::leaveLane);
     }
 
-    /** For a statement that turns out to be as costly as a scan, though it has no plan to show that. */
+    /**
+     * Waits for a scan's slot, for a statement that turns out to be as costly as a scan, though it has no plan to show
+     * that.
+     */
     public void awaitScanLane(QueryId id) {
         awaitLane(id, Lane.SCAN);
     }
@@ -142,7 +148,7 @@ public final class Admission {
         return new OpenStatement(user, counted);
     }
 
-    /** Chooses its lane once its text has been read, and refuses it now if that lane's line is full. */
+    /** Chooses a statement's lane once its text has been read, and refuses it now if that lane's line is full. */
     synchronized void chooseLane(OpenStatement statement, String text, long bytes) {
         long counted = Math.min(statement.bytes, bytes > SHORT_BYTES ? bytes : 0);
         bytesByUser.remove(statement.user, (int) (statement.bytes - counted));
@@ -164,7 +170,7 @@ public final class Admission {
         byId.put(id, statement);
     }
 
-    /** For a statement of which the engine holds nothing. */
+    /** Forgets a statement of which the engine holds nothing. */
     synchronized void discard(OpenStatement statement) {
         end(statement);
         bytesByUser.remove(statement.user, (int) statement.bytes);
@@ -269,7 +275,10 @@ public final class Admission {
         }
     }
 
-    /** One statement always fits, and {@code admin} has an allowance apart. */
+    /**
+     * Whether a user's statement fits in the limit on bytes. One statement always fits, and {@code admin} has a
+     * separate allowance.
+     */
     private boolean hasBytesFor(String user, long bytes) {
         int own = bytesByUser.count(user);
         return (own == 0 || own + bytes <= BYTES_MAX / 2) && (isAdmin(user) || bytesByUser.size() + bytes <= BYTES_MAX);
@@ -298,7 +307,7 @@ public final class Admission {
 
     private void sweep() {
         for (OpenStatement statement : byId.values()) {
-            // Outside the lock, because it takes the engine's.
+            // This is read outside the lock, because it takes the engine's lock.
             long cpuMillis = statement.silentRounds > ROUNDS_A_SECOND ? cpuMillisOf(statement) : -1;
             synchronized (this) {
                 if (statement.ended) {
@@ -335,7 +344,7 @@ public final class Admission {
     /** A long text counts for as long as the engine keeps it, which is cut short when others need the room. */
     private void sweepEnded(OpenStatement statement) {
         if (statement.query.isEmpty()) {
-            // It is still being parsed, and must yet meet its verdict.
+            // The statement is still being parsed, and has yet to report its verdict.
             return;
         }
         if (++statement.endedRounds > REMEMBERED_ROUNDS && statement.bytes > 0 && bytesByUser.size() > BYTES_MAX / 8) {

@@ -6,8 +6,9 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Finds those that nobody has asked after for a number of rounds. It only notes whether a time has changed, and never
- * reads a clock, so neither a clock that jumps nor a pause of this node is taken for somebody else's silence.
+ * Finds the statements or tasks that nobody has asked after for a number of rounds. It only notes whether a time has
+ * changed, and never reads a clock, so neither a clock that jumps nor a pause of this node is taken for somebody else's
+ * silence.
  */
 final class IdleTracker<T> {
     private final long roundsMax;

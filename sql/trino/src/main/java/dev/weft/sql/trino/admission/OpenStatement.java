@@ -23,7 +23,7 @@ final class OpenStatement {
     /** Its slot or its place in the line, while it has one. */
     Optional<FairQueue.Ticket> ticket = Optional.empty();
 
-    /** Present once it has been parsed. */
+    /** The engine's query, which is present once the statement has been parsed. */
     Optional<DispatchQuery> query = Optional.empty();
 
     /** Why it must not go on, if that was decided before the engine knew it. */

@@ -46,7 +46,7 @@ final class QueryCost {
                 .matches();
     }
 
-    /** How many rows it handles, before any filter that cannot skip files. */
+    /** Returns how many rows a plan node handles, before any filter that cannot skip files. */
     private static double rows(PlanNode node, TableStatsProvider tables) {
         return switch (node) {
             case TableScanNode scan -> rowsScanned(scan, tables);

@@ -15,7 +15,10 @@ public final class QueryOrigin {
         return Session.builder(session).setSource(SYSTEM);
     }
 
-    /** A client may call itself anything but that, and cannot give itself the tag of a lookup. */
+    /**
+     * Makes a client's session safe to trust. A client may call itself anything but {@link #SYSTEM}, and cannot give
+     * itself the tag of a lookup.
+     */
     public static Session ofClient(Session session, boolean lookupWithinShare) {
         Session.SessionBuilder marked =
                 Session.builder(session).setClientTags(lookupWithinShare ? Set.of(WITHIN_SHARE) : Set.of());

@@ -49,12 +49,12 @@ public final class QuotaTaskExecutor implements TaskExecutor {
     private final TaskExecutor executor;
     private final MemoryPool memory;
     private final Provider<SqlTaskManager> tasks;
-    private final TokenBucketQuota ration;
+    private final TokenBucketQuota cpuQuota;
     private final HeapGuard heap;
     private final TurnRunner turns;
 
     private record Task(
-            TaskId id, TaskHandle handle, boolean rationed, boolean lookup, long bornNanos, AtomicLong cpuNanos)
+            TaskId id, TaskHandle handle, boolean limited, boolean lookup, long bornNanos, AtomicLong cpuNanos)
             implements TaskHandle {
         @Override
         public boolean isDestroyed() {
@@ -66,16 +66,16 @@ public final class QuotaTaskExecutor implements TaskExecutor {
     QuotaTaskExecutor(
             TimeSharingTaskExecutor executor,
             Provider<SqlTaskManager> tasks,
-            TokenBucketQuota ration,
+            TokenBucketQuota cpuQuota,
             LocalMemoryManager memory,
             HeapGuard heap,
             ClusterNode node) {
-        this.turns = new TurnRunner(node.self().cores(), ration);
+        this.turns = new TurnRunner(node.self().cores(), cpuQuota);
         this.heap = heap;
         this.memory = memory.getMemoryPool();
         this.executor = executor;
         this.tasks = tasks;
-        this.ration = ration;
+        this.cpuQuota = cpuQuota;
     }
 
     @Override
@@ -140,12 +140,12 @@ public final class QuotaTaskExecutor implements TaskExecutor {
         Turns(Task task, SplitRunner split) {
             this.task = task;
             this.split = split;
-            this.splitAllocation = heap.watch(task.id(), task.rationed());
+            this.splitAllocation = heap.watch(task.id(), task.limited());
         }
 
         @Override
         public ListenableFuture<Void> processFor(Duration offered) {
-            if (!task.rationed()) {
+            if (!task.limited()) {
                 return takeTurn();
             }
             if (overrun != null) {
@@ -157,7 +157,7 @@ public final class QuotaTaskExecutor implements TaskExecutor {
             }
             long age = System.nanoTime() - task.bornNanos();
             long nap = Math.min(
-                    NAP_NANOS_MAX, ration.waitNanos(brief, task.cpuNanos().get(), age));
+                    NAP_NANOS_MAX, cpuQuota.waitNanos(brief, task.cpuNanos().get(), age));
             if (nap > 0 && !(brief && task.lookup()) && heldNanos < HELD_NANOS_MAX) {
                 heldNanos += nap;
                 return nap(nap);
@@ -165,7 +165,7 @@ public final class QuotaTaskExecutor implements TaskExecutor {
             heldNanos = 0;
             CpuAccount account = used -> {
                 task.cpuNanos().addAndGet(used);
-                ration.charge(used, brief);
+                cpuQuota.charge(used, brief);
             };
             return outcomeOf(turns.run(account, this::takeTurn));
         }

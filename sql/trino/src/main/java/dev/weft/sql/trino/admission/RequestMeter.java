@@ -11,7 +11,7 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 
 /**
- * Charges HTTP requests to the ration. A small query costs a node far more in requests than in rows. They are never
+ * Charges HTTP requests to the quota. A small query costs a node far more in requests than in rows. They are never
  * delayed themselves: the debt holds the tasks back, and so the queries that would follow.
  */
 public final class RequestMeter implements Filter {
@@ -20,11 +20,11 @@ public final class RequestMeter implements Filter {
     /** Most replies are written later by another thread, out of sight. */
     private static final int WITH_REPLY = 2;
 
-    private final TokenBucketQuota ration;
+    private final TokenBucketQuota cpuQuota;
 
     @Inject
-    RequestMeter(TokenBucketQuota ration) {
-        this.ration = ration;
+    RequestMeter(TokenBucketQuota cpuQuota) {
+        this.cpuQuota = cpuQuota;
     }
 
     @Override
@@ -34,7 +34,7 @@ public final class RequestMeter implements Filter {
         try {
             chain.doFilter(request, response);
         } finally {
-            ration.charge(WITH_REPLY * (THREADS.getCurrentThreadCpuTime() - before), true);
+            cpuQuota.charge(WITH_REPLY * (THREADS.getCurrentThreadCpuTime() - before), true);
         }
     }
 }

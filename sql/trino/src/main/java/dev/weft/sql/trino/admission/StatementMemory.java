@@ -55,7 +55,10 @@ public final class StatementMemory {
         return dispatcher.get().isQueryRegistered(id);
     }
 
-    /** For a statement that has ended, or was never started. A client that asks about it later is told that it is unknown. */
+    /**
+     * Lets go of a statement that has ended, or was never started. A client that asks about it later is told that it is
+     * unknown.
+     */
     void forget(QueryId id) {
         POSTED_BY_ID.get(POSTED.get(posted.get())).remove(id);
         for (QueryTracker<?> tracker : List.of(dispatcher.get().getQueryTracker(), TRACKER.get(queries.get()))) {
@@ -63,7 +66,10 @@ public final class StatementMemory {
         }
     }
 
-    /** For a query that has ended. Its text, outcome and figures stay. Returns false if its last reports are still to come. */
+    /**
+     * Frees the plans of a query that has ended. Its text, outcome and figures stay. Returns false if its last reports
+     * are still to come.
+     */
     boolean clear(QueryId id) {
         if (TRACKER.get(queries.get()).tryGetQuery(id).orElse(null) instanceof SqlQueryExecution execution) {
             if (!execution.getQueryInfo().isFinalQueryInfo()) {

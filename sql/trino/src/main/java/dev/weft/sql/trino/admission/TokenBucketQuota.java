@@ -7,7 +7,7 @@ import java.util.function.LongSupplier;
 
 /**
  * What clients' queries may take of a node's processors while it trains. Training is synchronous, so whatever one node
- * loses, all lose. The ration is a balance of CPU time that refills steadily. Brief work may overdraw it, and long work
+ * loses, all lose. The quota is a balance of CPU time that refills steadily. Brief work may overdraw it, and long work
  * then waits until the debt is repaid.
  */
 public final class TokenBucketQuota implements CpuQuota {
@@ -41,7 +41,7 @@ public final class TokenBucketQuota implements CpuQuota {
         this.refilledAt = nanoClock.getAsLong();
     }
 
-    /** For starting, watching and ending tasks, which is charged but never held back. */
+    /** Returns the account for starting, watching and ending tasks, which is charged but never held back. */
     public CpuAccount forOverhead() {
         return cpuNanos -> charge(cpuNanos, true);
     }
@@ -64,15 +64,15 @@ public final class TokenBucketQuota implements CpuQuota {
         }
     }
 
-    /** How long until more work may be done. Zero means now. */
+    /** Returns how long it is until more work may be done. Zero means now. */
     synchronized long waitNanos(boolean brief) {
         refill();
         return brief ? shared.nanosUntil(-OVERDRAFT_NANOS) : Math.min(shared.nanosUntil(0), reserved.nanosUntil(0));
     }
 
     /**
-     * The same for one task. Requests are never held back, so a flood of them can keep the node in debt, and every query
-     * that needs a moment of it would wait at each of its stages.
+     * Returns how long one task must wait. Requests are never held back, so a flood of them can keep the node in debt,
+     * and every query that needs a moment of it would wait at each of its stages.
      */
     long waitNanos(boolean brief, long usedNanos, long ageNanos) {
         long wait = waitNanos(brief);

@@ -10,14 +10,14 @@ final class TokenBucketQuotaTest {
 
     private boolean training = true;
     private long now;
-    private final TokenBucketQuota ration = new TokenBucketQuota(1, () -> training, () -> now);
+    private final TokenBucketQuota cpuQuota = new TokenBucketQuota(1, () -> training, () -> now);
 
     private record Shares(double brief, double lengthy) {}
 
     @Test
     void longWorkGetsAFifthAndNeverDelaysBriefWork() {
         assertThat(compete(false, true).lengthy()).isBetween(0.19, 0.21);
-        assertThat(ration.waitNanos(true)).isZero();
+        assertThat(cpuQuota.waitNanos(true)).isZero();
     }
 
     @Test
@@ -31,11 +31,11 @@ final class TokenBucketQuotaTest {
     @Test
     void aFloodOfRequestsHoldsATrifleForTwoSecondsAtMost() {
         long second = 1_000_000_000;
-        ration.forOverhead().charge(60 * second);
+        cpuQuota.forOverhead().charge(60 * second);
 
-        assertThat(ration.waitNanos(true, 0, second / 2)).isEqualTo(3 * second / 2);
-        assertThat(ration.waitNanos(true, STEP_NANOS, 2 * second)).isZero();
-        assertThat(ration.waitNanos(true, 10 * STEP_NANOS, 2 * second)).isGreaterThan(2 * second);
+        assertThat(cpuQuota.waitNanos(true, 0, second / 2)).isEqualTo(3 * second / 2);
+        assertThat(cpuQuota.waitNanos(true, STEP_NANOS, 2 * second)).isZero();
+        assertThat(cpuQuota.waitNanos(true, 10 * STEP_NANOS, 2 * second)).isGreaterThan(2 * second);
     }
 
     @Test
@@ -57,9 +57,9 @@ final class TokenBucketQuotaTest {
     }
 
     private boolean takesTurn(boolean brief) {
-        boolean allowed = ration.waitNanos(brief) == 0;
+        boolean allowed = cpuQuota.waitNanos(brief) == 0;
         if (allowed) {
-            ration.charge(STEP_NANOS, brief);
+            cpuQuota.charge(STEP_NANOS, brief);
         }
         return allowed;
     }
