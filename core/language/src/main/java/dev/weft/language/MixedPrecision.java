@@ -101,7 +101,7 @@ final class MixedPrecision implements Program {
             parts.set(
                     id,
                     operator instanceof Operator.Batch
-                            || operator instanceof Operator.Apply
+                            || (operator instanceof Operator.Apply || operator instanceof Operator.Columns)
                                     && operator.inputs().stream().allMatch(parts::get));
         }
         return parts;

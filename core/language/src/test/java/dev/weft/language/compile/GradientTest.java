@@ -6,6 +6,7 @@ import static dev.weft.language.compile.RandomForwardPass.LABELS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import dev.weft.language.Precision;
 import dev.weft.language.Program;
 import dev.weft.language.Signature;
 import dev.weft.language.Slot;
@@ -141,8 +142,14 @@ final class GradientTest {
         assertThat(derived).doesNotContain("GRADIENT(", "MINIMIZE");
         assertThat(ProgramCompiler.derived(derived, SIGNATURE, ProgramCompiler.PLAIN_DESCENT))
                 .isEqualTo(derived);
-        Run run = new Run(ProgramCompiler.bind(text, SIGNATURE));
-        Run twin = new Run(ProgramCompiler.bind(derived, SIGNATURE));
+        for (Precision precision : Precision.values()) {
+            assertSameBits(text, derived, precision);
+        }
+    }
+
+    private static void assertSameBits(String text, String derived, Precision precision) {
+        Run run = new Run(precision.applyTo(ProgramCompiler.bind(text, SIGNATURE)));
+        Run twin = new Run(precision.applyTo(ProgramCompiler.bind(derived, SIGNATURE)));
         Random random = new Random(1);
         for (int iteration = 1; iteration <= 5; iteration++) {
             Run.Batch batch = batch(random);
