@@ -32,6 +32,9 @@ golden plans did not change by a character.
 
 These rules are now part of the arithmetic of stored models. `StandardNetworkTest` keeps the first release's text, and compares every bit.
 
+On four local nodes we also trained both texts in turn, four times each: 11 hidden layers of 768, batches of 1,000, 60 iterations. All eight runs had one fingerprint, 8,460 operators and
+16.3 MB of measured traffic an iteration. The median step took 64, 70, 49 and 56 ms by hand, and 77, 50, 56 and 48 ms derived, at a load near 70.
+
 ## Short forward passes
 
 Removing the backward pass left each product at two lines of join. So a definition may also be an expression over whole tables. It needed no second
@@ -44,34 +47,52 @@ infinity into a row of NaNs. Instead there is one new operator, `Operator.Column
 
 ## What residual blocks cost
 
-The planner's estimates for 11 hidden layers, SGD and batches of 8,192, on one-core workers with a budget of 1.6 GB. They are not measurements.
+These are the planner's estimates, not measurements: `rack`'s 11 hidden layers on 25 one-core workers, with SGD and batches of 8,192. Speed is a share of the plain
+network's, which moves 4.9 GB an iteration. A machine of 4 GB has a budget of 1.5 GB.
 
-| `rack`, 25 nodes | GB an iteration | Seconds | With the first placement |
-|---|--:|--:|---|
-| Plain | 5.1 | 7.09 | The same |
-| Plain, with clipping | 5.1 | 7.10 | The same |
-| Plain, with `layer` normalisation of every layer | 4.8 | 8.06 | 12.2 GB, 12.4 s |
-| Blocks of two, no normalisation | 7.7 | 8.51 | The same |
-| Blocks of two, `rms` | 7.7 | 9.04 | 9.8 GB, 10.1 s |
-| Blocks of two, `layer` | 6.3 | 10.00 | 10.4 GB, 10.8 s |
-| Blocks of one, `layer` | 8.3 | 11.06 | 14.6 GB, 14.0 s |
+| | Our first attempt, at 1.6 GB | Now, at 1.5 GB | Now, at 3 GB | GB moved, first and now |
+|---|--:|--:|--:|--:|
+| Plain, with clipping | 100% | 100% | 100% | 5.1, 4.9 |
+| Plain, with `layer` normalisation of every layer | 57% | 84% | 87% | 12.2, 4.6 |
+| Blocks of two, no normalisation | 83% | 84% | 84% | 7.7, 6.9 |
+| Blocks of two, `rms` | 70% | 79% | 85% | 9.8, 7.0 |
+| Blocks of two, `layer` | 65% | 78% | 84% | 10.4, 7.4 |
+| Blocks of one, `layer` | 51% | 68% | 73% | 14.6, 7.9 |
 
-**Our wrong guess** was that normalising across nodes would cost its row sums. Those are one number a row. The cost was placement: element-wise work ran where its
-latest input was made, so the dense normalised rows went to meet the error, and two more matrices went back for the gains' gradients. Now it runs where the least has to
-travel, which sends the half-empty error to the rows, once. No plan of a plain network changed.
+The target for the default, blocks of two with `layer`, was 85%, so by this estimate it is missed. In mixed precision the share is 73% at 1.5 GB, since the stream stays in float32
+while everything else shrinks.
 
-What remains is the stream. It crosses the network once in each direction for each block, dense, and always between the few nodes where a block's sums end. That is why a block
-has two layers by default. On 400 nodes the residual network moves 1.14 times the plain one's bytes, but its busiest node moves 1.55 times the mean (1.66 on 1,000 nodes), against 1.07.
-Those nodes also keep the normalised rows, so at 1.6 GB memory stops the planner from evening them out. With 3 GB, `rack` is estimated at 80% of the plain network's speed, and with 1.6 GB at 70%.
-Spreading the stream over all nodes of a block would add two transfers and remove the hot spot. We have not tried it.
+**Our wrong guess** was that normalising across nodes would cost its row sums. Those are one number a row. It cost two other things:
 
-Clipping adds no traffic to speak of, and under 1% of time by the estimate: the squares are summed where the gradients lie, and one number travels.
+1. Element-wise work ran where its latest input was made. So the dense normalised rows went to meet the error, and two more matrices went back for the gains' gradients.
+   Now it runs where the least has to travel, which sends the half-empty error to the rows, once.
+2. The stream crosses the network once in each direction for each block, dense, and always between the few nodes where a block's sums end. The planner evened out loads by
+   changing nodes' shares, but that rearranges the tiles, and the load went to whichever node then had the place. Now a plan that is still uneven has its borders shifted,
+   as a running job's are. On 400 nodes the busiest node's bytes fell from 1.55 times the mean to 1.43, and the speed rose from 72% to 78%. In mixed precision it is 1.74 times.
+
+Neither changed a golden plan. The stream is also why a block has two layers by default. Spreading it over all nodes of a block would add two transfers and remove the hot
+spot. We have not tried that. Clipping costs under 2% even on 400 nodes: the squares are summed where the gradients lie, and one number travels.
+
+## What they gain
+
+11 hidden layers of 256 on `generate_examples(rows => 400000, inputs => 64)`, with AdamW at a rate of 0.002, 20 iterations of warm-up and batches of 512, on four local nodes.
+The loss of 4,096 held-out rows was checked every 25 iterations, for seeds 1, 2 and 3. At rates of 0.001 and 0.003 the plain network was no sooner. The machine's load was
+near 60, so the times are rough; they are iterations times the median step.
+
+| | Iterations to a loss of 0.30 | Seconds | A step, in ms | The best loss in 600 iterations |
+|---|--:|--:|--:|--:|
+| Plain | 400, 325, 425 | 7.3, 5.4, 6.9 | 18, 17, 16 | 0.282, 0.272, 0.278 |
+| Residual | 75, 100, 125 | 1.7, 2.1, 3.0 | 23, 22, 24 | 0.241, 0.239, 0.248 |
+| Residual, `clip_norm = 1` | 75, 100, 125 | 1.6, 2.3, 3.3 | 22, 23, 26 | 0.240, 0.238, 0.249 |
+| Residual, `rms` | 75, 100, 125 | 1.1, 2.2, 3.0 | 14, 22, 24 | 0.242, 0.238, 0.248 |
+
+So at this small size the slower step pays for itself about three times over. We have not measured that at `rack`'s size.
 
 ## How we know
 
 - `GradientTest` writes random forward passes with every operator and function, a quarter of them with a gradient inside the loss. It evaluates their operators in float64, and
   compares each element of each gradient with central differences, to 2e-6. The suite runs 300; we ran 1,500.
-- The same programs, and every variant of the standard network, are printed as joins and must train to the same bits. `PlainQueriesTest` has Trino itself run the printed steps.
+- The same programs, and every variant of the standard network, are printed as joins and must train to the same bits, the random ones in both precisions. `PlainQueriesTest` has Trino itself run the printed steps.
 - `PyTorchTest` compares 14 combinations of options with 20 steps of PyTorch 1.13 in float64, to 1e-5.
 - `FuzzTest` prints every damaged program that is accepted. It found that a gradient need not read its own table, so that the printed program lost that table from its state.
 - One random program failed, at `l2_normalize` of a row of exact zeros, where the slope is 1e12 and differences mean nothing. The generator now keeps away from that point.

@@ -9,6 +9,8 @@ import dev.weft.planner.layout.ArithmeticProfile;
 import dev.weft.planner.layout.Layout;
 import dev.weft.planner.layout.LinkCosts;
 import dev.weft.planner.layout.Machine;
+import dev.weft.planner.layout.MemoryPolicy;
+import dev.weft.planner.layout.TileRebalancer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -22,6 +24,11 @@ final class LayoutSearch {
     private static final List<Integer> MICRO_BATCHES = List.of(64, 96, 128, 256, 512);
     private static final int SHRINKING_ROUNDS_MAX = 8;
     private static final int BALANCING_ROUNDS_MAX = 8;
+
+    private static final int SHIFTING_ROUNDS_MAX = 3;
+    private static final double SHIFTING_GAIN_MIN = 1.01;
+    /** The busiest node's time over the mean's, above which borders are shifted. */
+    private static final double UNEVEN = 1.1;
 
     /** Planning stops improving once it has priced about this many tasks and operators. */
     private static final long EFFORT_MAX = 450_000;
@@ -168,7 +175,7 @@ final class LayoutSearch {
         for (Trial trial : promising) {
             // Evening out can at best bring the busiest node down to the mean.
             if (best == null || (effort < EFFORT_MAX && trial.plan().estimate().meanSeconds() < best.seconds())) {
-                Plan plan = withBestPieces(balanced(trial, mustUseAll));
+                Plan plan = withBestPieces(withShiftedBorders(balanced(trial, mustUseAll)));
                 best = best == null || isBetter(plan, best) ? plan : best;
             }
         }
@@ -278,6 +285,36 @@ final class LayoutSearch {
         int rows = Math.min(plan.layout().groupRowsMax(), arithmeticProfile.batchRows()) / 2;
         Plan halved = trial.pricing().at(plan.layout().microBatch(), rows);
         return LayoutPricer.cost(halved) < LayoutPricer.cost(plan) && fits(halved) ? halved : plan;
+    }
+
+    /**
+     * New shares rearrange the tiles, so they cannot even out a load that belongs to a place in a grid, such as element-wise work
+     * where the sums end. Shifting the borders leaves each node in its place.
+     */
+    private Trial withShiftedBorders(Trial first) {
+        Trial best = first;
+        for (int round = 0; round < SHIFTING_ROUNDS_MAX && isWorthShifting(best.plan()); round++) {
+            Plan before = best.plan();
+            List<TileRebalancer.Cost> loads = before.estimate().nodes().stream()
+                    .map(node ->
+                            new TileRebalancer.Cost(node.busySeconds() - node.networkSeconds(), node.networkSeconds()))
+                    .toList();
+            Layout layout = TileRebalancer.evenOut(before.layout(), loads);
+            LayoutPricer pricing =
+                    new LayoutPricer(layout, best.means(), iteration, arithmeticProfile.batchRows(), machines, costs);
+            Plan plan = pricing.at(layout.microBatch());
+            if (!fits(plan) || LayoutPricer.cost(plan) * SHIFTING_GAIN_MIN > LayoutPricer.cost(before)) {
+                break;
+            }
+            best = new Trial(best.arrangement(), best.shares(), best.means(), pricing, plan);
+        }
+        return best;
+    }
+
+    private static boolean isWorthShifting(Plan plan) {
+        return plan.layout().replicas() == 1
+                && plan.layout().thrift().equals(MemoryPolicy.NONE)
+                && plan.estimate().busiestSeconds() > UNEVEN * plan.estimate().meanSeconds();
     }
 
     private Trial attempt(Arrangement arrangement, double[] shares, MemoryOptions means) {

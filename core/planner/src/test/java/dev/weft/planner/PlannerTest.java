@@ -173,7 +173,7 @@ final class PlannerTest {
         assertThat(residual.maxFanIn()).isLessThanOrEqualTo(50);
         assertThat(residual.nodes())
                 .extracting(NodeLoad::bytesMoved)
-                .allMatch(bytes -> bytes <= 1.75 * 2 * residual.networkBytes() / nodes);
+                .allMatch(bytes -> bytes <= 1.5 * 2 * residual.networkBytes() / nodes);
     }
 
     @Test
