@@ -67,7 +67,7 @@ while everything else shrinks.
 1. Element-wise work ran where its latest input was made. So the dense normalised rows went to meet the error, and two more matrices went back for the gains' gradients.
    Now it runs where the least has to travel, which sends the half-empty error to the rows, once.
 2. The stream crosses the network once in each direction for each block, dense, and always between the few nodes where a block's sums end. The planner evened out loads by
-   changing nodes' shares, but that rearranges the tiles, and the load went to whichever node then had the place. Now a plan that is still uneven has its borders shifted,
+   changing nodes' shares, and that did not help here, probably because new shares rearrange the tiles and the load stays with the place. Now a plan that is still uneven has its borders shifted,
    as a running job's are. On 400 nodes the busiest node's bytes fell from 1.55 times the mean to 1.43, and the speed rose from 72% to 78%. In mixed precision it is 1.74 times.
 
 Neither changed a golden plan. The stream is also why a block has two layers by default. Spreading it over all nodes of a block would add two transfers and remove the hot
