@@ -2,9 +2,11 @@ package dev.weft.bench;
 
 import dev.weft.bench.workload.Workload;
 import dev.weft.harness.Command;
+import dev.weft.language.Precision;
 import dev.weft.language.Program;
 import dev.weft.language.Signature;
 import dev.weft.language.compile.ProgramCompiler;
+import dev.weft.language.network.NetworkDesign;
 import dev.weft.planner.explain.Explanation;
 import dev.weft.planner.layout.Geometry;
 import dev.weft.planner.layout.LinkCosts;
@@ -19,6 +21,9 @@ import picocli.CommandLine;
 @CommandLine.Command(name = "plan", description = "Times the planner on the full-size job and on a huge program.")
 public final class Planning implements Runnable {
     private static final Machine WORKER = new Machine(185e9, 1, Workload.TRAINING_BYTES_PER_CORE);
+
+    private static final NetworkDesign RESIDUAL =
+            new NetworkDesign(2, NetworkDesign.Normalization.LAYER, NetworkDesign.InitialWeights.AUTO, 0);
 
     /** Every level has its own constant, so no two frames are alike. */
     private static final String BRAID = """
@@ -37,6 +42,8 @@ public final class Planning implements Runnable {
         for (String nodes : List.of("400", "1000")) {
             measure("512m", "network", nodes, "30");
             measure("512m", "network", nodes, "10000");
+            measure("512m", "residual", nodes, "30");
+            measure("512m", "mixed-residual", nodes, "30");
         }
         measure("1g", "braid", "4", "1");
     }
@@ -61,9 +68,13 @@ public final class Planning implements Runnable {
 
     public static void main(String[] arguments) {
         long start = System.nanoTime();
-        Program program = arguments[0].equals("braid")
-                ? ProgramCompiler.bind(BRAID, new Signature(4, 3, 0, 1, Map.of()))
-                : Workload.FULL.program(Workload.hidden(Workload.FULL.width()));
+        List<Integer> hidden = Workload.hidden(Workload.FULL.width());
+        Program program = switch (arguments[0]) {
+            case "braid" -> ProgramCompiler.bind(BRAID, new Signature(4, 3, 0, 1, Map.of()));
+            case "residual" -> Workload.FULL.program(hidden, RESIDUAL);
+            case "mixed-residual" -> Precision.MIXED.applyTo(Workload.FULL.program(hidden, RESIDUAL));
+            default -> Workload.FULL.program(hidden);
+        };
         long bindingMillis = (System.nanoTime() - start) / 1_000_000;
         List<Machine> machines = Collections.nCopies(Integer.parseInt(arguments[1]), WORKER);
         Explanation explanation =

@@ -3,6 +3,7 @@ package dev.weft.bench.workload;
 import dev.weft.language.Program;
 import dev.weft.language.Signature;
 import dev.weft.language.compile.ProgramCompiler;
+import dev.weft.language.network.NetworkDesign;
 import dev.weft.language.network.StandardNetwork;
 import java.util.Collections;
 import java.util.List;
@@ -68,16 +69,21 @@ public enum Workload {
 
     /** The standard network with plain gradient descent, bound for this workload's batch. */
     public Program program(List<Integer> hidden) {
+        return program(hidden, NetworkDesign.PLAIN);
+    }
+
+    public Program program(List<Integer> hidden, NetworkDesign design) {
         var options = new StandardNetwork.Options(
                 StandardNetwork.Task.CLASSIFICATION,
                 hidden,
                 StandardNetwork.Activation.RELU,
-                StandardNetwork.Optimizer.SGD,
                 0,
-                0,
-                false);
+                false,
+                design,
+                ProgramCompiler.PLAIN_DESCENT);
         return ProgramCompiler.bind(
-                StandardNetwork.text(options),
-                new Signature(batch, INPUTS, CLASSES, 1, Map.of(StandardNetwork.LEARNING_RATE, 1e-3)));
+                StandardNetwork.forwardPass(options),
+                new Signature(batch, INPUTS, CLASSES, 1, Map.of(StandardNetwork.LEARNING_RATE, 1e-3)),
+                options.optimization());
     }
 }
