@@ -112,7 +112,7 @@ public final class Estimator {
         if (task.work() instanceof Work.LookUp || task.work() instanceof Work.Scatter) {
             chargeOwners(task);
         }
-        double seconds = layout.nodeCount() == 1 ? secondsAlone(task, slices, machine) : seconds(task, slices, machine);
+        double seconds = seconds(task, layout, machine);
         tally.brief += isBrief(task, slices) ? seconds : 0;
         tally.fetching += task.work() instanceof Work.Fetch
                 ? seconds + FLOPS_PER_ROW_FETCHED * task.rows().length() / machine.flops()
@@ -169,18 +169,18 @@ public final class Estimator {
         return shareOfRows * allRows + (flops(task, 1) - allRows) + FLOPS_PER_TASK;
     }
 
-    /** Of one core. */
-    static double seconds(Task task, int slices, Machine machine) {
-        return (flops(task, slices) + FLOPS_PER_TASK * slices) / machine.flops();
-    }
-
     /**
-     * On a node that works alone no link threads compete for its locks and caches, and a short operation costs less to start.
-     * The price rises with the work and has no step, which a plan would exploit by cutting its tasks finer.
+     * What a task takes of one core. A short operation costs less to start on a node that works alone, where no link threads
+     * compete for its locks and caches, unless a window has to keep count of it. That price rises with the work and has no step,
+     * which a plan would exploit by cutting its tasks finer.
      */
-    private static double secondsAlone(Task task, int slices, Machine machine) {
+    static double seconds(Task task, Layout layout, Machine machine) {
+        int slices = task.sliceCount(layout);
         double flops = flops(task, slices);
-        return (flops + Math.min(FLOPS_PER_TASK * slices, FLOPS_PER_BRIEF_TASK * slices + flops / 8)) / machine.flops();
+        double starting = layout.nodeCount() == 1 && layout.thrift().window() == 0
+                ? Math.min(FLOPS_PER_TASK * slices, FLOPS_PER_BRIEF_TASK * slices + flops / 8)
+                : FLOPS_PER_TASK * slices;
+        return (flops + starting) / machine.flops();
     }
 
     /**

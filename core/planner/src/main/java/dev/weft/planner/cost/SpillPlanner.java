@@ -164,7 +164,7 @@ final class SpillPlanner {
         double seconds = 0;
         for (Task task : recipe.tasks()) {
             flops += task.flops();
-            seconds += Estimator.seconds(task, task.sliceCount(layout), machine) / machine.cores();
+            seconds += Estimator.seconds(task, layout, machine) / machine.cores();
         }
         return option(holding, MemorySaving.Kind.RECOMPUTE, flops, seconds, recipe.sources());
     }
