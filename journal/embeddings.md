@@ -58,4 +58,32 @@ Most keys are met once or twice, and a random start is then mostly noise. Zero i
 
 At first each embedded column had weights of its own, and the products were added. The planner gave each of those thin matrices a stage of
 the pipeline, so their wide results travelled to meet: 28 MB an iteration on two nodes, for the network of `freight`. Now the vectors lie
-side by side before one product, and `FirstProducts` lays out any first products whose results meet as if they were one matrix.
+side by side before one product, and `FirstProducts` lays out any first products whose results meet as if they were one matrix. We expected
+far less traffic, but on two nodes the plan fell only to 25 MB: most of it is the pipeline's own activations.
+
+## What it costs
+
+All figures are from one machine of 32 cores at a load of 50 to 80, and are single runs.
+
+**More keys.** Two nodes of four cores, at 398dc570, trained the network of `freight` for four minutes on 11.8 million rows, in the order shown.
+The ranges of the two Zipf keys grow a hundredfold, and the keys that the rows really have grow threefold.
+
+| Ranges of the keys | Keys stored | Version | Iterations | Whole statement | Samples a second |
+|---|---|---|---|---|---|
+| 1 and 5 million | 2.6 million | 1.0 GB | 4,498 | 241 s | 76,500 |
+| 100 and 500 million | 7.7 million | 3.0 GB | 4,360 | 244 s | 73,200 |
+| 1 and 5 million | 2.6 million | 1.0 GB | 4,906 | 241 s | 83,300 |
+| 100 and 500 million | 7.7 million | 3.0 GB | 4,844 | 257 s | 77,300 |
+
+Keys took 8% of a node's samples in a profile. One more iteration on the 3 GB version took 5 s, loading included.
+
+**Larger than a node.** Ten nodes of 1 GB, at ae9fb376, trained and committed 2.0 GB of vectors in 26 s, most of them in the scratch files. No
+process grew beyond 0.8 GB. One key was in a third of all rows, yet the four nodes that only owned keys each sent 0.3 MB an iteration.
+
+**Uneven traffic remains where the network is small.** With hidden layers of 256 and 128 on those ten nodes, the planner keeps the arithmetic on
+a few of them, and the busiest moves 2.5 times the mean. With `layout = data` it is 1.55 times, but the job took 16 s in place of 11.
+
+## Not done
+
+A job reads all stored vectors before its first iteration. Keys are never dropped. Each table costs three messages for each node and iteration,
+which will show with dozens of embedded columns on hundreds of nodes; one message for all tables would mend that.

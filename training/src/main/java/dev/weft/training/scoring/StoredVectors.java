@@ -45,6 +45,7 @@ final class StoredVectors {
     private static final long ROW_BYTES_MAX = Heap.BYTES / 16;
     private static final long KEY_BYTES_MAX = Heap.BYTES / 24;
     private static final int ENTRY_BYTES = 120;
+    private static final int PREFETCHES_IN_CACHE = 4;
     private static final Logger LOG = Logger.get(StoredVectors.class);
     private static final Endpoint<Search, Void> FIND = new Endpoint<>("score.vectors", Search.class, Void.class);
     private static final Duration TIMEOUT = Duration.ofMinutes(1);
@@ -92,7 +93,11 @@ final class StoredVectors {
                                         .get()));
     }
 
-    /** Fills a row of {@code into} for each key, of which none comes twice and all ascend. A key that the version has never met has its initial row. */
+    /**
+     * Fills a row of {@code into} for each key. A key that the version has never met has its initial row.
+     *
+     * @param keys ascending
+     */
     void read(Source source, KeyedTable table, List<StoredShard> shards, long[] keys, Matrix into) {
         float[][] found = fetch(source, shards, keys);
         RowRule initial = null;
@@ -113,8 +118,15 @@ final class StoredVectors {
         keyPages.cleanUp();
     }
 
-    /** The stored rows of some ascending keys. They stay in the cache for a while, so this also serves to fetch ahead. */
-    float[][] fetch(Source source, List<StoredShard> shards, long[] keys) {
+    /** Brings the rows of some ascending keys into the cache, unless they are so many that they would not stay there. */
+    void prefetch(Source source, KeyedTable table, List<StoredShard> shards, long[] keys) {
+        if (keys.length * (ENTRY_BYTES + (long) table.widthOf(source.slot()) * Float.BYTES)
+                <= ROW_BYTES_MAX / PREFETCHES_IN_CACHE) {
+            fetch(source, shards, keys);
+        }
+    }
+
+    private float[][] fetch(Source source, List<StoredShard> shards, long[] keys) {
         float[][] found = new float[keys.length][];
         Arrays.setAll(found, index -> rows.getIfPresent(new Row(source, keys[index])));
         Map<Search, int[]> remote = new IdentityHashMap<>();
@@ -148,10 +160,8 @@ final class StoredVectors {
         List<Member> holders = shard.runs().isEmpty()
                 ? List.of()
                 : store.holders(shard.runs().getLast().file());
-        return holders.isEmpty()
-                        || holders.stream()
-                                .anyMatch(
-                                        holder -> holder.id().equals(node.self().id()))
+        String self = node.self().id();
+        return holders.isEmpty() || holders.stream().map(Member::id).anyMatch(self::equals)
                 ? Optional.empty()
                 : Optional.of(holders.get(ThreadLocalRandom.current().nextInt(holders.size())));
     }

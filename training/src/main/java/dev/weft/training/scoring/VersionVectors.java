@@ -40,8 +40,9 @@ public final class VersionVectors {
 
     /** Fetches the vectors that several lookups will need, so that each node that stores some is asked only once. */
     void prefetch(Slot slot, SparseRows input) {
-        stored.fetch(
+        stored.prefetch(
                 new StoredVectors.Source(manifest, slot),
+                tableOf(slot),
                 shards.get(tableOf(slot)),
                 input.distinct(Span.of(input.rows())).keys());
     }

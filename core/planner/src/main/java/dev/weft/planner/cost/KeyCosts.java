@@ -9,7 +9,8 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * What lookups and scattered sums cost. The planner does not see the keys, so it takes them all to be different. Times are given as the floating-point operations that a core could have done instead.
+ * What lookups and scattered sums cost. The planner does not see the keys, so it takes them all to be different.
+ * Times are given as the floating-point operations that a core could have done instead.
  */
 final class KeyCosts {
     /** Sorting it among the others, or missing the cache twice to find its row. */

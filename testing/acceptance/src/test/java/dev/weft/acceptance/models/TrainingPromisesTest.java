@@ -184,6 +184,14 @@ final class TrainingPromisesTest {
             assertThat(sql.value(vectors.formatted("battered")))
                     .isNotNull()
                     .isEqualTo(sql.value(vectors.formatted("unharmed")));
+
+            // A node that has no copy of a run asks one that has. Every stored vector must come back, and as it is.
+            assertThat(sql.longValue("""
+        SELECT count(*) FROM TABLE(embeddings('battered', 'customer', TABLE(
+            SELECT key_id AS customer, to_array(block)[1] AS stored FROM unharmed.embeddings WHERE layer = 1)))
+        WHERE embedding = stored"""))
+                    .isPositive()
+                    .isEqualTo(sql.longValue("SELECT count(*) FROM battered.embeddings WHERE layer = 1"));
         } finally {
             heal();
         }
