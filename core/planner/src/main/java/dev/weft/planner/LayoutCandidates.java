@@ -38,7 +38,7 @@ record LayoutCandidates(
     private static final int GROUP_ROWS = 512;
     /** Below this much arithmetic for each node, fewer nodes may be faster. */
     private static final double NODE_SECONDS_MIN = 0.2;
-    /** As a share of the mean. */
+    /** A memory budget counts as small below this share of the mean. */
     private static final double SMALL_BUDGET = 0.75;
 
     record Arrangement(Strategy strategy, int nodes, int replicas, double snap) {}
@@ -52,7 +52,10 @@ record LayoutCandidates(
         return new LayoutCandidates(workload, geometry, machines, fastestFirst, previous);
     }
 
-    /** Empty if no machine has much less memory than the others, or if all must keep their places. */
+    /**
+     * The candidates without the machines that have much less memory than the others. The result is empty if there is
+     * none, or if all must keep their places.
+     */
     Optional<LayoutCandidates> withoutSmallBudgets() {
         double least = SMALL_BUDGET * budgetOf(fastestFirst) / fastestFirst.size();
         List<Integer> larger = fastestFirst.stream()
@@ -137,7 +140,10 @@ record LayoutCandidates(
                 .sum();
     }
 
-    /** The machines in the order of the layout's nodes. Twins are neighbours in speed. */
+    /**
+     * The machines in the order of the layout's nodes. Those that play the same part in different replicas are
+     * neighbours in speed.
+     */
     private List<Integer> line(Arrangement arrangement) {
         if (previous.isPresent()) {
             return previous.get().machines();
@@ -154,7 +160,7 @@ record LayoutCandidates(
                 .toList();
     }
 
-    /** Those of the last replica, which has the slowest twins. */
+    /** The speeds of the last replica's nodes, each of which is the slowest of those that play its part. */
     double[] speeds(Arrangement arrangement) {
         return line(arrangement).stream()
                 .skip(arrangement.nodes() - arrangement.nodes() / arrangement.replicas())

@@ -86,7 +86,10 @@ public record ModelOptions(
     private static final List<String> OF_THE_NETWORK =
             concat(List.of("hidden", "activation", "dropout"), DesignOptions.NAMES);
 
-    /** The rest would change the shape or the meaning of the weights, or the encoding. */
+    /**
+     * The options that can be altered. The others would change the shape or the meaning of the weights, or the
+     * encoding.
+     */
     private static final List<String> ALTERABLE = concat(
             List.of("learning_rate"),
             OptimizerOptions.ALTERABLE,
@@ -199,7 +202,7 @@ public record ModelOptions(
                 DesignOptions.from(values, hidden));
     }
 
-    /** The inverse of {@link #from}. */
+    /** The options as a statement would give them, which is the inverse of {@link #from}. */
     public SequencedMap<String, Object> values() {
         SequencedMap<String, Object> values = new LinkedHashMap<>();
         label.ifPresent(column -> values.put("label", column));

@@ -35,6 +35,8 @@ public final class Dataflow {
     public record Access(int chunk, Rect rect) {}
 
     /**
+     * One run of a task, on one slice of the batch.
+     *
      * @param entersBatch whether it is a first product, of the batch itself
      * @param brief whether it takes so little time that one thread is quicker with many of its kind than several are
      * @param accesses the reads, and then the write if there is one
@@ -134,7 +136,10 @@ public final class Dataflow {
         return new RowWindow(layout, operations);
     }
 
-    /** Most runs never ask. */
+    /**
+     * The likely order of the operations. It is worked out only when it is first asked for, since most runs never
+     * spill.
+     */
     NextUses nextUses() {
         return nextUses.get();
     }
@@ -221,10 +226,11 @@ public final class Dataflow {
     }
 
     /**
-     * Messages go first, as they are short and another node may be idle. Then come the micro-batches, each step when it
-     * would be due in a pipeline that holds half of the batch. Putting the oldest first would keep the later nodes short
-     * of work, and every hesitation of one node would then stop the rest. Sums over the batch take what time is left,
-     * oldest rows first to free their memory; between replicas, first piece first, so that the next replica can start.
+     * Ranks an operation, so that the lowest rank runs first. Messages go first, as they are short and another node may
+     * be idle. Then come the micro-batches, each step when it would be due in a pipeline that holds half of the batch.
+     * Putting the oldest first would keep the later nodes short of work, and every hesitation of one node would then
+     * stop the rest. Sums over the batch take what time is left, oldest rows first to free their memory; between
+     * replicas, first piece first, so that the next replica can start.
      */
     private long rank(Task task, Span rows, int index) {
         long urgency = switch (task.work()) {

@@ -7,12 +7,15 @@ import java.util.PriorityQueue;
 import java.util.function.Consumer;
 
 /**
- * Lets micro-batches into the pipeline no faster than it can use them. A thin first layer would otherwise send its whole
- * batch at once, and carrying all those bytes would keep the next nodes from the first micro-batch, which the whole
- * cluster is waiting for. Guarded by the agenda.
+ * Lets micro-batches into the pipeline no faster than it can use them. A thin first layer would otherwise send its
+ * whole batch at once, and carrying all those bytes would keep the next nodes from the first micro-batch, which the
+ * whole cluster is waiting for. The {@link ReadyQueue}'s lock guards it.
  */
 public final class InputPacer {
-    /** The forward pass is about a third of an iteration, so spreading it over less than that never holds it up. */
+    /**
+     * The share of an iteration over which the batch enters. The forward pass is about a third of an iteration, so
+     * spreading it over less than that never holds it up.
+     */
     public static final double SHARE_OF_AN_ITERATION = 0.25;
 
     /** Short iterations are not worth a timer. */
@@ -24,7 +27,7 @@ public final class InputPacer {
     private long lastIterationNanos;
     private long spreadNanos;
 
-    /** Returns whether the firing has been kept back, to come out of {@link #release}. */
+    /** Returns whether the operation has been kept back, to come out of {@link #release}. */
     boolean holds(ReadyOperation readyOperation) {
         return readyOperation.operation().entersBatch()
                 && !readyOperation.operation().firstSlice()
@@ -38,7 +41,7 @@ public final class InputPacer {
         }
     }
 
-    /** Hands over the firings that are due, and says how long it is until the next. */
+    /** Hands over the operations that are due, and says how long it is until the next. */
     long release(Consumer<ReadyOperation> ready) {
         while (!held.isEmpty()) {
             Long start = startedAt.get(held.peek().iteration());
@@ -56,7 +59,10 @@ public final class InputPacer {
         return Long.MAX_VALUE;
     }
 
-    /** One long iteration may have been a stall, so the shorter of two sets the pace. */
+    /**
+     * Notes how long an iteration took. One long iteration may have been a stall, so the shorter of the last two sets
+     * the pace.
+     */
     void finished(long iteration, long now) {
         startedAt.remove(iteration);
         spreadNanos = (long) (SHARE_OF_AN_ITERATION * Math.min(now - finishedAt, lastIterationNanos));

@@ -19,8 +19,8 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 
 /**
- * Decides what a node does next. There is no barrier between iterations or frames: a firing runs as soon as its inputs
- * are there, so early layers start the next iteration while late ones finish this one.
+ * Decides what a node does next. There is no barrier between iterations or frames: an operation runs as soon as its
+ * inputs are there, so early layers start the next iteration while late ones finish this one.
  *
  * <p>Only one thread at a time runs {@linkplain Operation#brief brief} operations. A small network has little else, and
  * threads that shared those would spend more time on waking and locking than on arithmetic.
@@ -31,7 +31,11 @@ public final class ReadyQueue {
 
     public record Kept(Slot slot, Rect rect, PooledMatrix held) {}
 
-    /** @param tiles null unless the version was asked for */
+    /**
+     * An iteration of which this node has done its part.
+     *
+     * @param tiles null unless the version was asked for
+     */
     public record Finished(long iteration, OptionalDouble loss, List<Kept> tiles) {}
 
     /** Reading the batch can block, so it has a lane and a thread of its own. */
@@ -79,7 +83,7 @@ public final class ReadyQueue {
     private boolean hasHadInput;
     private final ThreadTime inputWait = new ThreadTime();
 
-    /** The one that was last looked up, which is nearly always the next to be. */
+    /** The iteration that was last looked up, which is nearly always the next to be. */
     private Iteration latest;
 
     /**
@@ -228,7 +232,7 @@ public final class ReadyQueue {
         }
     }
 
-    /** Null if a compute thread has nothing to do. */
+    /** The queue from which a compute thread should take its next operation, or null if it has nothing to do. */
     private PriorityQueue<ReadyOperation> mostUrgentQueue() {
         if (briefIsRunning || !hasRunnable(brief)) {
             return hasRunnable(lengthy) ? lengthy : null;
@@ -302,7 +306,10 @@ public final class ReadyQueue {
         });
     }
 
-    /** Imports see the slots as the earlier frames leave them, so they are connected before this frame's exports. */
+    /**
+     * Connects a frame's imports and exports to their tiles. Imports see the slots as the earlier frames leave them, so
+     * they are connected before this frame's exports.
+     */
     private void connectSlots(FrameExecution frameExecution, List<ReadyOperation> firings) {
         for (ReadyOperation readyOperation : firings) {
             if (readyOperation.work() instanceof Work.Import(Slot slot)) {

@@ -25,7 +25,7 @@ public final class NodeExecutor implements BlockExecutor {
     private static final Logger LOG = Logger.get(NodeExecutor.class);
     private static final int BACKLOG = 1024;
 
-    /** A peer may be told to start a little before this node is. */
+    /** How long a connection waits for its run, since a peer may be told to start a little before this node is. */
     private static final Duration START_GAP_MAX = Duration.ofSeconds(30);
 
     private final Handshake handshake;
@@ -47,7 +47,7 @@ public final class NodeExecutor implements BlockExecutor {
         return listener.socket().getLocalPort();
     }
 
-    /** Returns at once. The run plans and loads its tiles, and computes when it is allowed to. */
+    /** Starts a run, and returns at once. The run plans and loads its tiles, and computes when it is allowed to. */
     @Override
     public synchronized Run start(RunSpec spec, RunCallbacks runCallbacks) {
         runs.values().removeIf(Run::isStopped);
@@ -95,7 +95,10 @@ public final class NodeExecutor implements BlockExecutor {
         }
     }
 
-    /** Until then no run watches the link, so nobody else would notice that it has gone silent. */
+    /**
+     * Reads a link's greeting, with a time limit. Until then no run watches the link, so nobody else would notice that
+     * it has gone silent.
+     */
     private static LinkProtocol.Greeting greetingOn(SocketChannel channel, PeerConnection peerConnection)
             throws IOException {
         try (ChannelDeadline _ = ChannelDeadline.closing(channel, Duration.ofSeconds(RunLinks.SILENT_SECONDS_MIN))) {

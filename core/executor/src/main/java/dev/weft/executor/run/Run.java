@@ -97,7 +97,9 @@ public final class Run implements BlockExecutor.Running, AutoCloseable {
         return WorkCounters.of(meter.profile(spec.threads(), 0, RunProfile.Spills.NONE));
     }
 
-    /** As of the end of the latest iteration, so that the difference of two covers whole iterations. */
+    /**
+     * The run's profile as of the end of the latest iteration, so that the difference of two covers whole iterations.
+     */
     @Override
     public RunProfile profile() {
         return profile;
@@ -154,7 +156,7 @@ public final class Run implements BlockExecutor.Running, AutoCloseable {
                 spec.layout().wire());
     }
 
-    /** Stays a frame ahead of the workers, as far as the layout is known. */
+    /** Plans frame after frame. It stays a frame ahead of the compute threads, as far as the layout is known. */
     private void plan() throws InterruptedException {
         ScheduleStream scheduleStream = runCallbacks.plan(() -> new ScheduleStream(spec));
         if (spec.fromVersion() >= 0) {

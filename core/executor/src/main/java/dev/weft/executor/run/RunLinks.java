@@ -91,7 +91,7 @@ final class RunLinks {
         unsavedSeconds = 0;
     }
 
-    /** Takes over the caller's hold on the message. */
+    /** Sends a message along a route, and takes over the caller's hold on it. */
     void send(BlockMessage message, List<Integer> route) {
         outbox(route.getFirst()).add(new Envelope(message, route.subList(1, route.size())));
     }
@@ -157,7 +157,10 @@ final class RunLinks {
         }
     }
 
-    /** Counts its own ticks, not the clock, so that a node that was paused does not wake and blame its peers. */
+    /**
+     * Watches for links that fall silent. It counts its own ticks, not the clock, so that a node that was paused does
+     * not wake and blame its peers.
+     */
     private void watch() throws InterruptedException {
         while (true) {
             TimeUnit.SECONDS.sleep(1);

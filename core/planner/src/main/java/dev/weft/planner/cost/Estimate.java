@@ -17,7 +17,10 @@ public record Estimate(
         Map<SentKind, Long> bytesByKind,
         InFlight inFlight,
         List<MemorySaving> reliefs) {
-    /** On real nodes a micro-batch also waits for the tasks that it finds under way. */
+    /**
+     * The factor by which a real round trip is longer, because a micro-batch also waits for the tasks that it finds
+     * under way.
+     */
     private static final double QUEUEING = 1.3;
     /** The node that sets the pace is about this much slower than was planned, and so has more work with which to fill a wait. */
     private static final double PACE_SETTER = 1.3;
@@ -37,9 +40,9 @@ public record Estimate(
     }
 
     /**
-     * The node that sets the pace is idle from when it passes the last micro-batch back until the first of the next
-     * iteration reaches it: one round trip. It fills that with the gradients that it has put off, as far as they go.
-     * Through a window, no more rows pass in a round trip than it holds.
+     * The time of an iteration. The node that sets the pace is idle from when it passes the last micro-batch back until
+     * the first of the next iteration reaches it: one round trip. It fills that with the gradients that it has put off,
+     * as far as they go. Through a window, no more rows pass in a round trip than it holds.
      */
     public double seconds() {
         double trip = roundTripSeconds * (1 - 1.0 / nodes.size());
@@ -54,7 +57,10 @@ public record Estimate(
                 : seconds;
     }
 
-    /** The first node waits for its own last rows to come back, which their gradient cannot fill. */
+    /**
+     * The part of a round trip that deferred work does not fill. The first node waits for its own last rows to come
+     * back, which their gradient cannot fill.
+     */
     private double unfilled(double trip, double deferred) {
         double atTheHead = trip - deferred * (1 - inFlight.group());
         return Math.max(0, Math.max(QUEUEING * trip - PACE_SETTER * deferred * inFlight.window(), atTheHead));

@@ -22,7 +22,7 @@ import java.util.Set;
 
 /** Prices the very tasks that will run, so that the cost model cannot drift from the executor. */
 public final class Estimator {
-    // Work that is bound by memory, as the floating-point operations that a core could have done instead.
+    // These price work that is bound by memory, as the floating-point operations that a core could have done instead.
     private static final double FLOPS_PER_ELEMENT_PACKED = 110;
     private static final double FLOPS_PER_ELEMENT_TOUCHED = 35;
     private static final double FLOPS_PER_ELEMENT_ENCODED = 60;
@@ -66,7 +66,7 @@ public final class Estimator {
     }
 
     /**
-     * Time and traffic. {@link MemoryModel} adds memory, and what a lack of it costs.
+     * Estimates time and traffic. {@link MemoryModel} adds memory, and what a lack of it costs.
      *
      * @param iteration the schedule of one iteration, with the tasks of all nodes
      */
@@ -229,7 +229,7 @@ public final class Estimator {
         return elements;
     }
 
-    /** The tile that stays passes through the cache once for each slice of the batch. */
+    /** The elements that pass through the cache: the tile that stays does so once for each slice of the batch. */
     private static double streamed(Task task, int slices) {
         View tile =
                 task.pace() == Granularity.GROUP && !task.write().orElseThrow().sliced()

@@ -26,7 +26,10 @@ public record Layout(
         MemoryPolicy thrift,
         MatrixCodec.Effort wire) {
 
-    /** A window moves on by a whole group, and the pipeline would drain if that were most of it. */
+    /**
+     * The fewest groups in a row window. A window moves on by a whole group, and the pipeline would drain if that were
+     * most of it.
+     */
     private static final int GROUPS_IN_A_WINDOW = 4;
 
     public record Home(Slot slot, List<Tile> tiles) {}

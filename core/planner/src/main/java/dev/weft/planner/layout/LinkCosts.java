@@ -9,17 +9,20 @@ import dev.weft.tensor.wire.MatrixCodec;
  * @param latencySeconds from one busy node to another
  */
 public record LinkCosts(double flopsPerByte, double flopsPerMessage, double latencySeconds) {
-    /** For processes on one machine, until a run has measured better. */
+    /** The costs for processes on one machine, until a run has measured better. */
     public static final LinkCosts LOOPBACK = new LinkCosts(50, 6e6, 0.5e-3);
 
-    /** For separate machines, until a run has measured better: small virtual ones on a tunnelled network. */
+    /**
+     * The costs for separate machines, until a run has measured better. They are those of small virtual ones on a
+     * tunnelled network.
+     */
     public static final LinkCosts NETWORK = new LinkCosts(1750, 80e6, 1.8e-3);
 
     public LinkCosts times(double factor) {
         return new LinkCosts(flopsPerByte * factor, flopsPerMessage * factor, latencySeconds);
     }
 
-    /** Squeezing a message pays only when its bytes cost more than the squeezing. */
+    /** How hard to compress messages. That pays only when the bytes cost more than the compressing. */
     public MatrixCodec.Effort wireEffort() {
         if (flopsPerByte > 300) {
             return MatrixCodec.Effort.TIGHT;

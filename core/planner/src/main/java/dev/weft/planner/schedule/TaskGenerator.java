@@ -31,10 +31,13 @@ import java.util.stream.IntStream;
 
 /** Turns a placed frame into tasks: the boxes' arithmetic in short pieces, and the transfers between them. */
 final class TaskGenerator {
-    /** Element-wise work on a whole tile is cut to about this size, so that threads can share it. */
+    /** Element-wise work on a whole tile is cut to about this many elements, so that threads can share it. */
     private static final int ELEMENTS_PER_TASK = 1 << 20;
 
-    /** A micro-batch that arrives must wait for the piece of a gradient that is under way, at every node on its way. */
+    /**
+     * The most rows in a piece of a gradient. A micro-batch that arrives must wait for the piece that is under way, at
+     * every node on its way.
+     */
     private static final int PIECE_HEIGHT_MAX = 256;
 
     private static final int PIECE_WIDTH_MAX = 1024;
@@ -143,7 +146,7 @@ final class TaskGenerator {
         }
     }
 
-    /** Most operators are other nodes' business. */
+    /** Whether any node whose tasks are wanted has a part in an operator. Most operators are other nodes' business. */
     private boolean concerns(int id) {
         for (WorkBox box : boxes.get(id)) {
             if (tasks.wants(box.node())) {
@@ -153,7 +156,10 @@ final class TaskGenerator {
         return demands.of(id).stream().anyMatch(tile -> tasks.wants(tile.node()));
     }
 
-    /** Short pieces let the next node of a chain start early, and keep urgent tasks from waiting behind long ones. */
+    /**
+     * Cuts a box into short pieces. They let the next node of a chain start early, and keep urgent tasks from waiting
+     * behind long ones.
+     */
     private List<Rect> pieces(int id, WorkBox box) {
         Rect result = box.result();
         List<Span> rows = List.of(result.rows());
@@ -268,7 +274,10 @@ final class TaskGenerator {
                 : 1;
     }
 
-    /** Update in place: an input that is needed for nothing else, and lies where the result will, lends its memory. */
+    /**
+     * The input that an operator may overwrite with its result: one that is needed for nothing else, and lies where the
+     * result will.
+     */
     private Optional<Integer> overwritable(int id) {
         if (!(operators.get(id) instanceof Operator.Apply apply) || placement.isFree(id)) {
             return Optional.empty();
@@ -283,7 +292,10 @@ final class TaskGenerator {
                 .findFirst();
     }
 
-    /** If a sum is only ever seen through a gate that is known before it, its closed elements need not travel. */
+    /**
+     * The gate through which alone a sum is ever seen, if that is known before the sum. The closed elements then need
+     * not travel.
+     */
     private Optional<Integer> gateOf(int id) {
         OptionalInt gate = leaving.contains(id) ? OptionalInt.empty() : properties.gateOf(id, placement.consumers(id));
         return gate.stream()

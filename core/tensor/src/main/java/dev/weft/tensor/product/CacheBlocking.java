@@ -29,7 +29,10 @@ final class CacheBlocking {
     /** Six rows of sums and their operands fill the registers: 32 with a panel of four vectors, 16 with two. */
     private static final int TALL_ROWS = 6;
 
-    /** A core that is shared with another thread is short of instructions, so the loop's own are spread over several steps. */
+    /**
+     * The terms in one round of a tall kernel's loop. A core that is shared with another thread is short of
+     * instructions, so the loop's overhead is spread over several terms.
+     */
     private static final int TALL_STEPS = 4;
 
     private static final int MIDDLE_ROWS = 4;
@@ -126,7 +129,7 @@ final class CacheBlocking {
         return right.data().address() + Packing.rightOffset(right.inner(), right.outer(), k, col);
     }
 
-    /** Where the sums are next rounded, or the end of the terms if that comes first. */
+    /** Returns where the sums are next rounded, or the end of the terms if that comes first. */
     private int nextStop(int from, Span terms) {
         return summation.rounds() ? Math.min(terms.to(), (from / SEGMENT + 1) * SEGMENT) : terms.to();
     }
@@ -206,13 +209,13 @@ final class CacheBlocking {
                     : TALL.run(rows, b, b + bytes, from, fromStride, to, stride, ahead, step, rounding);
             ahead += step * (terms.length() / TALL_STEPS);
         }
-        // The JIT would drop reads that seem to be of no use.
+        // The JIT would drop the reads ahead if their result were not used.
         Raw.ALL.set(Raw.INT, SINK, rubbish);
         long done = (long) tall * TALL_ROWS;
         lowTiles(a + done * LEFT_ROW_BYTES, (int) (height - done), b, terms, c + done * stride, stride, resume);
     }
 
-    /** For the rows and terms that the tall tiles leave over. */
+    /** Computes the rows and terms that the tall tiles leave over. */
     private void lowTiles(long a, int height, long b, Span terms, long c, long stride, boolean resume) {
         for (int term = terms.from(), stop; term < terms.to(); term = stop) {
             stop = nextStop(term, terms);

@@ -6,7 +6,7 @@ import dev.weft.tensor.Summation;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.TypeKind;
 
-/** Continues the chains of a tile of a product through one slab, with the whole tile in registers. */
+/** Adds one slab's terms to the sums of a tile of a product, with the whole tile in registers. */
 interface ProductKernel {
     /**
      * All arguments are addresses or distances in bytes.

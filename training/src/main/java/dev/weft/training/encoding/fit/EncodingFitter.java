@@ -29,11 +29,11 @@ public final class EncodingFitter {
     /** A value that fewer than one row in this many has is rare. */
     private static final int RARITY = 100_000;
 
-    /** As SQL orders text. */
+    /** Orders text as SQL does. */
     private static final Comparator<String> TEXT_ORDER =
             Comparator.comparing(text -> text.getBytes(StandardCharsets.UTF_8), Arrays::compareUnsigned);
 
-    /** Asked about the columns that have too many values for a profile to count. */
+    /** Finds the common values of the columns that have too many values for a profile to count. */
     public interface CommonValues {
         /** The most frequent values among the labelled rows, with their counts. Ties go to the smaller value. */
         Map<String, Long> of(SourceColumn column, int limit);
@@ -226,7 +226,10 @@ public final class EncodingFitter {
         return index;
     }
 
-    /** Doubles tell most numbers apart, NaN and the infinities among them, but not all large integers. */
+    /**
+     * Compares two numerals. Doubles tell most numbers apart, NaN and the infinities among them, but not all large
+     * integers.
+     */
     private static int compareNumbers(String left, String right) {
         double approximate = Double.parseDouble(left);
         int comparison = Double.compare(approximate, Double.parseDouble(right));

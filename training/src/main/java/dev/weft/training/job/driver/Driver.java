@@ -62,7 +62,7 @@ final class Driver implements AutoCloseable {
 
     private static final Duration JUDGING_PATIENCE_IF_STOPPED = Duration.ofSeconds(5);
 
-    /** An attempt's means of acting. */
+    /** The parts with which the driver carries out one attempt. */
     private record RunningAttempt(
             RunId run,
             ResumePoint footing,
@@ -81,7 +81,10 @@ final class Driver implements AutoCloseable {
     private final JobGoal goal;
     private final JobStateMachine jobStateMachine;
     private final ActivityWatch activityWatch;
-    /** Not virtual threads: planning would keep a small gateway's only carrier, and with it the heartbeats, for seconds. */
+    /**
+     * The threads that run commands. On a virtual one, planning would keep a small gateway's only carrier thread, and
+     * with it the heartbeats, for seconds.
+     */
     private final ExecutorService errands = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("job-driver").factory());
 
@@ -141,7 +144,7 @@ final class Driver implements AutoCloseable {
         }
     }
 
-    /** Returns whether the report's attempt goes on. */
+    /** Takes a node's report, and returns whether its attempt goes on. */
     synchronized boolean hear(ProgressReport report) {
         if (running != null && running.run.equals(report.run())) {
             running.sitting.hear(report);
@@ -197,7 +200,7 @@ final class Driver implements AutoCloseable {
         errands.execute(() -> handle(outcomeOf(errand, setback)));
     }
 
-    /** Tells failures that the cluster may get over from those that it never will. */
+    /** Runs a command, and sorts its failures into those that the cluster may get over and those that it never will. */
     private DriverEvent outcomeOf(Supplier<DriverEvent> errand, Function<String, DriverEvent> setback) {
         try {
             return activityWatch.during(errand);
@@ -213,7 +216,10 @@ final class Driver implements AutoCloseable {
         }
     }
 
-    /** All that may refuse comes before the transaction, so that a stalled job does not fill the log with attempts. */
+    /**
+     * Opens and lays out an attempt. All that may refuse comes before the transaction, so that a stalled job does not
+     * fill the log with attempts.
+     */
     private DriverEvent openAttempt(DriverCommand.Open open) {
         Snapshot snapshot = cluster.catalog().snapshot();
         Job recorded = Jobs.find(snapshot, job.id())
@@ -393,7 +399,7 @@ final class Driver implements AutoCloseable {
         return closed;
     }
 
-    /** Leaves the job in the catalog, for another driver to take over. */
+    /** Stops driving, and leaves the job in the catalog for another driver to take over. */
     @Override
     public synchronized void close() {
         if (!closed) {

@@ -7,7 +7,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
-/** One attempt as the {@link LayoutController} sees it: who sits where, what they have shown, and who is to follow them. */
+/**
+ * One attempt as the {@link LayoutController} sees it: which node has which place, what speeds they have shown, and the
+ * layout that is ready for the next attempt.
+ */
 public final class AttemptLayout {
     final Model model;
     final Balancer balancer;
@@ -46,7 +49,7 @@ public final class AttemptLayout {
         return observations.steady();
     }
 
-    /** The workers that the planner has had its look at, seated or not. */
+    /** The workers that the planner has considered, whether or not it used them. */
     synchronized List<NodeProcessId> considered() {
         return considered;
     }
@@ -64,7 +67,10 @@ public final class AttemptLayout {
         return successor.isPresent();
     }
 
-    /** A plan made before a node came or went is of no use: nobody would ask about the newcomer again. */
+    /**
+     * The layout that is ready for the next attempt, if it was planned for these very nodes. One made before a node
+     * came or went is of no use, since nobody would ask about the newcomer again.
+     */
     synchronized Optional<NodeAssignment> successorAmong(List<NodeProcessId> trusted) {
         return successor.filter(
                 next -> Set.copyOf(considered).equals(Set.copyOf(trusted)) && trusted.containsAll(next.workers()));

@@ -32,10 +32,10 @@ public final class Balancer {
     /** Speeds drift, so shares are not expected to suit for longer than this. */
     private static final double HORIZON_SECONDS = 25;
 
-    /** For each node to derive its new schedule. */
+    /** The time for each node to derive its new schedule. */
     private static final double PLANNING_SECONDS = 0.2;
 
-    /** Old and new tiles lie side by side for a moment. */
+    /** The factor of spare memory that a move needs, since old and new tiles lie side by side for a moment. */
     private static final double ROOM_TO_MOVE = 1.1;
 
     /** @param live whether tiles can move between two iterations; if not, it takes a commit and a new attempt */
@@ -81,7 +81,10 @@ public final class Balancer {
                 .min(Comparator.comparingDouble(proposal -> total(proposal, iterations)));
     }
 
-    /** The present shares will do if better ones cannot be planned. */
+    /**
+     * Plans under a watchdog, and returns no plans if that fails. The present shares will do if better ones cannot be
+     * planned.
+     */
     private static List<Plan> watched(Supplier<List<Plan>> planning) {
         try {
             return PlanningWatchdog.once(PlanningWatchdog.STATEMENT_TIME_MAX, _ -> {}, planning);
@@ -120,7 +123,10 @@ public final class Balancer {
         return plan.estimate().busiestSeconds() > ratio * plan.estimate().meanSeconds();
     }
 
-    /** Twins hold the same tiles, so each counts as the slowest of them. */
+    /**
+     * What each place costs. Nodes that play the same part in different replicas hold the same tiles, so each counts as
+     * the slowest of them.
+     */
     private static List<TileRebalancer.Cost> costs(NodeAssignment assignment, List<Machine> machines) {
         Layout layout = assignment.plan().layout();
         return IntStream.range(0, layout.nodeCount())
@@ -163,7 +169,7 @@ public final class Balancer {
                 + iterations * proposal.assignment.plan().estimate().busiestSeconds();
     }
 
-    /** For the node that takes longest to send and receive the parts of the state that change hands. */
+    /** How long a move takes the node that is slowest to send and receive the parts of the state that change hands. */
     private static double moveSeconds(Layout before, NodeAssignment next) {
         Layout after = next.plan().layout();
         double[] bytes = new double[after.nodeCount()];

@@ -38,7 +38,7 @@ import java.util.stream.Stream;
 
 /** Shows the planner the cluster as a gateway knows it from heartbeats. */
 public final class ClusterPlanner {
-    /** For when no node has been measured yet; then they count as equals, whatever the number. */
+    /** The speed to assume while no node has been measured. They then count as equals, whatever the number. */
     private static final double FLOPS_GUESS = 50e9;
 
     private static final double GAIN_WORTH_A_CHANGE = 1.05;
@@ -62,7 +62,7 @@ public final class ClusterPlanner {
         return candidates().stream().map(Candidate::worker).toList();
     }
 
-    /** A node is first measured when its kernels have been compiled. */
+    /** The workers whose kernels are not compiled yet. A node is first measured when they are. */
     public Set<NodeProcessId> coldWorkers() {
         return candidates().stream()
                 .filter(candidate -> candidate.capacity.flops() == 0)
@@ -121,7 +121,11 @@ public final class ClusterPlanner {
         }
     }
 
-    /** @throws ClusterException if the nodes that are up, and the memory that other jobs leave, will not do */
+    /**
+     * Lays the job out over the nodes that are up.
+     *
+     * @throws ClusterException if those, and the memory that other jobs leave, will not do
+     */
     NodeAssignment seat(
             Job job,
             Model model,
@@ -163,7 +167,10 @@ public final class ClusterPlanner {
                         || paysBack(present, other.workers().size(), secondsLeft));
     }
 
-    /** For a job that is running, which must not suffer if this gateway has no room to plan just now. */
+    /**
+     * Lays a running job out without its laggards, or returns nothing if that fails. The job must not suffer if this
+     * gateway has no room to plan just now.
+     */
     Optional<NodeAssignment> seatTheAble(
             Job job, Model model, List<NodeProcessId> trusted, Map<String, Double> speeds) {
         try {
@@ -173,7 +180,10 @@ public final class ClusterPlanner {
         }
     }
 
-    /** One node in hundreds is lost in the error of a plan's price, but over a night it is worth a new attempt. */
+    /**
+     * Whether taking in more nodes repays a new attempt. One node in hundreds is lost in the error of a plan's price,
+     * but over a night it is worth one.
+     */
     private static boolean paysBack(NodeAssignment present, int nodes, double secondsLeft) {
         return present.repaysAnAttempt((1 - (double) present.workers().size() / nodes) * secondsLeft);
     }
@@ -186,8 +196,8 @@ public final class ClusterPlanner {
     }
 
     /**
-     * A node far slower than the rest adds little, and whatever ails it may get worse. It is left as a spare, unless the
-     * user has asked for a number of nodes that the others do not make up.
+     * Leaves out the nodes that are far slower than the rest. Such a node adds little, and whatever ails it may get
+     * worse. It is left as a spare, unless the user has asked for a number of nodes that the others do not make up.
      */
     static List<NodeProcessId> withoutLaggards(
             Job job, Model model, List<NodeProcessId> workers, Map<String, Double> speeds) {
@@ -270,7 +280,10 @@ public final class ClusterPlanner {
         return membership.members().stream().filter(Member::takesWork);
     }
 
-    /** A node whose speed under load is not known counts as typical, which is a better guess than its idle reading. */
+    /**
+     * Describes nodes for the planner. One whose speed under load is not known counts as typical, which is a better
+     * guess than its idle reading.
+     */
     private static List<Machine> machinesOf(
             List<Candidate> candidates, Map<String, Double> speeds, ToLongFunction<Capacity> memory) {
         double usual = medianFlops(

@@ -24,10 +24,10 @@ public final class LayoutController {
 
     public sealed interface Advice {}
 
-    /** The same nodes take other shares, between two iterations. The sitting assumes that they do. */
+    /** The same nodes take other shares, between two iterations. The {@link AttemptLayout} assumes that they do. */
     public record Shift(Plan plan, String reason) implements Advice {}
 
-    /** It takes a commit and a new attempt. */
+    /** The job should be laid out afresh, which takes a commit and a new attempt. */
     public record Reseat(String reason) implements Advice {}
 
     private final ClusterNode cluster;
@@ -58,13 +58,16 @@ public final class LayoutController {
         return new AttemptLayout(model, balancer, nodeAssignment, trusted, fromVersion);
     }
 
-    /** Were every node to do nothing but multiply. Empty if the job is too small to have them measured. */
+    /**
+     * How long an iteration would take if every node did nothing but multiply. It is empty if the job is too small to
+     * have the nodes measured.
+     */
     public OptionalDouble shortestIterationMillis(Model model) {
         double flops = speeds.total(speedsFor(model));
         return flops == 0 ? OptionalDouble.empty() : OptionalDouble.of(1e3 * iterationFlops(model) / flops);
     }
 
-    /** Follows the speeds of the nodes that are seated. */
+    /** Reviews the speeds of the nodes that take part, and advises a change if one is worth it. */
     public Optional<Advice> review(AttemptLayout attemptLayout, double secondsLeft, long now) {
         if (attemptLayout.isEnding() || !attemptLayout.balancer.isDue(now)) {
             return Optional.empty();
@@ -76,7 +79,7 @@ public final class LayoutController {
                         .or(() -> rebalance(attemptLayout, forecast, secondsLeft, now)));
     }
 
-    /** Looks at the nodes that are not seated: newcomers, and laggards that may have recovered. */
+    /** Looks at the nodes that do not take part: newcomers, and laggards that may have recovered. */
     public Optional<Reseat> reconsider(
             AttemptLayout attemptLayout, List<NodeProcessId> trusted, double secondsLeft, long now) {
         if (attemptLayout.isEnding()) {

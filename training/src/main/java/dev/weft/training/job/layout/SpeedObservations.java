@@ -43,7 +43,7 @@ public final class SpeedObservations {
         return nodeAssignment;
     }
 
-    /** The same nodes have new shares. */
+    /** Notes that the same nodes have new shares. */
     public synchronized void retiled(NodeAssignment next) {
         nodeAssignment = next;
     }

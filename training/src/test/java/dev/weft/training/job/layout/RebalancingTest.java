@@ -249,7 +249,7 @@ final class RebalancingTest {
         shown.put(laggard.id(), FLOPS / 5);
         assertThat(seat(bytes, shown).workers()).doesNotContain(laggard);
 
-        // Memory shrinks until the others cannot hold the model. Were the laggard never seated, this would throw.
+        // Memory shrinks until the others cannot hold the model. Were the laggard never used, this would throw.
         while (!seat(bytes, shown).workers().contains(laggard)) {
             bytes -= bytes / 20;
         }
