@@ -149,11 +149,11 @@ record LayoutCandidates(
             return previous.get().machines();
         }
         int replicas = arrangement.replicas();
-        double[] slowestTwins = IntStream.range(0, arrangement.nodes() / replicas)
+        double[] slowestPeers = IntStream.range(0, arrangement.nodes() / replicas)
                 .mapToDouble(part -> machines.get(fastestFirst.get(part * replicas + replicas - 1))
                         .totalFlops())
                 .toArray();
-        List<Integer> parts = StageAssigner.lineUp(workload.heavy(), slowestTwins);
+        List<Integer> parts = StageAssigner.lineUp(workload.heavy(), slowestPeers);
         return IntStream.range(0, replicas)
                 .boxed()
                 .flatMap(replica -> parts.stream().map(part -> fastestFirst.get(part * replicas + replica)))

@@ -36,7 +36,7 @@ final class LayoutPricer {
      * The factor for any recomputing or spilling at all. Work that is added to a node which does not set the pace is
      * still taken from its queries.
      */
-    private static final double ANY_RELIEF = 1.01;
+    private static final double ANY_SAVING = 1.01;
 
     /** What a plan may give up for the sake of memory. */
     record MemoryOptions(boolean thrifty, boolean repacks, boolean spills) {
@@ -44,7 +44,7 @@ final class LayoutPricer {
     }
 
     private final Layout tiling;
-    private final MemoryOptions means;
+    private final MemoryOptions memoryOptions;
     private final List<Machine> machines;
     private final LinkCosts costs;
     private final int batchRows;
@@ -54,13 +54,13 @@ final class LayoutPricer {
 
     LayoutPricer(
             Layout tiling,
-            MemoryOptions means,
+            MemoryOptions memoryOptions,
             Frame iteration,
             int batchRows,
             List<Machine> machines,
             LinkCosts costs) {
-        this.tiling = tiling.with(new MemoryPolicy(0, false, means.repacks(), List.of()));
-        this.means = means;
+        this.tiling = tiling.with(new MemoryPolicy(0, false, memoryOptions.repacks(), List.of()));
+        this.memoryOptions = memoryOptions;
         this.machines = machines;
         this.costs = costs;
         this.batchRows = batchRows;
@@ -96,7 +96,7 @@ final class LayoutPricer {
         if (memoryModel == null) {
             memoryModel = new MemoryModel(schedule, tiling.nodeCount(), batchRows);
         }
-        if (!means.thrifty()) {
+        if (!memoryOptions.thrifty()) {
             return new Plan(layout, memoryModel.addTo(time, layout, machines, Set.of()));
         }
         List<Plan> sketches = sketches(layout, time);
@@ -121,12 +121,12 @@ final class LayoutPricer {
         double best = Double.MAX_VALUE;
         for (int window : windows(layout)) {
             for (boolean waits : List.of(false, true)) {
-                Layout thrifty = layout.with(new MemoryPolicy(window, waits, means.repacks(), List.of()));
+                Layout thrifty = layout.with(new MemoryPolicy(window, waits, memoryOptions.repacks(), List.of()));
                 Plan plan = new Plan(thrifty, memoryModel.addTo(time, thrifty, machines, Set.of()));
                 if (cost(plan) >= best) {
                     continue;
                 }
-                for (Set<MemorySaving.Kind> allowed : reliefs(thrifty.thrift())) {
+                for (Set<MemorySaving.Kind> allowed : savings(thrifty.thrift())) {
                     plan = plan.fits(machines)
                             ? plan
                             : new Plan(thrifty, memoryModel.addTo(time, thrifty, machines, allowed));
@@ -142,25 +142,25 @@ final class LayoutPricer {
      * The sets of ways to save memory that are worth trying. Recomputing needs a window, since a copy is made only when
      * the window reaches it. The disk comes last, after the spare version has been given up.
      */
-    private List<Set<MemorySaving.Kind>> reliefs(MemoryPolicy memoryPolicy) {
-        List<Set<MemorySaving.Kind>> reliefs = new ArrayList<>();
+    private List<Set<MemorySaving.Kind>> savings(MemoryPolicy memoryPolicy) {
+        List<Set<MemorySaving.Kind>> savings = new ArrayList<>();
         if (memoryPolicy.window() > 0) {
-            reliefs.add(Set.of(MemorySaving.Kind.RECOMPUTE));
+            savings.add(Set.of(MemorySaving.Kind.RECOMPUTE));
         }
-        if (memoryPolicy.waitsForSaves() && means.spills()) {
-            reliefs.add(
+        if (memoryPolicy.waitsForSaves() && memoryOptions.spills()) {
+            savings.add(
                     memoryPolicy.window() > 0
                             ? Set.of(MemorySaving.Kind.RECOMPUTE, MemorySaving.Kind.SPILL)
                             : Set.of(MemorySaving.Kind.SPILL));
         }
-        return reliefs;
+        return savings;
     }
 
     /** The figure by which plans are compared: their time, with penalties for what they give up. */
     static double cost(Plan plan) {
         return plan.seconds()
                 * (plan.layout().thrift().waitsForSaves() ? SLOW_SAVES : 1)
-                * (plan.estimate().reliefs().isEmpty() ? 1 : ANY_RELIEF)
+                * (plan.estimate().savings().isEmpty() ? 1 : ANY_SAVING)
                 * (plan.estimate().spills() ? SLOW_SAVES : 1);
     }
 
@@ -181,14 +181,14 @@ final class LayoutPricer {
 
     /** A sketch only guesses what its window and its recomputing cost. This prices the tasks that will run. */
     private Plan finish(Plan sketch) {
-        List<MemorySaving> recomputed = sketch.estimate().reliefs().stream()
-                .filter(relief -> relief.kind() == MemorySaving.Kind.RECOMPUTE)
+        List<MemorySaving> recomputed = sketch.estimate().savings().stream()
+                .filter(saving -> saving.kind() == MemorySaving.Kind.RECOMPUTE)
                 .toList();
         MemoryPolicy memoryPolicy = sketch.layout()
                 .thrift()
                 .recomputing(recomputed.stream()
-                        .map(relief -> new MemoryPolicy.Recomputed(
-                                relief.node(), relief.origin().place()))
+                        .map(saving -> new MemoryPolicy.Recomputed(
+                                saving.node(), saving.origin().place()))
                         .toList());
         Layout layout = sketch.layout().with(memoryPolicy);
         Schedule real = Recomputation.apply(schedule, memoryPolicy.recomputed());

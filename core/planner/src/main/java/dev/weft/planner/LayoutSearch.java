@@ -33,7 +33,9 @@ final class LayoutSearch {
     /** Planning stops improving once it has priced about this many tasks and operators. */
     private static final long EFFORT_MAX = 450_000;
 
-    /** Many windows are tried for each tiling. */
+    /**
+     * The effort counts this many times over when memory is short, since many windows are then tried for each tiling.
+     */
     private static final long THRIFTY_EFFORT = 2;
     /** With this many tasks, tiles are a few blocks wide, and rounding them undoes what further rounds would correct. */
     private static final int COSTLY_ROUND = 40_000;
@@ -41,7 +43,7 @@ final class LayoutSearch {
     private static final double GAIN_MIN = 1.03;
 
     private record Trial(
-            Arrangement arrangement, double[] shares, MemoryOptions means, LayoutPricer pricing, Plan plan) {}
+            Arrangement arrangement, double[] shares, MemoryOptions memoryOptions, LayoutPricer pricer, Plan plan) {}
 
     private final LayoutCandidates layoutCandidates;
     private final ArithmeticProfile arithmeticProfile;
@@ -60,7 +62,7 @@ final class LayoutSearch {
         this.costs = costs;
     }
 
-    /** Empty if nothing fits. */
+    /** The best plan, or nothing if none fits. */
     Optional<Plan> best() {
         List<Trial> roomy = new ArrayList<>();
         for (Arrangement arrangement : layoutCandidates.all()) {
@@ -102,7 +104,10 @@ final class LayoutSearch {
         return neededBytes == Long.MAX_VALUE ? 2 * arithmeticProfile.heavyBytes() : neededBytes;
     }
 
-    /** The disk is not considered if a plan fits without giving anything up. */
+    /**
+     * Adds the trials that give something up to save memory. The disk is not considered if a plan fits without giving
+     * anything up.
+     */
     private void addThrifty(List<Trial> trials) {
         List<MemoryOptions> choices = new ArrayList<>();
         for (boolean repacks : List.of(false, true)) {
@@ -117,8 +122,8 @@ final class LayoutSearch {
         for (Arrangement arrangement : layoutCandidates.all()) {
             if (layoutCandidates.mayFit(arrangement, arithmeticProfile.heavyBytes())
                     && (trials.isEmpty() || effort < EFFORT_MAX / 2)) {
-                for (MemoryOptions means : choices) {
-                    Trial trial = attempt(arrangement, layoutCandidates.speeds(arrangement), means);
+                for (MemoryOptions memoryOptions : choices) {
+                    Trial trial = attempt(arrangement, layoutCandidates.speeds(arrangement), memoryOptions);
                     withinBudgets(trial).ifPresent(trials::add);
                     if (arrangement.replicas() == 1) {
                         long needed = trial.plan().estimate().maxMemoryBytes() * arrangement.nodes();
@@ -139,7 +144,7 @@ final class LayoutSearch {
                 // Activations shrink only with a tile's edges, so a share must fall by more than the excess.
                 shares[part] *= fullness > 1 ? Math.pow(0.95, round + 1) * Math.pow(fullness, -1.5) : 1;
             }
-            trial = attempt(trial.arrangement(), shares, trial.means());
+            trial = attempt(trial.arrangement(), shares, trial.memoryOptions());
         }
         return Optional.of(trial).filter(last -> fits(last.plan()));
     }
@@ -153,11 +158,11 @@ final class LayoutSearch {
                                 * layoutCandidates.budgetOf(plan.layout().machines());
     }
 
-    /** Of the fullest node that plays a part. */
+    /** The share of its budget that the fullest of the nodes which play this part needs. */
     private double fullness(Trial trial, int part) {
         Layout layout = trial.plan().layout();
         return IntStream.range(0, layout.replicas())
-                .mapToDouble(replica -> trial.plan().fullness(layout.twin(part, replica), machines))
+                .mapToDouble(replica -> trial.plan().fullness(layout.peerInReplica(part, replica), machines))
                 .max()
                 .orElseThrow();
     }
@@ -196,15 +201,19 @@ final class LayoutSearch {
                 && trial.plan().estimate().nodes().stream().allMatch(node -> node.arithmeticSeconds() > 0);
     }
 
-    /** Nodes at the edges of a grid send less, and some have a light matrix too, so shares are corrected by cost. */
+    /**
+     * Evens out the nodes' shares by what they cost. Nodes at the edges of a grid send less, and some have a light
+     * matrix too.
+     */
     private Trial balanced(Trial first, boolean mustUseAll) {
         if (!wasShort) {
             // Surveying memory is a third of the work, and as a rule only the winner needs it.
             long effortBefore = effort;
             Trial fastest = balanced(first, mustUseAll, LayoutPricer::withoutMemory);
-            Plan plan = fastest.pricing().at(fastest.plan().layout().microBatch());
+            Plan plan = fastest.pricer().at(fastest.plan().layout().microBatch());
             if (fits(plan)) {
-                return new Trial(fastest.arrangement(), fastest.shares(), fastest.means(), fastest.pricing(), plan);
+                return new Trial(
+                        fastest.arrangement(), fastest.shares(), fastest.memoryOptions(), fastest.pricer(), plan);
             }
             effort = effortBefore;
         }
@@ -232,12 +241,12 @@ final class LayoutSearch {
                 }
                 shares[part] *= Math.pow(Math.clamp(ratio, 0.5, 1.5), round < 2 ? 1 : 0.5);
             }
-            latest = attempt(first.arrangement(), shares, first.means(), price);
+            latest = attempt(first.arrangement(), shares, first.memoryOptions(), price);
             if (LayoutPricer.cost(latest.plan()) < LayoutPricer.cost(best.plan())
                     && fits(latest.plan())
                     && (!mustUseAll || keepsAllBusy(latest))) {
                 best = latest;
-            } else if (latest.pricing().taskCount() > COSTLY_ROUND) {
+            } else if (latest.pricer().taskCount() > COSTLY_ROUND) {
                 break;
             }
         }
@@ -250,40 +259,46 @@ final class LayoutSearch {
         Layout layout = narrow.layout();
         // Where the round trip is not hidden, a longer one cannot pay.
         boolean hidden = narrow.seconds() < GAIN_MIN * narrow.estimate().busiestSeconds();
-        if (!hidden || layout.nodeCount() == 1 || !trial.means().equals(MemoryOptions.NONE)) {
+        if (!hidden || layout.nodeCount() == 1 || !trial.memoryOptions().equals(MemoryOptions.NONE)) {
             return narrow;
         }
         var pricer = new LayoutPricer(
                 layout.withPieceWidth(2 * layout.pieceWidth()),
-                trial.means(),
+                trial.memoryOptions(),
                 iteration,
                 arithmeticProfile.batchRows(),
                 machines,
                 costs);
-        Plan wide = withBestMicroBatch(
-                new Trial(trial.arrangement(), trial.shares(), trial.means(), pricer, pricer.at(layout.microBatch())));
+        Plan wide = withBestMicroBatch(new Trial(
+                trial.arrangement(), trial.shares(), trial.memoryOptions(), pricer, pricer.at(layout.microBatch())));
         return wide.seconds() < narrow.seconds() && fits(wide) ? wide : narrow;
     }
 
-    /** Small micro-batches shorten the round trip, and large ones make better use of the cache. */
+    /**
+     * Tries several sizes of micro-batch. Small ones shorten the round trip, and large ones make better use of the
+     * cache.
+     */
     private Plan withBestMicroBatch(Trial trial) {
         Plan best = trial.plan();
         for (int rows : layoutCandidates.geometry().microBatch() > 0 ? List.<Integer>of() : MICRO_BATCHES) {
             if (rows != trial.plan().layout().microBatch()) {
-                Plan plan = trial.pricing().at(rows);
+                Plan plan = trial.pricer().at(rows);
                 best = LayoutPricer.cost(plan) < LayoutPricer.cost(best) && fits(plan) ? plan : best;
             }
         }
         return withBestGroups(trial, best);
     }
 
-    /** The gradient of a batch's last group cannot fill the wait for that group, so a small batch may need smaller ones. */
+    /**
+     * Tries smaller groups of rows for a small batch, because the gradient of a batch's last group cannot fill the wait
+     * for that group.
+     */
     private Plan withBestGroups(Trial trial, Plan plan) {
         if (arithmeticProfile.batchRows() > 4 * plan.layout().groupRowsMax()) {
             return plan;
         }
         int rows = Math.min(plan.layout().groupRowsMax(), arithmeticProfile.batchRows()) / 2;
-        Plan halved = trial.pricing().at(plan.layout().microBatch(), rows);
+        Plan halved = trial.pricer().at(plan.layout().microBatch(), rows);
         return LayoutPricer.cost(halved) < LayoutPricer.cost(plan) && fits(halved) ? halved : plan;
     }
 
@@ -300,13 +315,13 @@ final class LayoutSearch {
                             new TileRebalancer.Cost(node.busySeconds() - node.networkSeconds(), node.networkSeconds()))
                     .toList();
             Layout layout = TileRebalancer.evenOut(before.layout(), loads);
-            LayoutPricer pricing =
-                    new LayoutPricer(layout, best.means(), iteration, arithmeticProfile.batchRows(), machines, costs);
-            Plan plan = pricing.at(layout.microBatch());
+            LayoutPricer pricer =
+                    new LayoutPricer(layout, best.memoryOptions(), iteration, arithmeticProfile.batchRows(), machines, costs);
+            Plan plan = pricer.at(layout.microBatch());
             if (!fits(plan) || LayoutPricer.cost(plan) * SHIFTING_GAIN_MIN > LayoutPricer.cost(before)) {
                 break;
             }
-            best = new Trial(best.arrangement(), best.shares(), best.means(), pricing, plan);
+            best = new Trial(best.arrangement(), best.shares(), best.memoryOptions(), pricer, plan);
         }
         return best;
     }
@@ -317,19 +332,19 @@ final class LayoutSearch {
                 && plan.estimate().busiestSeconds() > UNEVEN * plan.estimate().meanSeconds();
     }
 
-    private Trial attempt(Arrangement arrangement, double[] shares, MemoryOptions means) {
-        return attempt(arrangement, shares, means, LayoutPricer::at);
+    private Trial attempt(Arrangement arrangement, double[] shares, MemoryOptions memoryOptions) {
+        return attempt(arrangement, shares, memoryOptions, LayoutPricer::at);
     }
 
     private Trial attempt(
             Arrangement arrangement,
             double[] shares,
-            MemoryOptions means,
+            MemoryOptions memoryOptions,
             BiFunction<LayoutPricer, Integer, Plan> price) {
         Layout layout = layoutCandidates.layout(arrangement, shares, costs.wireEffort());
-        LayoutPricer pricing =
-                new LayoutPricer(layout, means, iteration, arithmeticProfile.batchRows(), machines, costs);
-        effort += pricing.taskCount() * (means.thrifty() ? THRIFTY_EFFORT : 1L);
-        return new Trial(arrangement, shares, means, pricing, price.apply(pricing, layout.microBatch()));
+        LayoutPricer pricer =
+                new LayoutPricer(layout, memoryOptions, iteration, arithmeticProfile.batchRows(), machines, costs);
+        effort += pricer.taskCount() * (memoryOptions.thrifty() ? THRIFTY_EFFORT : 1L);
+        return new Trial(arrangement, shares, memoryOptions, pricer, price.apply(pricer, layout.microBatch()));
     }
 }

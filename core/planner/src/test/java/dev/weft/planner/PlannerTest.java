@@ -102,7 +102,7 @@ final class PlannerTest {
     void mixedPrecisionHalvesTheFullJobsBytesAndMakesNoHotNode(int nodes) {
         Estimate mixed = plan(Precision.MIXED.applyTo(FULL), workers(nodes)).estimate();
 
-        assertThat(mixed.reliefs()).as("spilled or recomputed").isEmpty();
+        assertThat(mixed.savings()).as("spilled or recomputed").isEmpty();
         assertThat(mixed.networkBytes())
                 .isLessThan(plan(FULL, workers(nodes)).estimate().networkBytes() / 2);
         assertThat(mixed.nodes())
@@ -146,7 +146,7 @@ final class PlannerTest {
     @Test
     void theFullJobMovesLittleAndEvenly() {
         Estimate estimate = plan(FULL, workers(400)).estimate();
-        assertThat(estimate.reliefs()).as("spilled or recomputed").isEmpty();
+        assertThat(estimate.savings()).as("spilled or recomputed").isEmpty();
         assertThat(estimate.networkBytes()).isLessThan(220_000_000_000L);
         assertThat(estimate.maxFanIn()).isLessThanOrEqualTo(40);
         assertThat(estimate.nodes())
@@ -167,7 +167,7 @@ final class PlannerTest {
                 new NetworkDesign(2, NetworkDesign.Normalization.LAYER, NetworkDesign.InitialWeights.AUTO, 0),
                 new Optimization(Optimizer.SGD, 0, 1, Optimization.RateSchedule.CONSTANT));
         Estimate residual = plan(bind(options, 8192), workers(nodes)).estimate();
-        assertThat(residual.reliefs()).as("spilled or recomputed").isEmpty();
+        assertThat(residual.savings()).as("spilled or recomputed").isEmpty();
         assertThat((double) residual.networkBytes())
                 .isLessThan(1.2 * plan(FULL, workers(nodes)).estimate().networkBytes());
         assertThat(residual.maxFanIn()).isLessThanOrEqualTo(50);

@@ -195,7 +195,7 @@ public final class Dataflow {
     }
 
     private boolean entersBatch(Task task) {
-        return task.pace() == Granularity.MICRO_BATCH
+        return task.granularity() == Granularity.MICRO_BATCH
                 && !task.origin().repeated()
                 && (task.work() instanceof Work.Multiply
                         || task.work() instanceof Work.MultiplyUnpacked
@@ -215,7 +215,7 @@ public final class Dataflow {
     }
 
     private int chunkOf(ViewBuffers.Buffer buffer, Rect rect) {
-        long size = buffer.pace().rows(layout);
+        long size = buffer.granularity().rows(layout);
         int number = (int) (rect.rows().from() / size);
         return chunkIds.computeIfAbsent(new ChunkKey(buffer, number), _ -> {
             Span rows = new Span((int) (number * size), (int) Math.min(Integer.MAX_VALUE, (number + 1) * size));
@@ -236,11 +236,11 @@ public final class Dataflow {
         long urgency = switch (task.work()) {
             case Work.Send _, Work.Receive _, Work.Import _, Work.Export _, Work.Keep _, Work.ReportLoss _ -> 0;
             case Work.RequestVectors _, Work.LookUp _, Work.Scatter _ -> 0;
-            default -> task.pace() == Granularity.GROUP ? 2 : 1;
+            default -> task.granularity() == Granularity.GROUP ? 2 : 1;
         };
         long row = urgency == 2 && layout.replicas() > 1 ? 0 : rows.from();
         if (urgency == 1
-                && task.pace() == Granularity.MICRO_BATCH
+                && task.granularity() == Granularity.MICRO_BATCH
                 && layout.thrift().window() == 0) {
             row += (long)
                     (SHARE_IN_FLIGHT * task.rows().length() * task.origin().depth() / depth);

@@ -44,10 +44,10 @@ final class NextUses {
 
     /** The row at which an operation is likely to run. A sum over a group of rows comes after the last of them. */
     private static int row(Operation operation) {
-        if (operation.task().pace() == Granularity.ONCE) {
+        if (operation.task().granularity() == Granularity.ONCE) {
             return -1;
         }
-        boolean sums = operation.task().pace() == Granularity.GROUP
+        boolean sums = operation.task().granularity() == Granularity.GROUP
                 && !(operation.task().work() instanceof Work.Fetch);
         return sums ? operation.rows().to() : operation.rows().from();
     }

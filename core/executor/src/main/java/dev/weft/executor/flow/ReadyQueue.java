@@ -52,7 +52,7 @@ public final class ReadyQueue {
         /** How many reads of the batch are ready or running. */
         int fetches;
 
-        int firings;
+        int operations;
 
         Iteration(long number) {
             this.number = number;
@@ -132,12 +132,12 @@ public final class ReadyQueue {
 
     public void begin(FrameExecution frameExecution) {
         locked(() -> {
-            List<ReadyOperation> firings = frameExecution.flow.operations().stream()
+            List<ReadyOperation> operations = frameExecution.flow.operations().stream()
                     .map(operation -> new ReadyOperation(frameExecution, operation))
                     .toList();
-            connectSlots(frameExecution, firings);
-            for (ReadyOperation readyOperation : firings) {
-                iteration(readyOperation.iteration()).firings++;
+            connectSlots(frameExecution, operations);
+            for (ReadyOperation readyOperation : operations) {
+                iteration(readyOperation.iteration()).operations++;
                 if (frameExecution.waits[readyOperation.operation().index()] == 0) {
                     offer(readyOperation);
                 }
@@ -268,7 +268,7 @@ public final class ReadyQueue {
         for (Operation admitted : readyOperation.pass().window.finish(readyOperation.operation())) {
             offer(new ReadyOperation(readyOperation.pass(), admitted));
         }
-        if (--iteration(readyOperation.iteration()).firings == 0) {
+        if (--iteration(readyOperation.iteration()).operations == 0) {
             advance();
         }
     }
@@ -310,8 +310,8 @@ public final class ReadyQueue {
      * Connects a frame's imports and exports to their tiles. Imports see the slots as the earlier frames leave them, so
      * they are connected before this frame's exports.
      */
-    private void connectSlots(FrameExecution frameExecution, List<ReadyOperation> firings) {
-        for (ReadyOperation readyOperation : firings) {
+    private void connectSlots(FrameExecution frameExecution, List<ReadyOperation> operations) {
+        for (ReadyOperation readyOperation : operations) {
             if (readyOperation.work() instanceof Work.Import(Slot slot)) {
                 int index = readyOperation.operation().index();
                 frameExecution.cells[index] = slotTiles.get(
@@ -321,7 +321,7 @@ public final class ReadyQueue {
         }
         frameExecution.flow.frame().drops().forEach(slotTiles::drop);
         frameExecution.flow.frame().exports().keySet().forEach(slotTiles::drop);
-        for (ReadyOperation readyOperation : firings) {
+        for (ReadyOperation readyOperation : operations) {
             if (readyOperation.work() instanceof Work.Export(Slot slot)) {
                 frameExecution.cells[readyOperation.operation().index()] = slotTiles.promise(
                         slot, readyOperation.operation().accesses().getFirst().rect());
@@ -373,7 +373,7 @@ public final class ReadyQueue {
     }
 
     private void advance() {
-        while (oldest < plannedBefore && oldest <= allowed && iteration(oldest).firings == 0) {
+        while (oldest < plannedBefore && oldest <= allowed && iteration(oldest).operations == 0) {
             Iteration finished = iterations.remove(oldest);
             latest = null;
             boolean kept = wanted.remove(oldest);

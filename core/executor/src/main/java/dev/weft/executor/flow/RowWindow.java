@@ -78,7 +78,7 @@ final class RowWindow {
      */
     private boolean covers(Operation operation) {
         return groupsInFlight != Integer.MAX_VALUE
-                && operation.task().pace() != Granularity.ONCE
+                && operation.task().granularity() != Granularity.ONCE
                 && !(operation.task().work() instanceof Work.Receive);
     }
 

@@ -78,7 +78,7 @@ final class RunMeter {
                         activity,
                         readyOperation.iteration(),
                         readyOperation.operation().rows().from(),
-                        readyOperation.operation().task().pace() == Granularity.GROUP,
+                        readyOperation.operation().task().granularity() == Granularity.GROUP,
                         startMicros + (changedAt - startNanos) / 1000,
                         (int) (elapsed / 1000)));
                 changedAt += elapsed;

@@ -71,7 +71,7 @@ final class OrderOfWorkTest {
 
         List<ReadyOperation> products = productsOf(1);
         List<ReadyOperation> flowing = products.stream()
-                .filter(product -> pace(product) == Granularity.MICRO_BATCH)
+                .filter(product -> granularity(product) == Granularity.MICRO_BATCH)
                 .toList();
         int deepest = flowing.stream().mapToInt(OrderOfWorkTest::depth).max().orElseThrow();
         int firstBack = Iterables.indexOf(flowing, product -> depth(product) == deepest);
@@ -117,8 +117,8 @@ final class OrderOfWorkTest {
                 .toList();
     }
 
-    private static Granularity pace(ReadyOperation operation) {
-        return operation.operation().task().pace();
+    private static Granularity granularity(ReadyOperation operation) {
+        return operation.operation().task().granularity();
     }
 
     private static int depth(ReadyOperation operation) {

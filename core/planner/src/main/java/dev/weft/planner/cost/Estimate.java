@@ -16,7 +16,7 @@ public record Estimate(
         long blockOperations,
         Map<SentKind, Long> bytesByKind,
         InFlight inFlight,
-        List<MemorySaving> reliefs) {
+        List<MemorySaving> savings) {
     /**
      * The factor by which a real round trip is longer, because a micro-batch also waits for the tasks that it finds
      * under way.
@@ -67,7 +67,7 @@ public record Estimate(
     }
 
     public boolean spills() {
-        return reliefs.stream().anyMatch(relief -> relief.kind() != MemorySaving.Kind.RECOMPUTE);
+        return savings.stream().anyMatch(saving -> saving.kind() != MemorySaving.Kind.RECOMPUTE);
     }
 
     public Estimate plus(List<MemorySaving> others) {
@@ -77,7 +77,7 @@ public record Estimate(
                 blockOperations,
                 bytesByKind,
                 inFlight,
-                Stream.concat(reliefs.stream(), others.stream()).toList());
+                Stream.concat(savings.stream(), others.stream()).toList());
     }
 
     public double busiestSeconds() {

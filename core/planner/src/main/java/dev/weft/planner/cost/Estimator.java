@@ -132,10 +132,10 @@ public final class Estimator {
                 } else {
                     tally.arithmetic += seconds;
                 }
-                tally.deferred += task.pace() == Granularity.GROUP && layout.replicas() == 1 ? seconds : 0;
+                tally.deferred += task.granularity() == Granularity.GROUP && layout.replicas() == 1 ? seconds : 0;
                 // A sum that passes from replica to replica leaves each only when all its rows are in.
-                boolean whole = task.pace() == Granularity.GROUP && layout.replicas() > 1;
-                if (whole || task.pace() != Granularity.GROUP) {
+                boolean whole = task.granularity() == Granularity.GROUP && layout.replicas() > 1;
+                if (whole || task.granularity() != Granularity.GROUP) {
                     trip.compute(task, seconds / (whole ? 1 : slices), machine.cores());
                 }
             }
@@ -231,10 +231,10 @@ public final class Estimator {
 
     /** The elements that pass through the cache: the tile that stays does so once for each slice of the batch. */
     private static double streamed(Task task, int slices) {
-        View tile =
-                task.pace() == Granularity.GROUP && !task.write().orElseThrow().sliced()
-                        ? task.write().orElseThrow()
-                        : task.reads().get(1);
+        View tile = task.granularity() == Granularity.GROUP
+                        && !task.write().orElseThrow().sliced()
+                ? task.write().orElseThrow()
+                : task.reads().get(1);
         return (double) tile.rect().elements() * slices;
     }
 

@@ -46,7 +46,7 @@ public final class MemoryModel {
      */
     public Estimate addTo(Estimate time, Layout layout, List<Machine> offered, Set<MemorySaving.Kind> allowed) {
         List<NodeLoad> loads = new ArrayList<>();
-        List<MemorySaving> reliefs = new ArrayList<>();
+        List<MemorySaving> savings = new ArrayList<>();
         for (int node = 0; node < nodes.size(); node++) {
             Machine whole = offered.get(layout.machines().get(node));
             long keyed = keyMessageBytes[node]
@@ -54,14 +54,14 @@ public final class MemoryModel {
                             keyedBytes / nodes.size(), KeyedMemory.bytesMax(whole.memoryBytes(), stateBytes, layout));
             Machine machine = new Machine(whole.flops(), whole.cores(), whole.memoryBytes() - keyed);
             SpillPlanner spillPlanner = new SpillPlanner(nodes.get(node), layout, machine, node, allowed);
-            double seconds = spillPlanner.reliefs().stream()
+            double seconds = spillPlanner.savings().stream()
                     .mapToDouble(MemorySaving::seconds)
                     .sum();
             loads.add(time.nodes().get(node).holding(spillPlanner.peakBytes() + keyed, seconds));
-            reliefs.addAll(spillPlanner.reliefs());
+            savings.addAll(spillPlanner.savings());
         }
         return new Estimate(
-                loads, time.roundTripSeconds(), time.blockOperations(), time.bytesByKind(), inFlight(layout), reliefs);
+                loads, time.roundTripSeconds(), time.blockOperations(), time.bytesByKind(), inFlight(layout), savings);
     }
 
     private Estimate.InFlight inFlight(Layout layout) {

@@ -51,7 +51,7 @@ final class MemoryTimeline {
     /** The factor for padded rows, and for holes between blocks. */
     private static final double WASTE = 1.1;
 
-    enum Stay {
+    enum Residence {
         /** All of the value is held, from its first moment to its last. */
         WHOLE,
         /** State that is no longer read, but that a save may still hold. */
@@ -71,10 +71,10 @@ final class MemoryTimeline {
      *
      * @param slot that it is imported from or exported to, or null
      */
-    record Holding(LocalValue value, Stay stay, int first, int last, Slot slot) {
+    record Holding(LocalValue value, Residence residence, int first, int last, Slot slot) {
         long bytes(Layout layout) {
             long rows = Math.min(value.rows(), (long) layout.groupsInFlight() * layout.groupRows());
-            long held = switch (stay) {
+            long held = switch (residence) {
                 case WHOLE, UNSAVED -> value.rows();
                 case IN_FLIGHT -> rows;
                 case SECOND_COPY -> Math.max(rows / 2, layout.groupRows());
@@ -126,7 +126,7 @@ final class MemoryTimeline {
             return value.bytes() / value.rows() * held;
         }
         // Each slice is padded to the kernel's panels, which can make a thin one many times as large.
-        int slice = Math.min(value.rows(), writer.pace().rows(layout));
+        int slice = Math.min(value.rows(), writer.granularity().rows(layout));
         int cols = writer.write().orElseThrow().rect().cols().length();
         int height = pack.transpose() ? cols : slice;
         int width = pack.transpose() ? slice : cols;
@@ -204,33 +204,33 @@ final class MemoryTimeline {
             slot = work instanceof Work.Export export ? export.slot() : slot;
         }
         if (value.firstWriter().work() instanceof Work.Import(Slot read)) {
-            holdings.add(new Holding(value, Stay.WHOLE, 0, leaves ? end : last, read));
+            holdings.add(new Holding(value, Residence.WHOLE, 0, leaves ? end : last, read));
             if (!leaves && last < end) {
-                holdings.add(new Holding(value, Stay.UNSAVED, last + 1, end, null));
+                holdings.add(new Holding(value, Residence.UNSAVED, last + 1, end, null));
             }
             stateBytes += leaves ? 0 : value.bytes();
         } else {
             // What is exported but was not imported is an invariant, which later iterations hold throughout.
             boolean hoisted = slot != null && !imported.contains(slot);
-            holdings.add(new Holding(value, Stay.WHOLE, hoisted ? 0 : first, leaves ? end : last, slot));
+            holdings.add(new Holding(value, Residence.WHOLE, hoisted ? 0 : first, leaves ? end : last, slot));
         }
     }
 
     private void surveyRows(LocalValue value, int first, int last) {
         Task writer = value.firstWriter();
         if (crossesPhases(value) || (waitsForWholeBatch && writer.work() instanceof Work.Receive)) {
-            holdings.add(new Holding(value, Stay.WHOLE, first, last, null));
+            holdings.add(new Holding(value, Residence.WHOLE, first, last, null));
         } else if (waits(value)) {
-            Stay stay = writer.work() instanceof Work.Pack ? Stay.SECOND_COPY : Stay.IN_FLIGHT;
-            holdings.add(new Holding(value, stay, first, last, null));
+            Residence residence = writer.work() instanceof Work.Pack ? Residence.SECOND_COPY : Residence.IN_FLIGHT;
+            holdings.add(new Holding(value, residence, first, last, null));
         } else if (writer.work() instanceof Work.Receive) {
-            holdings.add(new Holding(value, Stay.BACKLOG, first, last, null));
+            holdings.add(new Holding(value, Residence.BACKLOG, first, last, null));
         } else {
             passing.add(value);
         }
         if (writer.work() instanceof Work.Fetch) {
             // The next iteration's rows are read meanwhile.
-            holdings.add(new Holding(value, Stay.IN_FLIGHT, 0, end, null));
+            holdings.add(new Holding(value, Residence.IN_FLIGHT, 0, end, null));
         }
     }
 
@@ -241,7 +241,7 @@ final class MemoryTimeline {
 
     private boolean waits(LocalValue value) {
         Task writer = value.firstWriter();
-        if (writer.pace() != Granularity.GROUP || writer.work() instanceof Work.Fetch) {
+        if (writer.granularity() != Granularity.GROUP || writer.work() instanceof Work.Fetch) {
             return value.keptUntil() >= 0;
         }
         // A gradient's packed operand takes the place of its source, unless both must wait.
@@ -249,7 +249,7 @@ final class MemoryTimeline {
             LocalValue source = values.get(writer.reads().getFirst().value());
             return source.readers().stream()
                     .map(tasks::get)
-                    .anyMatch(reader -> reader.pace() != Granularity.GROUP && source.waitsFor(reader));
+                    .anyMatch(reader -> reader.granularity() != Granularity.GROUP && source.waitsFor(reader));
         }
         return false;
     }
@@ -262,7 +262,7 @@ final class MemoryTimeline {
         long[] keys = new long[tasks.size()];
         for (int position = 0; position < keys.length; position++) {
             Task task = tasks.get(position);
-            int within = task.pace() == Granularity.ONCE ? task.origin().operator() : Integer.MAX_VALUE;
+            int within = task.granularity() == Granularity.ONCE ? task.origin().operator() : Integer.MAX_VALUE;
             keys[position] = (long) task.origin().phase() << Integer.SIZE | within;
         }
         long[] distinct = keys.clone();

@@ -27,7 +27,7 @@ final class RoundTrip {
 
     void compute(Task task, double seconds, int cores) {
         double ready = readyAt(task);
-        if (ready == 0 && task.pace() == Granularity.ONCE) {
+        if (ready == 0 && task.granularity() == Granularity.ONCE) {
             // Weights are packed while the first micro-batch is still on its way.
             return;
         }

@@ -3,7 +3,7 @@ package dev.weft.planner.cost;
 import dev.weft.language.Cancellation;
 import dev.weft.language.Slot;
 import dev.weft.planner.cost.MemoryTimeline.Holding;
-import dev.weft.planner.cost.MemoryTimeline.Stay;
+import dev.weft.planner.cost.MemoryTimeline.Residence;
 import dev.weft.planner.layout.Layout;
 import dev.weft.planner.layout.Machine;
 import dev.weft.planner.schedule.Recomputation;
@@ -34,14 +34,14 @@ final class SpillPlanner {
 
     /** @param sources the values that recomputing it reads */
     private record Option(
-            Holding holding, MemorySaving relief, Set<Integer> sources, double secondsPerByte, boolean hot) {}
+            Holding holding, MemorySaving saving, Set<Integer> sources, double secondsPerByte, boolean hot) {}
 
     private final MemoryTimeline memoryTimeline;
     private final Layout layout;
     private final Machine machine;
     private final int node;
     private final long[] bytes;
-    private final List<MemorySaving> reliefs = new ArrayList<>();
+    private final List<MemorySaving> savings = new ArrayList<>();
     private final Set<Holding> shed = Collections.newSetFromMap(new IdentityHashMap<>());
     private final Set<Integer> recomputed = new HashSet<>();
     private final Set<Integer> sources = new HashSet<>();
@@ -64,8 +64,8 @@ final class SpillPlanner {
         return MemoryTimeline.withWaste(Arrays.stream(bytes).max().orElseThrow());
     }
 
-    List<MemorySaving> reliefs() {
-        return reliefs;
+    List<MemorySaving> savings() {
+        return savings;
     }
 
     private void shed(List<Option> cheapestFirst) {
@@ -90,7 +90,7 @@ final class SpillPlanner {
         if (shed.contains(option.holding())) {
             return false;
         }
-        return option.relief().kind() != MemorySaving.Kind.RECOMPUTE
+        return option.saving().kind() != MemorySaving.Kind.RECOMPUTE
                 || (!sources.contains(option.holding().value().id())
                         && option.sources().stream().noneMatch(recomputed::contains));
     }
@@ -104,8 +104,8 @@ final class SpillPlanner {
 
     private void take(Option option) {
         Holding holding = option.holding();
-        reliefs.add(option.relief());
-        if (option.relief().kind() == MemorySaving.Kind.RECOMPUTE) {
+        savings.add(option.saving());
+        if (option.saving().kind() == MemorySaving.Kind.RECOMPUTE) {
             recomputed.add(holding.value().id());
             sources.addAll(option.sources());
         }
@@ -115,7 +115,7 @@ final class SpillPlanner {
             BitSet uses = memoryTimeline.uses(same.value());
             for (int moment = same.first(); moment <= same.last(); moment++) {
                 bytes[moment] -= same.bytes(layout)
-                        - (uses.get(moment) ? bytesInUse(same, option.relief().kind()) : 0);
+                        - (uses.get(moment) ? bytesInUse(same, option.saving().kind()) : 0);
             }
         }
     }
@@ -126,7 +126,9 @@ final class SpillPlanner {
             return holding.bytes(layout);
         }
         // A copy for a later phase waits there for the gradients, as any value does.
-        long groups = kind == MemorySaving.Kind.RECOMPUTE && holding.stay() == Stay.WHOLE ? layout.groupsInFlight() : 1;
+        long groups = kind == MemorySaving.Kind.RECOMPUTE && holding.residence() == Residence.WHOLE
+                ? layout.groupsInFlight()
+                : 1;
         return Math.min(
                 holding.bytes(layout), MemoryTimeline.bytesOf(holding.value(), groups * layout.groupRows(), layout));
     }
@@ -137,7 +139,7 @@ final class SpillPlanner {
             if (holding.slot() != null) {
                 bySlot.computeIfAbsent(holding.slot(), _ -> new ArrayList<>()).add(holding);
             }
-            if (allowed.contains(MemorySaving.Kind.SPILL) && holding.stay() != Stay.BACKLOG) {
+            if (allowed.contains(MemorySaving.Kind.SPILL) && holding.residence() != Residence.BACKLOG) {
                 options.add(spill(holding));
             }
             if (allowed.contains(MemorySaving.Kind.RECOMPUTE)) {
@@ -152,7 +154,7 @@ final class SpillPlanner {
     }
 
     private Option spill(Holding holding) {
-        if (holding.stay() == Stay.UNSAVED) {
+        if (holding.residence() == Residence.UNSAVED) {
             return option(holding, MemorySaving.Kind.SPILL_IF_UNSAVED, 0, 0, Set.of());
         }
         return option(
@@ -177,7 +179,7 @@ final class SpillPlanner {
         LocalValue value = holding.value();
         Task writer = value.firstWriter();
         boolean packed = writer.work() instanceof Work.Pack;
-        MemorySaving relief = new MemorySaving(
+        MemorySaving saving = new MemorySaving(
                 kind,
                 node,
                 writer.origin(),
@@ -187,6 +189,6 @@ final class SpillPlanner {
                 flops,
                 seconds);
         long saved = holding.bytes(layout) - (value.sliced() ? bytesInUse(holding, kind) : 0);
-        return new Option(holding, relief, reads, seconds / saved, value.isUsedByTheBatch());
+        return new Option(holding, saving, reads, seconds / saved, value.isUsedByTheBatch());
     }
 }

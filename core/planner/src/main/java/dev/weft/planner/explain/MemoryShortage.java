@@ -102,7 +102,7 @@ public record MemoryShortage(Plan plan, Frame iteration, int batchRows) {
     }
 
     private List<Item> items(MemorySaving.Kind kind) {
-        Map<String, List<MemorySaving>> byName = plan.estimate().reliefs().stream()
+        Map<String, List<MemorySaving>> byName = plan.estimate().savings().stream()
                 .filter(memorySaving -> memorySaving.kind() == kind)
                 .collect(Collectors.groupingBy(this::name, LinkedHashMap::new, Collectors.toList()));
         List<Item> items = new ArrayList<>();

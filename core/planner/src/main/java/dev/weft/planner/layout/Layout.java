@@ -43,7 +43,7 @@ public record Layout(
     }
 
     /** The node that plays the same part in another replica. */
-    public int twin(int node, int replica) {
+    public int peerInReplica(int node, int replica) {
         return replica * nodesPerReplica() + node % nodesPerReplica();
     }
 

@@ -37,7 +37,8 @@ public final class KeyPlacement {
             int end = layout.rowsOf(replica, shape.rows()).to();
             int to = end == shape.rows() ? end : Math.min(shape.rows(), (end + blockRows / 2) / blockRows * blockRows);
             if (to > from) {
-                tiles.add(new Tile(new Rect(new Span(from, to), Span.of(shape.cols())), layout.twin(input, replica)));
+                tiles.add(new Tile(
+                        new Rect(new Span(from, to), Span.of(shape.cols())), layout.peerInReplica(input, replica)));
                 from = to;
             }
         }

@@ -323,7 +323,8 @@ public final class OperatorPlacement {
         List<WorkBox> parts = new ArrayList<>();
         for (int replica = 0; replica < layout.replicas(); replica++) {
             Span rows = layout.rowsOf(replica, box.result().rows().length());
-            parts.add(new WorkBox(new Rect(rows, box.result().cols()), box.inner(), layout.twin(box.node(), replica)));
+            parts.add(new WorkBox(
+                    new Rect(rows, box.result().cols()), box.inner(), layout.peerInReplica(box.node(), replica)));
         }
         return parts;
     }
@@ -332,7 +333,9 @@ public final class OperatorPlacement {
         List<WorkBox> parts = new ArrayList<>();
         for (int replica = 0; replica < layout.replicas(); replica++) {
             parts.add(new WorkBox(
-                    box.result(), layout.rowsOf(replica, box.inner().length()), layout.twin(box.node(), replica)));
+                    box.result(),
+                    layout.rowsOf(replica, box.inner().length()),
+                    layout.peerInReplica(box.node(), replica)));
         }
         return parts;
     }

@@ -55,7 +55,7 @@ public final class SlotLocations {
         List<Tile> tiles = new ArrayList<>();
         for (int replica = 0; replica < layout.replicas(); replica++) {
             Rect rect = new Rect(layout.rowsOf(replica, shape.rows()), Span.of(shape.cols()));
-            tiles.add(new Tile(rect, layout.twin(0, replica)));
+            tiles.add(new Tile(rect, layout.peerInReplica(0, replica)));
         }
         return tiles;
     }
@@ -63,7 +63,7 @@ public final class SlotLocations {
     private List<Tile> spread(Shape shape) {
         long wanted = Math.ceilDiv(shape.whole().elements(), ONE_NODE_ELEMENTS_MAX);
         List<Tiler.Share> shares = IntStream.range(0, (int) Math.min(wanted, layout.nodesPerReplica()))
-                .mapToObj(node -> new Tiler.Share(layout.twin(node, layout.replicas() - 1), 1))
+                .mapToObj(node -> new Tiler.Share(layout.peerInReplica(node, layout.replicas() - 1), 1))
                 .toList();
         return Tiler.tile(shape, shares, layout.block());
     }

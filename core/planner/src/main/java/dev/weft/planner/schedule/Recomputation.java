@@ -50,7 +50,7 @@ public final class Recomputation {
     public record Recipe(List<Task> tasks, Set<Integer> sources) {}
 
     /** Late readers that share a copy. */
-    private record Occasion(int phase, Granularity pace) {}
+    private record Timing(int phase, Granularity granularity) {}
 
     private final List<Task> tasks;
     private final Map<Integer, LocalValue> values;
@@ -103,18 +103,18 @@ public final class Recomputation {
         }
         int phase = value.lastWriter().origin().phase();
         boolean crossesPhases = value.keptUntil() > phase;
-        Map<Occasion, List<Integer>> late = new LinkedHashMap<>();
+        Map<Timing, List<Integer>> late = new LinkedHashMap<>();
         for (int position : value.readers()) {
             Task reader = tasks.get(position);
             if (crossesPhases ? reader.origin().phase() > phase : value.waitsFor(reader)) {
                 // Gradients are put off, and a copy that they shared with the backward pass would wait with them.
-                Granularity pace = crossesPhases ? Granularity.MICRO_BATCH : reader.pace();
-                late.computeIfAbsent(new Occasion(reader.origin().phase(), pace), _ -> new ArrayList<>())
+                Granularity granularity = crossesPhases ? Granularity.MICRO_BATCH : reader.granularity();
+                late.computeIfAbsent(new Timing(reader.origin().phase(), granularity), _ -> new ArrayList<>())
                         .add(position);
             }
         }
         List<Copy> copies = new ArrayList<>();
-        late.forEach((occasion, readers) -> copies.add(new Copy(value, occasion.pace(), readers)));
+        late.forEach((timing, readers) -> copies.add(new Copy(value, timing.granularity(), readers)));
         return copies.stream().allMatch(Copy::make) ? copies : List.of();
     }
 
@@ -123,14 +123,14 @@ public final class Recomputation {
         final Set<Integer> sources = new HashSet<>();
         private final Map<Integer, Integer> renamed = new HashMap<>();
         private final LocalValue original;
-        private final Granularity pace;
+        private final Granularity granularity;
         private final List<Integer> readers;
         private final TaskPosition taskPosition;
         private final Optional<View> cue;
 
-        Copy(LocalValue original, Granularity pace, List<Integer> readers) {
+        Copy(LocalValue original, Granularity granularity, List<Integer> readers) {
             this.original = original;
-            this.pace = pace;
+            this.granularity = granularity;
             this.readers = readers;
             this.taskPosition = tasks.get(readers.getFirst()).origin().repeating();
             this.cue = cue(readers.getFirst());
@@ -147,7 +147,7 @@ public final class Recomputation {
                         replacements.computeIfAbsent(tasks.get(position), task -> new ArrayList<>(List.of(task)));
                 Task reader = instead.removeLast();
                 instead.addAll(position == readers.getFirst() ? added : List.of());
-                instead.add(rename(reader, reader.origin(), reader.pace(), copy));
+                instead.add(rename(reader, reader.origin(), reader.granularity(), copy));
             }
         }
 
@@ -163,12 +163,17 @@ public final class Recomputation {
                         || !writer.reads().stream().allMatch(read -> provide(read, value, position, steps))) {
                     return false;
                 }
-                Task again = rename(writer, taskPosition, pace, renamed);
+                Task again = rename(writer, taskPosition, granularity, renamed);
                 if (cue.isPresent()
                         && cue.get().rect().rows().equals(writer.rows())
                         && again.reads().equals(writer.reads())) {
                     added.add(new Task(
-                            new Work.Await(), again.node(), taskPosition, pace, List.of(cue.get()), again.write()));
+                            new Work.Await(),
+                            again.node(),
+                            taskPosition,
+                            granularity,
+                            List.of(cue.get()),
+                            again.write()));
                 }
                 added.add(again);
             }
@@ -186,7 +191,7 @@ public final class Recomputation {
             }
             // A packed slice can only be read as the whole that it was packed as.
             boolean readable = !(input.firstWriter().work() instanceof Work.Pack)
-                    || input.firstWriter().pace() == pace;
+                    || input.firstWriter().granularity() == granularity;
             if (!input.sliced() || (readable && input.keptUntil() >= taskPosition.phase())) {
                 sources.add(input.id());
                 return true;
@@ -195,7 +200,7 @@ public final class Recomputation {
         }
 
         private boolean isRepeatable(Task task) {
-            return task.pace() == Granularity.MICRO_BATCH
+            return task.granularity() == Granularity.MICRO_BATCH
                     && task.iteration() == taskPosition.iteration()
                     && !(task.work() instanceof Work.Receive);
         }
@@ -230,14 +235,15 @@ public final class Recomputation {
         }
     }
 
-    private static Task rename(Task task, TaskPosition taskPosition, Granularity pace, Map<Integer, Integer> names) {
+    private static Task rename(
+            Task task, TaskPosition taskPosition, Granularity granularity, Map<Integer, Integer> names) {
         List<View> reads =
                 task.reads().stream().map(view -> rename(view, names)).toList();
         return new Task(
                 task.work(),
                 task.node(),
                 taskPosition,
-                pace,
+                granularity,
                 reads,
                 task.write().map(view -> rename(view, names)));
     }

@@ -222,7 +222,7 @@ final class TaskGenerator {
 
     private void compute(int id, WorkBox piece, int value) {
         Operator operator = operators.get(id);
-        Granularity granularity = taskPositions.pace(id);
+        Granularity granularity = taskPositions.granularity(id);
         int node = piece.node();
         boolean continues = piece.inner().from() > 0;
         View write = new View(

@@ -30,7 +30,7 @@ final class TaskList {
     /** The most elements in a message that is not cut by micro-batch. */
     private static final int MESSAGE_ELEMENTS_MAX = 1 << 20;
 
-    private record Packing(int node, int value, Rect rect, Work.Pack pack, Granularity pace) {
+    private record Packing(int node, int value, Rect rect, Work.Pack pack, Granularity granularity) {
         @Override
         public boolean equals(Object other) {
             return other instanceof Packing that
@@ -39,7 +39,7 @@ final class TaskList {
                     && rect.equals(that.rect)
                     && pack.left() == that.pack.left()
                     && pack.transpose() == that.pack.transpose()
-                    && pace == that.pace;
+                    && granularity == that.granularity;
         }
 
         @Override
@@ -81,10 +81,10 @@ final class TaskList {
         return values++;
     }
 
-    void add(Work work, int node, Granularity pace, List<View> reads, View write) {
+    void add(Work work, int node, Granularity granularity, List<View> reads, View write) {
         Cancellation.pass();
         if (wants(node)) {
-            tasks.add(new Task(work, node, taskPosition, pace, reads, Optional.of(write)));
+            tasks.add(new Task(work, node, taskPosition, granularity, reads, Optional.of(write)));
         }
     }
 
@@ -95,14 +95,14 @@ final class TaskList {
     }
 
     /** Packs an operand once, however many products on the node use it. */
-    View packed(int node, View source, Work.Pack pack, Granularity pace) {
-        Granularity ownPace = source.sliced() ? pace : Granularity.ONCE;
-        Packing packing = new Packing(node, source.value(), source.rect(), pack, ownPace);
+    View packed(int node, View source, Work.Pack pack, Granularity granularity) {
+        Granularity ownGranularity = source.sliced() ? granularity : Granularity.ONCE;
+        Packing packing = new Packing(node, source.value(), source.rect(), pack, ownGranularity);
         Packed packed = packings.get(packing);
         // Rows that are packed in a later phase would wait in its window for this one to end.
         if (packed == null || (source.sliced() && packed.phase() > taskPosition.phase())) {
             packed = new Packed(new View(newValue(), source.rect(), source.sliced()), taskPosition.phase());
-            add(pack, node, ownPace, List.of(source), packed.view());
+            add(pack, node, ownGranularity, List.of(source), packed.view());
             packings.put(packing, packed);
         }
         return packed.view();
@@ -156,7 +156,7 @@ final class TaskList {
     /** Hands partial sums to the next box of a chain. */
     void pass(View sums, int from, int toValue, int to, Optional<Integer> gate, int bits) {
         if (from == to) {
-            add(new Work.Copy(), to, paceOf(sums), List.of(sums), new View(toValue, sums.rect(), sums.sliced()));
+            add(new Work.Copy(), to, granularityOf(sums), List.of(sums), new View(toValue, sums.rect(), sums.sliced()));
         } else {
             send(sums, from, toValue, List.of(to), gate, new ValueProperties.Form(false, gate.isPresent(), bits));
         }
@@ -185,19 +185,19 @@ final class TaskList {
                         new Work.Send(transfer, route, form),
                         from,
                         taskPosition,
-                        paceOf(source),
+                        granularityOf(source),
                         reads,
                         Optional.empty()));
             }
             Work receive = new Work.Receive(transfer, route);
             View target = new View(toValue, rect, sliced);
             for (int node : route) {
-                add(receive, node, paceOf(source), List.of(), target);
+                add(receive, node, granularityOf(source), List.of(), target);
             }
         }
     }
 
-    private static Granularity paceOf(View view) {
+    private static Granularity granularityOf(View view) {
         return view.sliced() ? Granularity.MICRO_BATCH : Granularity.ONCE;
     }
 }

@@ -26,17 +26,17 @@ import java.util.List;
  */
 final class TaskPositions {
     private final List<Operator> operators;
-    private final Granularity[] paces;
+    private final Granularity[] granularities;
     private final int[] phases;
     private final TaskPosition[] origins;
 
     TaskPositions(Frame frame) {
         operators = frame.operators();
-        paces = operators.stream().map(this::paceOf).toArray(Granularity[]::new);
-        phases = new int[paces.length];
-        origins = new TaskPosition[paces.length];
-        int[] depths = new int[paces.length];
-        for (int id = 0; id < paces.length; id++) {
+        granularities = operators.stream().map(this::granularityOf).toArray(Granularity[]::new);
+        phases = new int[granularities.length];
+        origins = new TaskPosition[granularities.length];
+        int[] depths = new int[granularities.length];
+        for (int id = 0; id < granularities.length; id++) {
             for (int input : operators.get(id).inputs()) {
                 phases[id] = Math.max(phases[id], phases[input] + passesBetween(input, id));
                 depths[id] = Math.max(depths[id], isBatched(input) ? depths[input] : 0);
@@ -45,7 +45,7 @@ final class TaskPositions {
         }
         putOffUntilNeeded();
         int place = 0;
-        for (int id = 0; id < paces.length; id++) {
+        for (int id = 0; id < granularities.length; id++) {
             int iteration = frame.iterations().get(id);
             place = id > 0 && origins[id - 1].iteration() == iteration ? place : 0;
             origins[id] = new TaskPosition(iteration, id, isBatched(id) ? place++ : -1, phases[id], depths[id], false);
@@ -59,7 +59,7 @@ final class TaskPositions {
     /** The position for tasks that take an operator's result as a whole. */
     TaskPosition after(int operator, int iteration) {
         TaskPosition own = origins[operator];
-        int phase = own.phase() + (paces[operator] == Granularity.ONCE ? 0 : 1);
+        int phase = own.phase() + (granularities[operator] == Granularity.ONCE ? 0 : 1);
         return new TaskPosition(iteration, operator, own.place(), phase, own.depth(), false);
     }
 
@@ -67,8 +67,8 @@ final class TaskPositions {
         return Arrays.stream(origins).mapToInt(TaskPosition::depth).max().orElse(0);
     }
 
-    Granularity pace(int operator) {
-        return paces[operator];
+    Granularity granularity(int operator) {
+        return granularities[operator];
     }
 
     /** Whether an operator takes its input at an index a slice at a time. */
@@ -83,8 +83,8 @@ final class TaskPositions {
     private boolean streams(int operator, int index, int input) {
         boolean stays = operators.get(operator) instanceof Operator.Product
                 && index == 1
-                && paces[operator] == Granularity.MICRO_BATCH;
-        return paces[operator] != Granularity.ONCE && isBatched(input) && !stays;
+                && granularities[operator] == Granularity.MICRO_BATCH;
+        return granularities[operator] != Granularity.ONCE && isBatched(input) && !stays;
     }
 
     /**
@@ -106,10 +106,10 @@ final class TaskPositions {
 
     private int passesBetween(int input, int reader) {
         boolean rowByRow = streams(reader, operators.get(reader).inputs().lastIndexOf(input), input);
-        return paces[input] == Granularity.ONCE || rowByRow ? 0 : 1;
+        return granularities[input] == Granularity.ONCE || rowByRow ? 0 : 1;
     }
 
-    private Granularity paceOf(Operator operator) {
+    private Granularity granularityOf(Operator operator) {
         return switch (operator) {
             case Operator.Read _, Operator.Transpose _, Operator.Lookup _ -> Granularity.ONCE;
             case Operator.Batch _ -> Granularity.GROUP;

@@ -52,7 +52,7 @@ public final class LocalValue {
             value = new LocalValue(view.value(), tasks);
             values.put(value.id, value);
         }
-        value.usedByTheBatch |= task.pace() != Granularity.ONCE || task.work() instanceof Work.Pack;
+        value.usedByTheBatch |= task.granularity() != Granularity.ONCE || task.work() instanceof Work.Pack;
         value.sliced &= view.sliced();
         value.rows = Math.max(value.rows, view.rect().rows().length());
         return value;
@@ -97,7 +97,7 @@ public final class LocalValue {
     /** Whether a row waits for this reader while other work goes on, as an activation waits for the backward pass. */
     public boolean waitsFor(Task reader) {
         TaskPosition made = lastWriter().origin();
-        return reader.pace() == Granularity.GROUP
+        return reader.granularity() == Granularity.GROUP
                 || reader.origin().phase() > made.phase()
                 || reader.origin().depth() > made.depth() + 1;
     }

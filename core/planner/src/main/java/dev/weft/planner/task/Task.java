@@ -11,7 +11,8 @@ import java.util.Optional;
  * A block operation on one node, repeated for each slice of the batch. It waits only for the earlier tasks of its node
  * that touch the same memory, and for its message or import.
  */
-public record Task(Work work, int node, TaskPosition origin, Granularity pace, List<View> reads, Optional<View> write) {
+public record Task(
+        Work work, int node, TaskPosition origin, Granularity granularity, List<View> reads, Optional<View> write) {
     /** The task's iteration, counted from the frame's first. */
     public int iteration() {
         return origin.iteration();
@@ -37,7 +38,7 @@ public record Task(Work work, int node, TaskPosition origin, Granularity pace, L
 
     /** The rows of the batch that this task covers. */
     public Span rows() {
-        if (pace != Granularity.ONCE) {
+        if (granularity != Granularity.ONCE) {
             for (int index = 0; index < reads.size(); index++) {
                 if (reads.get(index).sliced()) {
                     return reads.get(index).rect().rows();
@@ -51,17 +52,17 @@ public record Task(Work work, int node, TaskPosition origin, Granularity pace, L
     }
 
     public int sliceCount(Layout layout) {
-        if (pace == Granularity.ONCE) {
+        if (granularity == Granularity.ONCE) {
             return 1;
         }
         Span rows = rows();
-        int size = pace.rows(layout);
+        int size = granularity.rows(layout);
         return (rows.to() - 1) / size - rows.from() / size + 1;
     }
 
     public List<Span> slices(Layout layout) {
         Span rows = rows();
-        long size = pace.rows(layout);
+        long size = granularity.rows(layout);
         List<Span> slices = new ArrayList<>();
         for (int from = rows.from(); from < rows.to(); from = slices.getLast().to()) {
             Cancellation.pass();

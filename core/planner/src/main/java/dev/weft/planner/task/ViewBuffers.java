@@ -10,26 +10,27 @@ import java.util.Map;
 /** The memory behind one node's views: views of a value that overlap share a buffer. */
 public final class ViewBuffers {
     /**
-     * @param pace that of the slowest task that touches the buffer. It is allocated and freed in chunks of that many
+     * @param granularity that of the slowest task that touches the buffer. It is allocated and freed in chunks of that many
      *     rows, so that a micro-batch's memory is used again while it is still in the cache.
      */
-    public record Buffer(int value, Rect rect, Granularity pace) {}
+    public record Buffer(int value, Rect rect, Granularity granularity) {}
 
     private final Map<Integer, List<Buffer>> byValue = new HashMap<>();
 
     public ViewBuffers(List<Task> tasksOfOneNode) {
         Map<Integer, List<Rect>> rects = new HashMap<>();
-        Map<Integer, Granularity> paces = new HashMap<>();
+        Map<Integer, Granularity> granularities = new HashMap<>();
         for (Task task : tasksOfOneNode) {
             for (View view : task.views()) {
                 Rects.merge(rects.computeIfAbsent(view.value(), _ -> new ArrayList<>()), view.rect());
-                paces.merge(view.value(), view.sliced() ? task.pace() : Granularity.ONCE, ViewBuffers::slower);
+                granularities.merge(
+                        view.value(), view.sliced() ? task.granularity() : Granularity.ONCE, ViewBuffers::slower);
             }
         }
         rects.forEach((value, disjoint) -> byValue.put(
                 value,
                 disjoint.stream()
-                        .map(rect -> new Buffer(value, rect, paces.get(value)))
+                        .map(rect -> new Buffer(value, rect, granularities.get(value)))
                         .toList()));
     }
 

@@ -63,7 +63,7 @@ public final class PlanPrinter {
         return tasks.stream()
                 .map(task -> "%-4s %-16s %-15s %s"
                                 .formatted(
-                                        task.pace() == Granularity.ONCE ? "" : task.sliceCount(layout) + " x",
+                                        task.granularity() == Granularity.ONCE ? "" : task.sliceCount(layout) + " x",
                                         task.write().map(PlanPrinter::view).orElse(""),
                                         work(task.work()),
                                         task.reads().stream()

@@ -63,7 +63,7 @@ public final class Agents implements AutoCloseable {
             AttemptAssignment assignment = packed.unpack();
             return start(assignment, assignment.model().program());
         });
-        cluster.rpc().handle(JobCalls.PERMIT, this::permit);
+        cluster.rpc().handle(JobCalls.GRANT, this::permit);
         cluster.rpc().handle(JobCalls.TRACE, _ -> timeline());
         cluster.rpc().handle(JobCalls.MEASURE, _ -> coreSpeedProbe.sustainedFlops(threads));
         cluster.rpc().handle(JobCalls.CLOSE, run -> {

@@ -115,13 +115,13 @@ final class Attempt {
     }
 
     DriverCommand start() {
-        return steer();
+        return sendGrant();
     }
 
     void learn(DriverEvent.InAttempt event, long now, List<DriverCommand> commands) {
         switch (event) {
             case DriverEvent.Reported(var report) -> hear(report, now);
-            case DriverEvent.Deserted(var _, var node, var reason) -> lose(nodes.get(node), reason, now);
+            case DriverEvent.NodeDroppedOut(var _, var node, var reason) -> lose(nodes.get(node), reason, now);
             case DriverEvent.Fed(var _, var spool) -> spoolPrefetch.add(spool);
             case DriverEvent.NotFed(var _, var reason) -> spoolPrefetch.failed(reason, now);
             case DriverEvent.NotCommitted(var _, var reason) -> fail(NodeFailure.of(Kind.CLUSTER, reason), now);
@@ -248,7 +248,7 @@ final class Attempt {
         boolean idle = grantPolicy.granted() == grantPolicy.finished();
         if (grantPolicy.advance(spoolPrefetch.fed(), now)) {
             progressAt = idle ? now : progressAt;
-            commands.add(steer());
+            commands.add(sendGrant());
         }
         spoolPrefetch
                 .replenish(
@@ -260,8 +260,8 @@ final class Attempt {
                 .ifPresent(commands::add);
     }
 
-    private DriverCommand steer() {
-        return new DriverCommand.Steer(
+    private DriverCommand sendGrant() {
+        return new DriverCommand.SendGrant(
                 number(), new Grant(grantPolicy.granted(), grantPolicy.uncommitted(), spoolPrefetch.spools()));
     }
 

@@ -11,16 +11,16 @@ import java.util.Optional;
 public sealed interface DriverCommand {
     /**
      * Record a new attempt, which fences all older ones, and lay it out. The answer is {@code Opened}, {@code
-     * NotOpened}, {@code Converged} or {@code Doomed}.
+     * NotOpened}, {@code Converged} or {@code FailedForGood}.
      *
      * @param suspects to be used only if the model does not fit without them
      */
     record Open(List<NodeProcessId> trusted, List<NodeProcessId> suspects) implements DriverCommand {}
 
     /** Bring a grant to every node of the attempt, starting those that have not been started. */
-    record Steer(long attempt, Grant grant) implements DriverCommand {}
+    record SendGrant(long attempt, Grant grant) implements DriverCommand {}
 
-    /** Make a spool for these iterations. The answer is {@code Fed}, {@code NotFed} or {@code Doomed}. */
+    /** Make a spool for these iterations. The answer is {@code Fed}, {@code NotFed} or {@code FailedForGood}. */
     record Sample(long attempt, long from, long until) implements DriverCommand {}
 
     /** The spools that end before this iteration will not be read again. */

@@ -30,7 +30,7 @@ public sealed interface DriverEvent {
     record Converged() implements DriverEvent {}
 
     /** The job can never finish. */
-    record Doomed(String reason) implements DriverEvent {}
+    record FailedForGood(String reason) implements DriverEvent {}
 
     /** Something that happened in one attempt, and means nothing in a later one. */
     sealed interface InAttempt extends DriverEvent {
@@ -45,7 +45,7 @@ public sealed interface DriverEvent {
     }
 
     /** A node refused its work, or has forgotten it. */
-    record Deserted(long attempt, String node, String reason) implements InAttempt {}
+    record NodeDroppedOut(long attempt, String node, String reason) implements InAttempt {}
 
     record Fed(long attempt, Spool spool) implements InAttempt {}
 

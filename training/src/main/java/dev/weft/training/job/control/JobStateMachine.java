@@ -33,7 +33,7 @@ public final class JobStateMachine {
 
     private sealed interface Phase {}
 
-    private record Resting(long until) implements Phase {}
+    private record BackingOff(long until) implements Phase {}
 
     private record Awaiting(List<NodeProcessId> offered) implements Phase {}
 
@@ -45,7 +45,7 @@ public final class JobStateMachine {
     private final BannedNodes bannedNodes = new BannedNodes();
 
     private final FailureHistory failures = new FailureHistory();
-    private Phase phase = new Resting(Long.MIN_VALUE);
+    private Phase phase = new BackingOff(Long.MIN_VALUE);
     private Optional<List<NodeProcessId>> alive = Optional.empty();
     private Set<NodeProcessId> considered = Set.of();
     private Optional<String> setback;
@@ -79,7 +79,7 @@ public final class JobStateMachine {
         if (phase instanceof Running(var attempt)) {
             run(attempt, now, commands);
         }
-        if (phase instanceof Resting(long until)) {
+        if (phase instanceof BackingOff(long until)) {
             rest(until, now, commands);
         }
         return commands;
@@ -119,10 +119,10 @@ public final class JobStateMachine {
             }
             case DriverEvent.NotOpened(var reason) -> {
                 setback = Optional.of(reason);
-                phase = new Resting(now + RETRY_MILLIS);
+                phase = new BackingOff(now + RETRY_MILLIS);
             }
             case DriverEvent.Converged _ -> end(Optional.empty(), commands);
-            case DriverEvent.Doomed(var reason) -> end(Optional.of(reason), commands);
+            case DriverEvent.FailedForGood(var reason) -> end(Optional.of(reason), commands);
             case DriverEvent.InAttempt news -> {
                 if (phase instanceof Running(var attempt) && attempt.number() == news.attempt()) {
                     attempt.learn(news, now, commands);
@@ -217,7 +217,7 @@ public final class JobStateMachine {
     private void close(Attempt attempt, String reason, long restUntil, List<DriverCommand> commands) {
         commands.add(new DriverCommand.Close(attempt.number(), reason));
         layoutOutdated = Optional.empty();
-        phase = new Resting(restUntil);
+        phase = new BackingOff(restUntil);
     }
 
     private void end(Optional<String> error, List<DriverCommand> commands) {
@@ -231,7 +231,8 @@ public final class JobStateMachine {
     public JobStatus status(long now) {
         return switch (phase) {
             case Running(var attempt) -> attempt.status(now).orStalledBecause(setback);
-            case Resting _, Awaiting _ -> setback.map(JobStatus::stalled).orElseGet(() -> JobStatus.busy("starting"));
+            case BackingOff _, Awaiting _ ->
+                setback.map(JobStatus::stalled).orElseGet(() -> JobStatus.busy("starting"));
             case Ended _ -> JobStatus.busy("ending");
         };
     }

@@ -65,10 +65,10 @@ final class Driver implements AutoCloseable {
     /** The parts with which the driver carries out one attempt. */
     private record RunningAttempt(
             RunId run,
-            ResumePoint footing,
-            AttemptLayout sitting,
+            ResumePoint resumePoint,
+            AttemptLayout attemptLayout,
             VersionLeases leases,
-            GrantSender crew,
+            GrantSender grantSender,
             VersionCommitter committer) {}
 
     private final ClusterNode cluster;
@@ -85,7 +85,7 @@ final class Driver implements AutoCloseable {
      * The threads that run commands. On a virtual one, planning would keep a small gateway's only carrier thread, and
      * with it the heartbeats, for seconds.
      */
-    private final ExecutorService errands = Executors.newCachedThreadPool(
+    private final ExecutorService background = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("job-driver").factory());
 
     private volatile Optional<AttemptLayout> latest = Optional.empty();
@@ -147,7 +147,7 @@ final class Driver implements AutoCloseable {
     /** Takes a node's report, and returns whether its attempt goes on. */
     synchronized boolean hear(ProgressReport report) {
         if (running != null && running.run.equals(report.run())) {
-            running.sitting.hear(report);
+            running.attemptLayout.hear(report);
         }
         handle(new DriverEvent.Reported(report));
         return running != null && running.run.equals(report.run());
@@ -178,34 +178,34 @@ final class Driver implements AutoCloseable {
         RunningAttempt current = running;
         switch (command) {
             case DriverCommand.Open open -> ask(() -> openAttempt(open), DriverEvent.NotOpened::new);
-            case DriverCommand.Steer steer -> current.crew.steer(steer.grant());
+            case DriverCommand.SendGrant sendGrant -> current.grantSender.sendGrant(sendGrant.grant());
             case DriverCommand.Sample sample ->
                 ask(() -> sample(current, sample), reason -> new DriverEvent.NotFed(sample.attempt(), reason));
             case DriverCommand.Commit commit ->
                 ask(() -> commit(current, commit), reason -> new DriverEvent.NotCommitted(commit.attempt(), reason));
             case DriverCommand.ReleaseSpools(long before) ->
-                errands.execute(() -> jobFeeds.forEachFeed(feed -> feed.releaseBefore(before)));
+                background.execute(() -> jobFeeds.forEachFeed(feed -> feed.releaseBefore(before)));
             case DriverCommand.DiscardSpools(var spools) ->
-                errands.execute(() -> jobFeeds.forEachFeed(feed -> spools.forEach(feed::discard)));
-            case DriverCommand.Reconsider reconsider -> errands.execute(() -> reconsider(current, reconsider));
+                background.execute(() -> jobFeeds.forEachFeed(feed -> spools.forEach(feed::discard)));
+            case DriverCommand.Reconsider reconsider -> background.execute(() -> reconsider(current, reconsider));
             case DriverCommand.Close(var _, var reason) -> {
                 LOG.info("Job %d closes attempt %d: %s", job.id(), attempt, reason);
                 closeAttempt();
             }
-            case DriverCommand.End(var error) -> errands.execute(() -> end(error));
+            case DriverCommand.End(var error) -> background.execute(() -> end(error));
         }
     }
 
-    private void ask(Supplier<DriverEvent> errand, Function<String, DriverEvent> setback) {
-        errands.execute(() -> handle(outcomeOf(errand, setback)));
+    private void ask(Supplier<DriverEvent> call, Function<String, DriverEvent> setback) {
+        background.execute(() -> handle(outcomeOf(call, setback)));
     }
 
     /** Runs a command, and sorts its failures into those that the cluster may get over and those that it never will. */
-    private DriverEvent outcomeOf(Supplier<DriverEvent> errand, Function<String, DriverEvent> setback) {
+    private DriverEvent outcomeOf(Supplier<DriverEvent> call, Function<String, DriverEvent> setback) {
         try {
-            return activityWatch.during(errand);
+            return activityWatch.during(call);
         } catch (ModelException | FeedException | EncodingException | ProgramException e) {
-            return new DriverEvent.Doomed(e.getMessage());
+            return new DriverEvent.FailedForGood(e.getMessage());
         } catch (ClusterException | FencedException e) {
             return setback.apply(e.getMessage());
         } catch (RuntimeException e) {
@@ -226,33 +226,33 @@ final class Driver implements AutoCloseable {
                 .filter(Job::isActive)
                 .orElseThrow(() -> new ClusterException("The job has ended"));
         cluster.membership().probeMajority(snapshot);
-        ResumePoint footing =
+        ResumePoint resumePoint =
                 ResumePoint.find(cluster.catalog(), snapshot, recorded.recipe().orElseThrow(), store);
-        Optional<HoldoutTrend> trend = footing.trend(snapshot);
+        Optional<HoldoutTrend> trend = resumePoint.trend(snapshot);
         if (trend.filter(HoldoutTrend::stopped).isPresent()) {
             return new DriverEvent.Converged();
         }
-        Model model = footing.recipe().model();
-        sampleWhilePlanning(footing, model);
-        AttemptLayout sitting = layoutController.seat(
-                model, footing.from().map(Version::number).orElse(-1L), open.trusted(), open.suspects(), latest);
-        NodeAssignment nodeAssignment = sitting.assignment();
+        Model model = resumePoint.recipe().model();
+        sampleWhilePlanning(resumePoint, model);
+        AttemptLayout attemptLayout = layoutController.assign(
+                model, resumePoint.from().map(Version::number).orElse(-1L), open.trusted(), open.suspects(), latest);
+        NodeAssignment nodeAssignment = attemptLayout.assignment();
         RunId run = new RunId(job.id(), recorded.nextAttempt(snapshot));
-        VersionCommitter committer = new VersionCommitter(cluster, store, validator, run, footing, trend);
+        VersionCommitter committer = new VersionCommitter(cluster, store, validator, run, resumePoint, trend);
         if (!cluster.catalog().commit(Jobs.openNextAttempt(snapshot, recorded)).committed()) {
             throw new ClusterException("The job's record changed while an attempt was being opened");
         }
 
         var self = new Peer.Named(cluster.self().id(), cluster.self().address());
         AttemptAssignment assignment = new AttemptAssignment(
-                run, self, model, nodeAssignment.plan().layout(), nodeAssignment.seats(), footing.from());
+                run, self, model, nodeAssignment.plan().layout(), nodeAssignment.seats(), resumePoint.from());
         VersionLeases leases = new VersionLeases(store, cluster.clock(), "TRAIN MODEL " + model.name());
-        GrantSender crew =
-                new GrantSender(cluster, assignment, leases, this::handle, from -> newShares(run, sitting, from));
+        GrantSender grantSender =
+                new GrantSender(cluster, assignment, leases, this::handle, from -> newShares(run, attemptLayout, from));
         synchronized (this) {
             attempt = run.attempt();
-            running = new RunningAttempt(run, footing, sitting, leases, crew, committer);
-            latest = Optional.of(sitting);
+            running = new RunningAttempt(run, resumePoint, attemptLayout, leases, grantSender, committer);
+            latest = Optional.of(attemptLayout);
         }
         LOG.info(
                 "Job %d of model '%s' opens attempt %d from version %d, as a %s layout; nodes: %d",
@@ -265,7 +265,11 @@ final class Driver implements AutoCloseable {
         return new DriverEvent.Opened(new OpenedAttempt(
                 run.attempt(),
                 assignment.fromVersion(),
-                footing.restoring().map(Version::number).map(OptionalLong::of).orElse(OptionalLong.empty()),
+                resumePoint
+                        .restoring()
+                        .map(Version::number)
+                        .map(OptionalLong::of)
+                        .orElse(OptionalLong.empty()),
                 nodeAssignment.workers(),
                 nodeAssignment.stateBytesPerNode(),
                 nodeAssignment.iterationMillis(),
@@ -276,18 +280,18 @@ final class Driver implements AutoCloseable {
      * The nodes would stand idle while a job is planned. The attempt's own request then finds the spool, or waits for it.
      * Only a job that has a time to run, on nodes that were not measured, needs its plan to tell how much to sample.
      */
-    private void sampleWhilePlanning(ResumePoint footing, Model model) {
+    private void sampleWhilePlanning(ResumePoint resumePoint, Model model) {
         OptionalDouble millis = layoutController.shortestIterationMillis(model);
-        long from = footing.from().map(Version::number).orElse(0L) + 1;
+        long from = resumePoint.from().map(Version::number).orElse(0L) + 1;
         boolean extentUnknown = millis.isEmpty() && goal.deadline() != JobGoal.NONE;
-        if (extentUnknown || sampledEarly || footing.restoring().isPresent() || from > goal.version()) {
+        if (extentUnknown || sampledEarly || resumePoint.restoring().isPresent() || from > goal.version()) {
             return;
         }
         sampledEarly = true;
         long until = goal.lastReachable(from, millis.orElse(0), now());
-        errands.execute(() -> {
+        background.execute(() -> {
             try {
-                activityWatch.during(() -> jobFeeds.spool(footing.recipe(), from, until));
+                activityWatch.during(() -> jobFeeds.spool(resumePoint.recipe(), from, until));
             } catch (RuntimeException _) {
                 // The attempt's request will meet the same failure, and has someone to tell.
             }
@@ -296,7 +300,7 @@ final class Driver implements AutoCloseable {
 
     private DriverEvent sample(RunningAttempt current, DriverCommand.Sample sample) {
         return new DriverEvent.Fed(
-                sample.attempt(), jobFeeds.spool(current.footing.recipe(), sample.from(), sample.until()));
+                sample.attempt(), jobFeeds.spool(current.resumePoint.recipe(), sample.from(), sample.until()));
     }
 
     private DriverEvent commit(RunningAttempt current, DriverCommand.Commit commit) {
@@ -313,28 +317,28 @@ final class Driver implements AutoCloseable {
 
     private void reconsider(RunningAttempt current, DriverCommand.Reconsider reconsider) {
         layoutController
-                .reconsider(current.sitting, reconsider.trusted(), secondsLeft(), now())
-                .ifPresent(reseat -> reseat(current.run, reseat));
+                .reconsider(current.attemptLayout, reconsider.trusted(), secondsLeft(), now())
+                .ifPresent(reassign -> reassign(current.run, reassign));
     }
 
-    private Optional<Plan> newShares(RunId run, AttemptLayout sitting, long from) {
+    private Optional<Plan> newShares(RunId run, AttemptLayout attemptLayout, long from) {
         long started = now();
-        return layoutController.review(sitting, secondsLeft(), started).flatMap(advice -> switch (advice) {
+        return layoutController.review(attemptLayout, secondsLeft(), started).flatMap(advice -> switch (advice) {
             case LayoutController.Shift(var plan, var reason) -> {
                 LOG.info(
                         "Job %d shifts its shares from iteration %d: %s; planned in %d ms",
                         job.id(), from, reason, now() - started);
                 yield Optional.of(plan);
             }
-            case LayoutController.Reseat reseat -> {
-                reseat(run, reseat);
+            case LayoutController.Reassign reassign -> {
+                reassign(run, reassign);
                 yield Optional.empty();
             }
         });
     }
 
-    private void reseat(RunId run, LayoutController.Reseat reseat) {
-        handle(new DriverEvent.LayoutOutdated(run.attempt(), reseat.reason()));
+    private void reassign(RunId run, LayoutController.Reassign reassign) {
+        handle(new DriverEvent.LayoutOutdated(run.attempt(), reassign.reason()));
     }
 
     private double secondsLeft() {
@@ -385,7 +389,7 @@ final class Driver implements AutoCloseable {
 
     private void closeAttempt() {
         if (running != null) {
-            running.crew.close();
+            running.grantSender.close();
             running.leases.close();
             running = null;
         }
@@ -405,7 +409,7 @@ final class Driver implements AutoCloseable {
         if (!closed) {
             closed = true;
             closeAttempt();
-            errands.shutdownNow();
+            background.shutdownNow();
             Thread.startVirtualThread(jobFeeds::close);
         }
     }

@@ -66,7 +66,7 @@ final class GrantSender implements AutoCloseable {
     }
 
     /** Sends a grant to every node, without blocking. The first grant starts the nodes. */
-    void steer(Grant grant) {
+    void sendGrant(Grant grant) {
         grants.put(grant);
         if (threads.isEmpty()) {
             List<Route> routes = new ArrayList<>();
@@ -124,13 +124,13 @@ final class GrantSender implements AutoCloseable {
                         .toList();
                 accepted = callUntilAnswered(
                         node,
-                        JobCalls.PERMIT,
+                        JobCalls.GRANT,
                         new LeasedGrant(leasedGrant.run(), leasedGrant.grant(), leasedGrant.leases(), changes));
             }
         } catch (RemoteFailure e) {
             reason = "refuses its share of the job: " + e.getMessage();
         }
-        events.accept(new DriverEvent.Deserted(assignment.run().attempt(), node.id(), reason));
+        events.accept(new DriverEvent.NodeDroppedOut(assignment.run().attempt(), node.id(), reason));
     }
 
     /**

@@ -131,7 +131,7 @@ public final class Balancer {
         Layout layout = assignment.plan().layout();
         return IntStream.range(0, layout.nodeCount())
                 .mapToObj(place -> IntStream.range(0, layout.replicas())
-                        .mapToObj(replica -> cost(assignment, machines, layout.twin(place, replica)))
+                        .mapToObj(replica -> cost(assignment, machines, layout.peerInReplica(place, replica)))
                         .max(Comparator.comparingDouble(TileRebalancer.Cost::seconds))
                         .orElseThrow())
                 .toList();
@@ -158,7 +158,7 @@ public final class Balancer {
                 && isAmple(after)
                 && fits(present, present.plan(), bytesFree, ROOM_TO_MOVE)
                 && fits(present, next.plan(), bytesFree, ROOM_TO_MOVE);
-        double cost = live ? PLANNING_SECONDS + moveSeconds(before, next) : NodeAssignment.epochSeconds(slowest);
+        double cost = live ? PLANNING_SECONDS + moveSeconds(before, next) : NodeAssignment.newAttemptSeconds(slowest);
         String reason = "the slowest node needs %.2f s an iteration, and new shares promise %.2f s at a cost of %.2f s"
                 .formatted(slowest, next.plan().estimate().busiestSeconds(), cost);
         return new Proposal(next, live, cost, reason);

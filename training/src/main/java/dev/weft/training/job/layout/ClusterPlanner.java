@@ -126,7 +126,7 @@ public final class ClusterPlanner {
      *
      * @throws ClusterException if those, and the memory that other jobs leave, will not do
      */
-    NodeAssignment seat(
+    NodeAssignment assign(
             Job job,
             Model model,
             List<NodeProcessId> trusted,
@@ -139,9 +139,9 @@ public final class ClusterPlanner {
         List<NodeProcessId> all =
                 Stream.concat(trusted.stream(), suspects.stream()).toList();
         List<NodeProcessId> able = withoutLaggards(job, model, trusted, speeds);
-        return seat(job, model, able, speeds)
-                .or(() -> able.size() == trusted.size() ? Optional.empty() : seat(job, model, trusted, speeds))
-                .or(() -> suspects.isEmpty() ? Optional.empty() : seat(job, model, all, speeds))
+        return assign(job, model, able, speeds)
+                .or(() -> able.size() == trusted.size() ? Optional.empty() : assign(job, model, trusted, speeds))
+                .or(() -> suspects.isEmpty() ? Optional.empty() : assign(job, model, all, speeds))
                 .orElseThrow(() -> new ClusterException(
                         "Waiting for memory: the model does not fit in what is free on the %d nodes that are up"
                                 .formatted(up.size())));
@@ -159,7 +159,7 @@ public final class ClusterPlanner {
         if (asked > 0 && present.workers().size() >= asked) {
             return Optional.empty();
         }
-        return seatTheAble(job, model, trusted, speeds)
+        return assignWithoutLaggards(job, model, trusted, speeds)
                 .filter(other -> other.workers().size() > present.workers().size())
                 .filter(other -> asked > 0
                         || other.plan().seconds() * GAIN_WORTH_A_CHANGE
@@ -171,10 +171,10 @@ public final class ClusterPlanner {
      * Lays a running job out without its laggards, or returns nothing if that fails. The job must not suffer if this
      * gateway has no room to plan just now.
      */
-    Optional<NodeAssignment> seatTheAble(
+    Optional<NodeAssignment> assignWithoutLaggards(
             Job job, Model model, List<NodeProcessId> trusted, Map<String, Double> speeds) {
         try {
-            return seat(job, model, withoutLaggards(job, model, trusted, speeds), speeds);
+            return assign(job, model, withoutLaggards(job, model, trusted, speeds), speeds);
         } catch (ClusterException | ModelException _) {
             return Optional.empty();
         }
@@ -208,7 +208,7 @@ public final class ClusterPlanner {
         return able.size() < geometryOf(model, job.terms().nodes()).nodes() ? workers : able;
     }
 
-    private Optional<NodeAssignment> seat(
+    private Optional<NodeAssignment> assign(
             Job job, Model model, List<NodeProcessId> offered, Map<String, Double> speeds) {
         List<Candidate> candidates = candidates().stream()
                 .filter(candidate -> offered.contains(candidate.worker))

@@ -17,10 +17,10 @@ final class EvictionBudget {
     private static final long HOUR = 3_600_000;
     private static final long FIRST_WAIT = 30_000;
 
-    private record Sentence(long length, long until) {}
+    private record Wait(long length, long until) {}
 
     private final Deque<Long> recent = new ArrayDeque<>();
-    private final Map<String, Sentence> sentences = new HashMap<>();
+    private final Map<String, Wait> waits = new HashMap<>();
 
     /** Records an eviction. It returns false, and records nothing, if there have been too many lately. */
     synchronized boolean record(Collection<String> nodes, long now) {
@@ -30,14 +30,14 @@ final class EvictionBudget {
         }
         recent.add(now);
         for (String node : nodes) {
-            long length = sentences.containsKey(node) ? 4 * sentences.get(node).length : FIRST_WAIT;
-            sentences.put(node, new Sentence(length, now + length));
+            long length = waits.containsKey(node) ? 4 * waits.get(node).length : FIRST_WAIT;
+            waits.put(node, new Wait(length, now + length));
         }
         return true;
     }
 
     /** Whether to think about the node again. That goes too for one that stayed, because the model needs its memory. */
     synchronized boolean isDue(String node, long now) {
-        return !sentences.containsKey(node) || now >= sentences.get(node).until;
+        return !waits.containsKey(node) || now >= waits.get(node).until;
     }
 }

@@ -28,7 +28,7 @@ public final class LayoutController {
     public record Shift(Plan plan, String reason) implements Advice {}
 
     /** The job should be laid out afresh, which takes a commit and a new attempt. */
-    public record Reseat(String reason) implements Advice {}
+    public record Reassign(String reason) implements Advice {}
 
     private final ClusterNode cluster;
     private final ClusterPlanner clusterPlanner;
@@ -44,7 +44,7 @@ public final class LayoutController {
     }
 
     /** @throws ClusterException if the nodes that are up, and the memory that other jobs leave, will not do */
-    public AttemptLayout seat(
+    public AttemptLayout assign(
             Model model,
             long fromVersion,
             List<NodeProcessId> trusted,
@@ -52,7 +52,7 @@ public final class LayoutController {
             Optional<AttemptLayout> previous) {
         NodeAssignment nodeAssignment = previous.filter(attemptLayout -> attemptLayout.model.equals(model))
                 .flatMap(attemptLayout -> attemptLayout.successorAmong(trusted))
-                .orElseGet(() -> clusterPlanner.seat(job, model, trusted, suspects, speedsFor(model)));
+                .orElseGet(() -> clusterPlanner.assign(job, model, trusted, suspects, speedsFor(model)));
         var balancer = new Balancer(
                 model.program(), ClusterPlanner.geometryOf(model, job.terms().nodes()));
         return new AttemptLayout(model, balancer, nodeAssignment, trusted, fromVersion);
@@ -80,7 +80,7 @@ public final class LayoutController {
     }
 
     /** Looks at the nodes that do not take part: newcomers, and laggards that may have recovered. */
-    public Optional<Reseat> reconsider(
+    public Optional<Reassign> reconsider(
             AttemptLayout attemptLayout, List<NodeProcessId> trusted, double secondsLeft, long now) {
         if (attemptLayout.isEnding()) {
             return Optional.empty();
@@ -95,7 +95,7 @@ public final class LayoutController {
                 secondsLeft);
         larger.ifPresentOrElse(
                 next -> attemptLayout.giveWayTo(next, trusted), () -> attemptLayout.keepDespite(trusted));
-        return larger.map(_ -> new Reseat("more nodes are up"));
+        return larger.map(_ -> new Reassign("more nodes are up"));
     }
 
     /** Keeps what the links have cost, for the next job. */
@@ -124,11 +124,11 @@ public final class LayoutController {
         }
         List<NodeProcessId> offered = attemptLayout.considered();
         return clusterPlanner
-                .seatTheAble(job, attemptLayout.model, offered, speedsFor(attemptLayout.model))
+                .assignWithoutLaggards(job, attemptLayout.model, offered, speedsFor(attemptLayout.model))
                 .filter(next -> !next.workers().containsAll(present.workers()))
                 .map(next -> {
                     attemptLayout.giveWayTo(next, offered);
-                    return new Reseat("a node is far slower than the rest");
+                    return new Reassign("a node is far slower than the rest");
                 });
     }
 
@@ -144,7 +144,7 @@ public final class LayoutController {
                         return new Shift(proposal.assignment().plan(), proposal.reason());
                     }
                     attemptLayout.giveWayTo(proposal.assignment(), attemptLayout.considered());
-                    return new Reseat(proposal.reason());
+                    return new Reassign(proposal.reason());
                 });
     }
 

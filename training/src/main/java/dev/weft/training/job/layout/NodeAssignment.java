@@ -21,13 +21,13 @@ public record NodeAssignment(
     private static final double MARGIN = 5;
 
     /** What a new attempt costs, to commit, drain the pipeline and load, when an iteration takes this long. */
-    static double epochSeconds(double iterationSeconds) {
+    static double newAttemptSeconds(double iterationSeconds) {
         return ATTEMPT_SECONDS + ATTEMPT_ITERATIONS * iterationSeconds;
     }
 
     /** Whether a gain is worth a new attempt. The gain is only a guess, and so must be several times the cost. */
     boolean repaysAnAttempt(double secondsGained) {
-        return secondsGained > MARGIN * epochSeconds(plan.seconds());
+        return secondsGained > MARGIN * newAttemptSeconds(plan.seconds());
     }
 
     Machine machine(int place) {

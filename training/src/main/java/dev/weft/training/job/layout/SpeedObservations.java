@@ -28,13 +28,13 @@ public final class SpeedObservations {
     private final Map<String, Integer> places = new HashMap<>();
     private final RunProfile[] warm;
     private final RunProfile[] latest;
-    private final List<SpeedEstimate> gauges = new ArrayList<>();
+    private final List<SpeedEstimate> estimates = new ArrayList<>();
     private NodeAssignment nodeAssignment;
 
     public SpeedObservations(NodeAssignment nodeAssignment) {
         this.nodeAssignment = nodeAssignment;
         nodeAssignment.workers().forEach(worker -> places.put(worker.id(), places.size()));
-        nodeAssignment.workers().forEach(_ -> gauges.add(new SpeedEstimate()));
+        nodeAssignment.workers().forEach(_ -> estimates.add(new SpeedEstimate()));
         warm = new RunProfile[places.size()];
         latest = new RunProfile[places.size()];
     }
@@ -54,7 +54,7 @@ public final class SpeedObservations {
 
     public synchronized void add(String node, Optional<RunProfile> profile, WorkCounters workCounters) {
         int place = places.get(node);
-        gauges.get(place).add(workCounters, prices(place));
+        estimates.get(place).add(workCounters, prices(place));
         latest[place] = profile.orElse(latest[place]);
         if (warm[place] == null && profile.isPresent() && profile.get().iterations() >= WARM_UP_ITERATIONS) {
             warm[place] = profile.get();
@@ -66,8 +66,9 @@ public final class SpeedObservations {
      * shown one.
      */
     public synchronized Optional<List<Machine>> forecast() {
-        List<OptionalDouble> speeds =
-                IntStream.range(0, gauges.size()).mapToObj(this::expectedFlops).toList();
+        List<OptionalDouble> speeds = IntStream.range(0, estimates.size())
+                .mapToObj(this::expectedFlops)
+                .toList();
         if (2 * speeds.stream().filter(OptionalDouble::isPresent).count() <= speeds.size()) {
             return Optional.empty();
         }
@@ -87,13 +88,13 @@ public final class SpeedObservations {
      * time. Following the recent one in full foretells no better, and moves twice as many tiles.
      */
     private OptionalDouble expectedFlops(int place) {
-        SpeedEstimate gauge = gauges.get(place);
+        SpeedEstimate estimate = estimates.get(place);
         double iteration = prices(place).perIteration();
-        OptionalDouble usual = gauge.flopsUpTo(USUAL_SECONDS, USUAL_ITERATIONS * iteration);
-        if (gauge.flops(RECENT_SECONDS, 0).isEmpty()) {
+        OptionalDouble usual = estimate.flopsUpTo(USUAL_SECONDS, USUAL_ITERATIONS * iteration);
+        if (estimate.flops(RECENT_SECONDS, 0).isEmpty()) {
             return OptionalDouble.empty();
         }
-        double recent = gauge.flopsUpTo(RECENT_SECONDS, iteration).orElseThrow();
+        double recent = estimate.flopsUpTo(RECENT_SECONDS, iteration).orElseThrow();
         // No machine's ordinary noise is this large, so something has happened to the node.
         boolean changed = recent < SUDDEN_CHANGE * usual.orElseThrow();
         return OptionalDouble.of(changed ? recent : 2 / (1 / recent + 1 / usual.orElseThrow()));
@@ -103,14 +104,14 @@ public final class SpeedObservations {
     synchronized Map<String, Double> lastingSpeeds() {
         Map<String, Double> speeds = new HashMap<>();
         places.forEach((node, place) -> {
-            SpeedEstimate gauge = gauges.get(place);
+            SpeedEstimate estimate = estimates.get(place);
             double iteration = prices(place).perIteration();
-            gauge.flops(LASTING_SECONDS, LASTING_ITERATIONS * iteration)
+            estimate.flops(LASTING_SECONDS, LASTING_ITERATIONS * iteration)
                     .ifPresent(flops -> speeds.put(
                             node,
                             Math.max(
                                     flops,
-                                    gauge.flopsUpTo(RECENT_SECONDS, RECENT_ITERATIONS * iteration)
+                                    estimate.flopsUpTo(RECENT_SECONDS, RECENT_ITERATIONS * iteration)
                                             .orElse(0))));
         });
         return speeds;

@@ -11,7 +11,7 @@ public final class JobCalls {
             new Endpoint<>("job.start", AttemptAssignment.Packed.class, Boolean.class);
 
     /** The driver gives an agent a grant. The answer is false if the agent does not have the run. */
-    public static final Endpoint<LeasedGrant, Boolean> PERMIT =
+    public static final Endpoint<LeasedGrant, Boolean> GRANT =
             new Endpoint<>("job.permit", LeasedGrant.class, Boolean.class);
 
     /** The driver tells an agent that the attempt is over. */

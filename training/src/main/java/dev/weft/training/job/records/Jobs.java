@@ -33,7 +33,7 @@ public final class Jobs {
 
     private Jobs() {}
 
-    /** Oldest first. */
+    /** All recorded jobs, oldest first. */
     public static List<Job> all(Snapshot snapshot) {
         return snapshot.scan(PREFIX, Job.class);
     }
@@ -48,7 +48,7 @@ public final class Jobs {
                 .findFirst();
     }
 
-    /** The job that an order would become now. Its id is unique because no two commits share a revision. */
+    /** The job that a request would become now. Its id is unique because no two commits share a revision. */
     public static Job draft(Snapshot snapshot, Model model, TrainRequest trainRequest, FrozenQuery source) {
         long start = Versions.latestNumber(snapshot, model);
         OptionalLong target = switch (trainRequest.extent()) {
@@ -127,7 +127,10 @@ public final class Jobs {
         return transaction.build();
     }
 
-    /** Once this commits, no earlier attempt can commit, and the model's versions are still those of the snapshot. */
+    /**
+     * Opens the next attempt. Once this commits, no earlier attempt can commit, and the model's versions are still
+     * those of the snapshot.
+     */
     public static Transaction openNextAttempt(Snapshot snapshot, Job job) {
         Transaction.Builder transaction = Transaction.on(snapshot).requireUnchanged(key(job.id()));
         Versions.requireUnchanged(transaction, job.recipe().orElseThrow().model());
@@ -135,8 +138,8 @@ public final class Jobs {
     }
 
     /**
-     * The one record that makes a version count. The caller must have heard from a majority of this snapshot's members
-     * since the version's files were synced.
+     * Writes the one record that makes a version count. The caller must have heard from a majority of this snapshot's
+     * members since the version's files were synced.
      */
     public static Transaction commit(Snapshot snapshot, RunId run, long parent, Version version, Lease lease) {
         TrainingRecipe recipe = current(snapshot, run).recipe().orElseThrow();

@@ -119,7 +119,7 @@ final class World {
         assertThat(end).as("commands after the end").isEmpty();
         switch (command) {
             case DriverCommand.Open open -> after(5, () -> open(open));
-            case DriverCommand.Steer steer -> inAttempt(1, () -> permit(steer.grant()));
+            case DriverCommand.SendGrant sendGrant -> inAttempt(1, () -> permit(sendGrant.grant()));
             case DriverCommand.Sample sample ->
                 after(
                         scanMillis,

@@ -131,7 +131,7 @@ final class RebalancingTest {
         IntStream.range(0, 34).forEach(_ -> offer(cluster.addNode(), AMPLE_BYTES));
         nodes.forEach(node -> offer(node, AMPLE_BYTES));
         List<NodeProcessId> all = clusterPlanner.workers();
-        NodeAssignment present = clusterPlanner.seat(JOB, MODEL, all.subList(1, all.size()), List.of(), Map.of());
+        NodeAssignment present = clusterPlanner.assign(JOB, MODEL, all.subList(1, all.size()), List.of(), Map.of());
 
         assertThat(clusterPlanner.larger(JOB, MODEL, present, all, Map.of(), 60))
                 .isEmpty();
@@ -173,7 +173,7 @@ final class RebalancingTest {
         assertThat(next.assignment.workers()).hasSize(NODES - 1).doesNotContain(laggard);
         next.iterate(3, 1);
         speeds.learn(next.observations.lastingSpeeds());
-        assertThat(seat(AMPLE_BYTES, speeds.of(0)).workers()).doesNotContain(laggard);
+        assertThat(assign(AMPLE_BYTES, speeds.of(0)).workers()).doesNotContain(laggard);
     }
 
     @Test
@@ -218,14 +218,14 @@ final class RebalancingTest {
         }
         nodes.forEach(node -> offer(node, AMPLE_BYTES));
         assertThat(layoutController.review(attemptLayout, HOUR, 180_000))
-                .containsInstanceOf(LayoutController.Reseat.class);
+                .containsInstanceOf(LayoutController.Reassign.class);
     }
 
     @Test
     void aJobThatIsNearlyOverKeepsItsLaggard() {
         AttemptLayout attemptLayout = sit(Optional.empty());
         new Run(attemptLayout, SLOW).iterate(3, 5);
-        assertThat(layoutController.review(attemptLayout, 15, 0).filter(LayoutController.Reseat.class::isInstance))
+        assertThat(layoutController.review(attemptLayout, 15, 0).filter(LayoutController.Reassign.class::isInstance))
                 .isEmpty();
     }
 
@@ -233,7 +233,7 @@ final class RebalancingTest {
     void aNodeThatJoinsWhileAnAttemptEndsHasASeatInTheNext() {
         AttemptLayout first = sit(Optional.empty());
         new Run(first, SLOW).iterate(3, 5);
-        assertThat(layoutController.review(first, HOUR, 0)).containsInstanceOf(LayoutController.Reseat.class);
+        assertThat(layoutController.review(first, HOUR, 0)).containsInstanceOf(LayoutController.Reassign.class);
         ClusterNode newcomer = cluster.addNode();
         offer(newcomer, AMPLE_BYTES);
         assertThat(sit(Optional.of(first)).assignment().workers())
@@ -243,17 +243,17 @@ final class RebalancingTest {
 
     @Test
     void aLaggardIsSeatedIfTheModelNeedsItsMemory() {
-        long bytes = 2 * seat(AMPLE_BYTES, Map.of()).stateBytes();
+        long bytes = 2 * assign(AMPLE_BYTES, Map.of()).stateBytes();
         Map<String, Double> shown = clusterPlanner.workers().stream().collect(toMap(NodeProcessId::id, _ -> FLOPS));
         NodeProcessId laggard = clusterPlanner.workers().get(SLOW);
         shown.put(laggard.id(), FLOPS / 5);
-        assertThat(seat(bytes, shown).workers()).doesNotContain(laggard);
+        assertThat(assign(bytes, shown).workers()).doesNotContain(laggard);
 
         // Memory shrinks until the others cannot hold the model. Were the laggard never used, this would throw.
-        while (!seat(bytes, shown).workers().contains(laggard)) {
+        while (!assign(bytes, shown).workers().contains(laggard)) {
             bytes -= bytes / 20;
         }
-        assertThat(seat(bytes, shown).workers()).hasSize(NODES);
+        assertThat(assign(bytes, shown).workers()).hasSize(NODES);
     }
 
     @Test
@@ -264,11 +264,11 @@ final class RebalancingTest {
         speeds.learn(run.observations.lastingSpeeds());
 
         assertThat(clusterPlanner
-                        .seat(jobOn(NODES), MODEL, clusterPlanner.workers(), List.of(), speeds.of(0))
+                        .assign(jobOn(NODES), MODEL, clusterPlanner.workers(), List.of(), speeds.of(0))
                         .workers())
                 .hasSize(NODES);
         assertThat(clusterPlanner
-                        .seat(jobOn(NODES - 1), MODEL, clusterPlanner.workers(), List.of(), speeds.of(0))
+                        .assign(jobOn(NODES - 1), MODEL, clusterPlanner.workers(), List.of(), speeds.of(0))
                         .workers())
                 .hasSize(NODES - 1)
                 .doesNotContain(laggard);
@@ -283,20 +283,21 @@ final class RebalancingTest {
 
     private AttemptLayout sit(Optional<AttemptLayout> previous) {
         nodes.forEach(node -> offer(node, AMPLE_BYTES));
-        return layoutController.seat(MODEL, -1, clusterPlanner.workers(), List.of(), previous);
+        return layoutController.assign(MODEL, -1, clusterPlanner.workers(), List.of(), previous);
     }
 
     private AttemptLayout evict(AttemptLayout attemptLayout, NodeProcessId laggard, long now) {
         new Run(attemptLayout, attemptLayout.assignment().workers().indexOf(laggard)).iterate(3, 5);
-        assertThat(layoutController.review(attemptLayout, HOUR, now)).containsInstanceOf(LayoutController.Reseat.class);
+        assertThat(layoutController.review(attemptLayout, HOUR, now))
+                .containsInstanceOf(LayoutController.Reassign.class);
         AttemptLayout next = sit(Optional.of(attemptLayout));
         assertThat(next.assignment().workers()).hasSize(NODES - 1).doesNotContain(laggard);
         return next;
     }
 
-    private NodeAssignment seat(long memoryBytes, Map<String, Double> shown) {
+    private NodeAssignment assign(long memoryBytes, Map<String, Double> shown) {
         nodes.forEach(node -> offer(node, memoryBytes));
-        return clusterPlanner.seat(JOB, MODEL, clusterPlanner.workers(), List.of(), shown);
+        return clusterPlanner.assign(JOB, MODEL, clusterPlanner.workers(), List.of(), shown);
     }
 
     private static void offer(ClusterNode node, long memoryBytes) {
@@ -327,7 +328,7 @@ final class RebalancingTest {
         private NodeAssignment assignment;
 
         Run() {
-            this(new SpeedObservations(seat(AMPLE_BYTES, speeds.of(0))), SLOW);
+            this(new SpeedObservations(assign(AMPLE_BYTES, speeds.of(0))), SLOW);
         }
 
         Run(AttemptLayout attemptLayout, int slow) {

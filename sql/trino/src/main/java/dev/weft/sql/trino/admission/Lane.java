@@ -14,7 +14,7 @@ enum Lane {
 
     SCAN("scans", Duration.ZERO, _ -> new FairQueue.Limits(8, 0, 8, 100)),
 
-    /** Its joins, groups or sorts will hold much memory. */
+    /** A statement whose joins, groups or sorts will hold much memory. */
     LARGE("large joins, aggregations and sorts", Duration.ZERO, _ -> new FairQueue.Limits(2, 0, 8, 100));
 
     /** What users are told that they wait behind. */
@@ -23,7 +23,7 @@ enum Lane {
     /** After this long a statement is overdue, and a bounded number of others may start beside it. */
     final Duration expected;
 
-    /** By the gateway's cores. */
+    /** The lane's limits, as a function of the gateway's cores. */
     final IntFunction<FairQueue.Limits> limits;
 
     Lane(String description, Duration expected, IntFunction<FairQueue.Limits> limits) {
