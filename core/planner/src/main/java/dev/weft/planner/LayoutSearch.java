@@ -315,8 +315,8 @@ final class LayoutSearch {
                             new TileRebalancer.Cost(node.busySeconds() - node.networkSeconds(), node.networkSeconds()))
                     .toList();
             Layout layout = TileRebalancer.evenOut(before.layout(), loads);
-            LayoutPricer pricer =
-                    new LayoutPricer(layout, best.memoryOptions(), iteration, arithmeticProfile.batchRows(), machines, costs);
+            LayoutPricer pricer = new LayoutPricer(
+                    layout, best.memoryOptions(), iteration, arithmeticProfile.batchRows(), machines, costs);
             Plan plan = pricer.at(layout.microBatch());
             if (!fits(plan) || LayoutPricer.cost(plan) * SHIFTING_GAIN_MIN > LayoutPricer.cost(before)) {
                 break;
