@@ -15,9 +15,8 @@ both ends on one core, the median of 200 large and 10,000 empty calls after warm
 | In the clear | 0.03 ms | 3.0 ms |
 | Encrypted | 0.03 ms | 4.0 ms |
 
-So encryption costs about a quarter of a second of processor time per gigabyte, both ends together. It is AES-256-GCM
-under keys made from the secret and the handshake's two challenges. TLS would add forward secrecy, but needs
-certificates, or pre-shared keys, which the JDK lacks. Without encryption, peers are authenticated when a link opens,
+So encryption costs about a quarter of a second of processor time per gigabyte, both ends together. That was AES-256-GCM
+under keys made from the secret and the handshake's two challenges; [TLS has since replaced it](tls-links.md). Without encryption, peers are authenticated when a link opens,
 but someone on the path can read and alter it.
 
 ## Virtual threads are not preempted

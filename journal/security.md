@@ -50,6 +50,8 @@ the nodes move to the spare port. We missed at first that splits name nodes by p
 
 ## What encryption costs
 
+These figures are for records of our own, which [TLS has replaced](tls-links.md).
+
 Measured on a shared machine with a load average between 100 and 250, so only processor time means anything.
 
 | Processor time | In the clear | `--encrypt` |

@@ -65,7 +65,7 @@ public final class ClusterCertificate {
             SecureRandom fromSecret = SecureRandom.getInstance("SHA1PRNG");
             fromSecret.setSeed(secret.derive("certificate authority").getBytes(UTF_8));
             keys = newKeys(fromSecret);
-            authority = CertificateBuilder.certificateBuilder()
+            X509Certificate plain = CertificateBuilder.certificateBuilder()
                     .setKeyPair(keys)
                     .setIssuer(name)
                     .setSubject(name)
@@ -74,7 +74,12 @@ public final class ClusterCertificate {
                     .setNotAfter(LAST_DAY)
                     .addSanDnsName("weft.invalid")
                     .buildSelfSigned();
-        } catch (GeneralSecurityException e) {
+
+            // That builder gives the key's identifier that clients' copies have. Strict clients also want the key's
+            // use.
+            authority = sign(new JcaX509v3CertificateBuilder(plain)
+                    .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign)));
+        } catch (GeneralSecurityException | OperatorCreationException | IOException e) {
             throw new IllegalStateException("Every JDK has ECDSA with P-256", e);
         }
     }
@@ -131,14 +136,17 @@ public final class ClusterCertificate {
                         names.stream().map(ClusterCertificate::toGeneralName).toArray(GeneralName[]::new);
                 certificate.addExtension(Extension.subjectAlternativeName, false, new GeneralNames(each));
             }
-            return new Issued(
-                    own.getPrivate(),
-                    new JcaX509CertificateConverter()
-                            .getCertificate(certificate.build(
-                                    new JcaContentSignerBuilder("SHA256withECDSA").build(keys.getPrivate()))));
+            return new Issued(own.getPrivate(), sign(certificate));
         } catch (GeneralSecurityException | OperatorCreationException | IOException e) {
             throw new IllegalStateException("Cannot issue a certificate for " + subject, e);
         }
+    }
+
+    private X509Certificate sign(X509v3CertificateBuilder certificate)
+            throws GeneralSecurityException, OperatorCreationException {
+        return new JcaX509CertificateConverter()
+                .getCertificate(
+                        certificate.build(new JcaContentSignerBuilder("SHA256withECDSA").build(keys.getPrivate())));
     }
 
     /** It names the key alone, since each copy of the authority's certificate has a serial number of its own. */

@@ -8,12 +8,13 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * A statement's text for the audit log, without any password or its hash. Only a text that sets a password, or that
+ * A statement's text for the audit log, without any password, hash or catalog's key. Only a text that sets a password, or that
  * cannot have done anything, is cut. Otherwise a user could hide a statement behind a comment that mentions a password.
  */
 final class AuditedText {
     private static final Pattern BEFORE_A_SECRET = Pattern.compile("(?i)\\b(password|passwd|hash|identified)");
-    private static final Pattern ABOUT_ACCOUNTS = Pattern.compile("(?i)\\b(user|role|login)\\b");
+    private static final Pattern BEFORE_A_CATALOGS_SECRET = Pattern.compile("(?i)key|secret|token|password");
+    private static final Pattern ABOUT_ACCOUNTS = Pattern.compile("(?i)\\b(user|role|login|catalog)\\b");
     private static final Pattern QUOTE = Pattern.compile("['\"]");
     private static final String LEFT_OUT = " [left out]";
 
@@ -24,6 +25,10 @@ final class AuditedText {
         if (!ABOUT_ACCOUNTS.matcher(sql).find()) {
             return sql;
         }
+        if (attachesCatalog(sql)) {
+            Matcher property = BEFORE_A_CATALOGS_SECRET.matcher(sql);
+            return property.find() ? sql.substring(0, property.end()) + LEFT_OUT : sql;
+        }
         try {
             return AccessParser.parse(sql, Tables.DEFAULT_SCHEMA)
                     .map(statement -> statement.withoutPassword(sql))
@@ -33,7 +38,7 @@ final class AuditedText {
         }
     }
 
-    /** For a statement that did nothing. If it was mistyped, its password may be anywhere after the word USER. */
+    /** For a statement that did nothing. If it was mistyped, its password may be anywhere after USER or CATALOG. */
     static String ofInert(String sql) {
         Matcher word = BEFORE_A_SECRET.matcher(sql);
         int end = word.find() ? word.end() : sql.length();
@@ -65,14 +70,21 @@ final class AuditedText {
         }
     }
 
+    private static boolean attachesCatalog(String sql) {
+        return beginsWith(sql, "CREATE", "CATALOG") || beginsWith(sql, "CREATE", "OR", "REPLACE", "CATALOG");
+    }
+
+    private static boolean mayHoldASecret(String sql) {
+        return beginsWith(sql, "CREATE", "USER") || beginsWith(sql, "ALTER", "USER") || attachesCatalog(sql);
+    }
+
     /** A statement can stand in a string, as after EXECUTE IMMEDIATE. */
     private static String withoutQuotedSecrets(String sql) {
         StringBuilder kept = new StringBuilder();
         int copied = 0;
         Tokens tokens = new Tokens(sql);
         for (Tokens.Token token = tokens.next(); token.kind() != Tokens.Kind.END; token = tokens.next()) {
-            if (token.kind() == Tokens.Kind.STRING
-                    && (beginsWith(token.text(), "CREATE", "USER") || beginsWith(token.text(), "ALTER", "USER"))) {
+            if (token.kind() == Tokens.Kind.STRING && mayHoldASecret(token.text())) {
                 kept.append(sql, copied, token.start()).append("'%s'".formatted(ofInert(token.text())));
                 copied = token.end();
             }
