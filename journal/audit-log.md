@@ -1,0 +1,28 @@
+# The audit log
+
+**The problem.** Nothing durable said who had signed in, been refused, granted a right or sent a statement. Meanwhile a stranger could write 14 MB of stack traces to a node's log in six seconds.
+
+## Where it lives
+
+| Option | Verdict |
+|---|---|
+| Records in the catalog | Not built. Every lookup would cost a commit, and the catalog is held in memory |
+| A stored table, written in batches | Not built. It needs a majority and a commit every few seconds on each gateway, fills with small files, and cannot be written in an outage |
+| Files on each gateway, gathered by the query | The first design. A lost disk takes its part of the log with it, and a gateway that is down leaves a gap |
+| **Files that only grow, which the gateways copy from each other** | Built. Each file has one writer, so the longer copy is the better, and no agreement is needed |
+
+A bound on size lets an attacker erase the past by flooding, and a bound on rate lets them hide in the flood. So each kind of event has its own files and rate, each sender
+has a share, and what is over the rate is counted. Changes to users and grants are recorded by the code that commits them, so no way of spelling the statement avoids that.
+
+Trino's event listeners would have been the public way to hear of statements. But as soon as there is one, Trino prints every finished query's plan as text and as JSON. We replace `QueryMonitor` instead.
+
+## Secrets
+
+The simple rule, to cut a text at the word `password`, would let `/* password */ DROP TABLE t` hide itself. So a statement that ran is cut only where its own parser finds a
+password, and only one that did nothing is cut on suspicion. We assumed that Trino reports the inner text of `EXECUTE IMMEDIATE` as it does a prepared statement's. It does not, and
+the test that sends a password in twelve careless ways found it in the log. Errors are recorded by code alone, since their messages quote rows.
+
+## Strangers and the node's log
+
+Silencing each logger that a stranger can reach would mend only the samples. `LogThrottle` gives every logger a budget for warnings instead, and a smaller one for stack traces.
+STRANGERS
