@@ -40,13 +40,17 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [Attached catalogs](attached-catalogs.md) | How a folder stands in for a metastore, and where credentials are kept |
 | [Loading files](loading-files.md) | One commit for any number of CSV or Parquet files |
 | [Hidden rows](hidden-rows.md) | A barrier on views that no rule of the optimizer can cross |
+| [Values that do not fit](assignments.md) | Telling the planner's casts from the user's, in `UPDATE`, `MERGE` and views |
 | [Security](security.md) | Rights, passwords, certificates, and fuzzing |
+| [The audit log](audit-log.md) | Files that gateways copy from each other, and bounds that a flood cannot abuse |
 
 | The cluster | |
 |---|---|
 | [Consensus](consensus.md) | Ratis, and a gateway that may have forgotten its votes |
 | [Recovering the catalog](recovering-the-catalog.md) | Going on after most gateways are lost, under running workers |
 | [Calls and heartbeats](calls-and-heartbeats.md) | How nodes talk, and know who is up |
+| [TLS between nodes](tls-links.md) | What replaced our own records, and what it costs |
+| [Nodes that are up and cannot work](troubled-nodes.md) | Full disks, stuck threads, and jobs that stand still |
 | [Where copies go](copy-placement.md) | Fixed groups of machines, and how a group moves |
 | [Collecting files](collection.md) | Deleting within seconds, and never a file that is needed |
 | [Launching nodes](launching-nodes.md) | One number for memory, and the JVM's flags |

@@ -25,4 +25,5 @@ the test that sends a password in twelve careless ways found it in the log. Erro
 ## Strangers and the node's log
 
 Silencing each logger that a stranger can reach would mend only the samples. `LogThrottle` gives every logger a budget for warnings instead, and a smaller one for stack traces.
-STRANGERS
+Six seconds of forged tokens, 1,072 requests each time, added 6.1 MB to the log before (834be45) and 0.3 MB after (28845bd9). Our first test of this sent malformed requests
+that logged nothing at all, and so passed without the throttle.

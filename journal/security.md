@@ -83,4 +83,4 @@ are unpacked for a whole page, however short its rows.
 
 `SizeInspection` decompresses pages of text, lists and deltas a second time; we did not measure that. Reading in a child process with
 a small heap would also stop files that expand honestly, but would pay for a JVM and a cold JIT for each row group.
-Nothing was found in handshakes, frames, encrypted records, block links, the matrix code, copies, manifests, versions or CSV.
+Nothing was found in handshakes, frames, encrypted records (ours then, and no longer fuzzed now that they are the JDK's), block links, the matrix code, copies, manifests, versions or CSV.

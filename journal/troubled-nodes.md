@@ -29,10 +29,10 @@ without one. It only says so. A long sort also moves no row, and to restart it w
 
 Jobs that read `tpch` sometimes sat in "Java heap space" on small nodes. The generator wants one array of 300 MB, and the serial collector keeps such an array in two thirds of the heap, beside all else that is old.
 Smaller arrays would fit, but would fill a heap of 580 MB to where queries are stopped. So the text is now written in pieces to memory outside the heap, which is not counted in `--memory` and is freed soon after the last query.
-TPCH
+On a node with `--memory 1536M --threads 1`, a query of `tpch.tiny.orders` failed both times before (834be45), and succeeds now (28845bd9).
 
 ## Reads that took 40 s in a partition
 
 This had been seen once, with the leader and a worker cut off. `--kinds cut-leader-and-worker` showed it every time. We had guessed at the election, but those two held both copies of a block, so no answer was possible. The
 reader asked each for a second, twice, and the statement was tried six times. Now a holder that is known to be down is asked once, for 0.3 s. With seed 2 on five nodes, the error that says to retry came after 30 to 42 s
-before, and comes after NEWREAD. Six of the ten are the pauses between restarts, which let a statement outlast a short outage.
+before, and comes after 10 s, or up to 18 s for a read that was under way when the cut came. Six of the ten are the pauses between restarts, which let a statement outlast a short outage.

@@ -213,7 +213,10 @@ final class EncryptedLinkTest {
             byte[] bytes = new byte[from.remaining()];
             from.get(bytes);
             seen.writeBytes(bytes);
-            near.write(ByteBuffer.wrap(tampering.apply(bytes)));
+            // On a virtual thread, even a blocking channel may take only a part.
+            for (ByteBuffer passed = ByteBuffer.wrap(tampering.apply(bytes)); passed.hasRemaining(); ) {
+                near.write(passed);
+            }
             return bytes.length;
         }
 

@@ -103,18 +103,11 @@ final class TrustingClusterTest {
     void aStrangerCannotFillTheLog() throws IOException {
         LocalNode node = cluster.node(2);
         int before = node.log().length();
-        for (int sent = 0; sent < 300; sent++) {
-            for (String request : List.of(
-                    "GET /v1/query/%zz",
-                    "GET /v1/query/NO!",
-                    "POST /v1/task/x",
-                    "PUT /v1/info/state",
-                    "GET /v1/task/x",
-                    "GET /v1/statement/queued/NO!/a/b")) {
-                send(2, request, "Host: localhost", "Content-Type: application/json");
-            }
+        for (int sent = 0; sent < 500; sent++) {
+            send(2, "GET /v1/memory", "Host: localhost", "X-Trino-Internal-Bearer: forged");
         }
-        assertThat(node.log().length() - before).isLessThan(1_000_000);
+        Await.until("each is logged", () -> node.log().split("Internal authentication failed").length > 500);
+        assertThat(node.log().length() - before).isLessThan(500_000);
     }
 
     private String send(int node, String request, String... headers) throws IOException {
