@@ -96,7 +96,7 @@ final class TroubledNodesTest {
         }
     }
 
-    /** It comes last, since it leaves threads spinning. */
+    /** It comes last, since it leaves threads spinning and blocked. */
     @Test
     @Order(3)
     void aJobWhoseSourceStandsStillIsStalledAndANodeWithNoFreeThreadIsNotReady()
@@ -108,8 +108,14 @@ final class TroubledNodesTest {
             sql.execute("CREATE MODEL frozen WITH (label = 'label') AS SELECT %s x, label FROM slow".formatted(SPIN));
             sql.execute("UPDATE slow SET n = 9999");
             sendAndForget(leader, "admin", "TRAIN MODEL frozen TO VERSION 5");
-            for (int user = 0; user < 4; user++) {
-                sendAndForget(clogged, "user" + user, "SELECT %s FROM (SELECT 9000 + random(9) n)".formatted(SPIN));
+
+            // Opening a named pipe never returns, like a read from a disk that hangs.
+            sql.execute("CREATE TABLE hanging AS SELECT 1 n");
+            Path copy = clogged.dir().resolve("store/" + sql.value("SELECT file FROM \"hanging$files\""));
+            Await.until("the node has a copy", () -> Files.deleteIfExists(copy));
+            Command.run("mkfifo", copy.toString()).orThrow();
+            for (int user = 0; user < 8; user++) {
+                sendAndForget(clogged, "user" + user, "SELECT n FROM hanging");
             }
 
             Await.until(
