@@ -53,6 +53,7 @@ import dev.weft.sql.trino.plan.RepeatableProperty;
 import dev.weft.sql.trino.plan.RestartableProcedures;
 import dev.weft.sql.trino.plan.StreamingPlanner;
 import dev.weft.sql.trino.plan.ViewBarriers;
+import dev.weft.sql.trino.preempt.CancellableRules;
 import dev.weft.sql.trino.task.TaskModule;
 import dev.weft.sql.trino.web.BoundedPreparedStatements;
 import dev.weft.sql.trino.web.Probes;
@@ -101,6 +102,7 @@ import io.trino.sql.parser.SqlParser;
 import io.trino.sql.planner.LocalExecutionPlanner;
 import io.trino.sql.planner.PlanOptimizers;
 import io.trino.sql.planner.PlanOptimizersFactory;
+import io.trino.sql.planner.RuleStatsRecorder;
 import io.trino.transaction.TransactionManagerModule;
 import jakarta.servlet.Filter;
 import java.util.List;
@@ -236,6 +238,7 @@ final class TrinoModules {
         binder.bind(PreparedStatementEncoder.class)
                 .to(BoundedPreparedStatements.class)
                 .in(Singleton.class);
+        binder.bind(RuleStatsRecorder.class).toInstance(new CancellableRules());
         binder.bind(DispatchManager.class).to(AdmittingDispatcher.class).in(Singleton.class);
         jaxrsBinder(binder).bind(StatementGate.class);
         binder.bind(RestartYoungestQuery.class).in(Singleton.class);

@@ -15,14 +15,16 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Whatever clients send to the smallest of gateways, it stays up, serves the others, and its job keeps its attempt. */
 final class HostileClientsTest {
@@ -97,19 +99,25 @@ final class HostileClientsTest {
                         "Too many small joins and scorings are waiting; nothing was changed, and the statement can be retried");
     }
 
-    /** The first spins in a task, the second on constants, and the third in a routine. */
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "",
+    /** They spin in a row's lambdas, in those of a constant, in a routine, and in the optimizer. */
+    static Stream<String> spinningQueries() {
+        String tables = IntStream.range(1, 200)
+                .mapToObj(each -> " JOIN numbers t%d ON t%<d.n = t%d.n".formatted(each, each - 1))
+                .collect(Collectors.joining());
+        return Stream.of(
+                Attack.SPIN,
                 "SELECT reduce(sequence(1, 9999), 0e0, (s, x) -> reduce(sequence(1, 9999), s,"
                         + " (t, y) -> reduce(sequence(1, 9999), t, (u, z) -> u + z, u -> u), t -> t), s -> s)",
                 "WITH FUNCTION spin(n bigint) RETURNS bigint BEGIN WHILE n > 0 DO SET n = n % 7 + 1; END WHILE; RETURN n; END"
-                        + " SELECT sum(spin(n)) FROM numbers"
-            })
+                        + " SELECT sum(spin(n)) FROM numbers",
+                "SELECT count(*) FROM numbers t0" + tables);
+    }
+
+    @ParameterizedTest(name = "{index}")
+    @MethodSource("spinningQueries")
     void aKilledQueryStopsUsingProcessors(String text) {
         double before = queryCpuSeconds();
-        CompletableFuture<String> spinning = outcome("spinner", text.isEmpty() ? Attack.SPIN : text);
+        CompletableFuture<String> spinning = outcome("spinner", text);
         Await.until("it spins", () -> queryCpuSeconds() > before + 1.5);
         running("user = 'spinner'")
                 .forEach(id -> admin.execute("CALL system.runtime.kill_query('%s', 'Enough')".formatted(id)));
@@ -171,7 +179,9 @@ final class HostileClientsTest {
 
     private static double queryCpuSeconds() {
         return cluster.nodes().stream()
-                .mapToDouble(node -> node.cpuSecondsOfThreads("turn") + node.cpuSecondsOfThreads("Query-"))
+                .mapToDouble(node -> node.cpuSecondsOfThreads("turn")
+                        + node.cpuSecondsOfThreads("Query-")
+                        + node.cpuSecondsOfThreads("query-execution"))
                 .sum();
     }
 

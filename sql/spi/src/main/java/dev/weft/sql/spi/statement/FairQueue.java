@@ -23,6 +23,9 @@ import java.util.function.Predicate;
 public final class FairQueue {
     private static final double LINE_NANOS = 4e9;
 
+    /** A user who waits only behind their own tickets holds nobody up, and may always have this many waiting. */
+    private static final int LONE_LINE = 16;
+
     /** The weight of each new holding time in their moving average. */
     private static final double SMOOTHING = 0.1;
 
@@ -189,6 +192,9 @@ public final class FairQueue {
     }
 
     private int lineLimit() {
-        return (int) Math.clamp(limits.slots() * LINE_NANOS / holdingNanos, limits.lineMin(), limits.lineMax());
+        boolean alone =
+                users.values().stream().filter(user -> !user.waiting.isEmpty()).count() <= 1;
+        int least = Math.min(limits.lineMax(), Math.max(limits.lineMin(), alone ? LONE_LINE : 0));
+        return (int) Math.clamp(limits.slots() * LINE_NANOS / holdingNanos, least, limits.lineMax());
     }
 }

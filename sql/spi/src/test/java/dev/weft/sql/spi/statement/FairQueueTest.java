@@ -80,13 +80,26 @@ final class FairQueueTest {
         assertThat(lineLengthWhenEachTakes(Duration.ofHours(1))).isEqualTo(3);
     }
 
-    private long lineLengthWhenEachTakes(Duration time) {
+    @Test
+    void aUserWhoWaitsAloneMayHaveSixteenInTheSlowestLine() {
         queue = queue(new FairQueue.Limits(2, 0, 3, 1000));
+        serveAHundredThatEachTake(Duration.ofHours(1));
+        assertThat(Stream.generate(() -> queue.join("ann")).limit(50).toList())
+                .filteredOn(ticket -> !ticket.turn().isDone())
+                .hasSize(16);
+    }
+
+    private void serveAHundredThatEachTake(Duration time) {
         for (int round = 0; round < 100; round++) {
             Ticket ticket = queue.join("ann");
             now += time.toNanos();
             queue.leave(ticket);
         }
+    }
+
+    private long lineLengthWhenEachTakes(Duration time) {
+        queue = queue(new FairQueue.Limits(2, 0, 3, 1000));
+        serveAHundredThatEachTake(time);
         return IntStream.range(0, 500).mapToObj(user -> queue.join("user" + user)).toList().stream()
                 .filter(ticket -> !ticket.turn().isDone())
                 .count();

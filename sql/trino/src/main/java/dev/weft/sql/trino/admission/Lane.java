@@ -10,7 +10,7 @@ enum Lane {
     LOOKUP("lookups", Duration.ofMillis(200), cores -> new FairQueue.Limits(4 + 4 * cores, 64, 400, 400)),
 
     /** Whatever else is expected to take a moment, such as a join of small tables or the scoring of a few rows. */
-    LIGHT("small joins and scorings", Duration.ofSeconds(10), cores -> new FairQueue.Limits(4 + 2 * cores, 8, 16, 300)),
+    LIGHT("small joins and scorings", Duration.ofSeconds(10), cores -> new FairQueue.Limits(4 + 2 * cores, 4, 4, 300)),
 
     SCAN("scans", Duration.ZERO, _ -> new FairQueue.Limits(8, 0, 8, 100)),
 

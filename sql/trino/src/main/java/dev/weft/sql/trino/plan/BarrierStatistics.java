@@ -1,6 +1,7 @@
 package dev.weft.sql.trino.plan;
 
 import com.google.inject.Inject;
+import dev.weft.sql.trino.preempt.TurnThread;
 import io.trino.cost.ComposableStatsCalculator;
 import io.trino.cost.PlanNodeStatsEstimate;
 import io.trino.cost.StatsCalculator;
@@ -13,6 +14,8 @@ public record BarrierStatistics(ComposableStatsCalculator trinos) implements Sta
 
     @Override
     public PlanNodeStatsEstimate calculateStats(PlanNode node, StatsCalculator.Context context) {
+        // The search for an order of joins is one rule, which can take minutes and asks here all the time.
+        TurnThread.checkpoint();
         return node instanceof BarrierNode barrier
                 ? context.statsProvider().getStats(barrier.source())
                 : trinos.calculateStats(node, context);

@@ -25,6 +25,7 @@ import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.handler.QoSHandler;
 import org.eclipse.jetty.server.internal.HttpConnection;
 import org.eclipse.jetty.util.Callback;
 import org.eclipse.jetty.util.thread.Invocable;
@@ -67,10 +68,19 @@ public final class SlowClients extends Handler.Wrapper {
     /** Puts one in front of the server's own handlers. The server is already running, and so has no public way to do that. */
     public static void guard(HttpServer http) {
         Server server = PrivateField.<Server>of(HttpServer.class, "server").get(http);
-        var guard = new SlowClients(server.getHandler());
+        var guard = new SlowClients(limitTransfers(server.getHandler()));
         guard.setServer(server);
         server.addManaged(guard);
         PrivateField.of(Handler.Wrapper.class, "_handler").set(server, guard);
+    }
+
+    /** Uploads, exports and backups hold a thread throughout. Those beyond the limit wait without one. */
+    private static Handler limitTransfers(Handler next) {
+        var queue = new QoSHandler(next);
+        queue.includePath("/weft/*");
+        queue.setMaxRequestCount(2 * WAITING_MAX);
+        queue.setMaxSuspend(Duration.ofSeconds(30));
+        return queue;
     }
 
     @Override
