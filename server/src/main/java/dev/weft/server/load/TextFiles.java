@@ -195,6 +195,10 @@ final class TextFiles implements InputFiles {
     }
 
     private static CsvDialect sniff(TextInput input, TextOptions options) {
+        if (options.delimiter == null && input.file().name().matches("(?i).*\\.(nd)?jsonl?(\\.(gz|zst|bz2))?")) {
+            throw new CommandException(
+                    input.file().name() + " does not begin with a JSON object; each row must be one");
+        }
         var sniffer = new CsvSniffer(input.file().name(), input.start(), input.startIsAll());
         char delimiter = options.delimiter != null ? options.delimiter : sniffer.delimiter();
         if (!options.header && options.columns.isEmpty()) {

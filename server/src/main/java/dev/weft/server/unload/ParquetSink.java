@@ -116,13 +116,13 @@ final class ParquetSink implements RowSink {
     private static BiConsumer<Object, BlockBuilder> parsing(Type type) {
         FieldParser parser = FieldParser.of(type, DateOrder.UNKNOWN);
         return (value, out) -> {
+            if (type instanceof TimestampWithTimeZoneType) {
+                ResultTypes.checkIsOneInstant((String) value);
+            }
             try {
                 parser.parse(Slices.utf8Slice((String) value), out);
             } catch (RuntimeException e) {
                 throw new CommandException("cannot write " + value + " as a " + type.getDisplayName(), e);
-            }
-            if (type instanceof TimestampWithTimeZoneType) {
-                ResultTypes.checkIsOneInstant((String) value);
             }
         };
     }

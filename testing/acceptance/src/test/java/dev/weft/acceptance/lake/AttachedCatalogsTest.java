@@ -18,8 +18,10 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -144,6 +146,26 @@ final class AttachedCatalogsTest {
                 .isLessThan(8);
         assertThat(otherGateway.column("SELECT n FROM " + table + " ORDER BY n"))
                 .containsExactly(0, 1, 2, 3, 5, 6, 7, 8);
+    }
+
+    /** A catalog service names a table's versions in another way than a folder does. */
+    @Test
+    void aTableOfACatalogServiceIsOnlyRead() throws IOException {
+        sql.execute("CREATE TABLE iceberg_disk.main.borrowed AS SELECT 1 x");
+        try (Stream<Path> files = Files.list(dir.resolve("iceberg/borrowed/metadata"))) {
+            for (Path file : files.filter(path -> path.toString().endsWith(".metadata.json"))
+                    .toList()) {
+                Files.move(
+                        file,
+                        file.resolveSibling(
+                                file.getFileName().toString().replaceFirst("v(\\d+)", "0000$1-" + UUID.randomUUID())));
+            }
+        }
+        for (String change :
+                List.of("INSERT INTO %s VALUES 2", "ALTER TABLE %s EXECUTE remove_orphan_files", "DROP TABLE %s")) {
+            fails(change.formatted("iceberg_disk.main.borrowed"), "attach that service instead");
+        }
+        assertThat(sql.column("TABLE iceberg_disk.main.borrowed")).containsExactly(1);
     }
 
     @Test

@@ -3,6 +3,7 @@ package dev.weft.sql.lake.iceberg;
 import static com.google.inject.multibindings.MapBinder.newMapBinder;
 import static com.google.inject.multibindings.OptionalBinder.newOptionalBinder;
 
+import com.google.common.reflect.Reflection;
 import com.google.inject.Module;
 import com.google.inject.util.Modules;
 import dev.weft.sql.lake.folder.LakeFolder;
@@ -13,6 +14,7 @@ import io.trino.metastore.HiveMetastoreFactory;
 import io.trino.metastore.RawHiveMetastoreFactory;
 import io.trino.plugin.iceberg.IcebergConnectorFactory;
 import io.trino.plugin.iceberg.IcebergFileSystemFactory;
+import io.trino.plugin.iceberg.IcebergTableHandle;
 import io.trino.plugin.iceberg.catalog.IcebergHiveMetastoreModule;
 import io.trino.plugin.iceberg.catalog.IcebergTableOperationsProvider;
 import io.trino.plugin.iceberg.catalog.TrinoCatalogFactory;
@@ -22,6 +24,9 @@ import io.trino.spi.TrinoException;
 import io.trino.spi.connector.Connector;
 import io.trino.spi.connector.ConnectorContext;
 import io.trino.spi.connector.ConnectorFactory;
+import io.trino.spi.connector.ConnectorMetadata;
+import io.trino.spi.connector.ConnectorSession;
+import io.trino.spi.connector.ConnectorTransactionHandle;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -60,7 +65,7 @@ public final class IcebergFactory implements ConnectorFactory {
         settings.put("iceberg.unique-table-location", "false");
         Connector connector = IcebergConnectorFactory.createConnector(
                 catalog, settings, context, storage(folder), Optional.of(new IcebergHiveMetastoreModule()));
-        return Overlay.of(Connector.class, connector, new Closing(connector, folder));
+        return Overlay.of(Connector.class, connector, new OverFolder(connector, folder));
     }
 
     private static Module storage(LakeFolder folder) {
@@ -86,7 +91,19 @@ public final class IcebergFactory implements ConnectorFactory {
         };
     }
 
-    private record Closing(Connector base, LakeFolder folder) implements Connector {
+    private record OverFolder(Connector base, LakeFolder folder) implements Connector {
+        /** Procedures such as remove_orphan_files delete files without a commit, so the check at the commit would miss them. */
+        @Override
+        public ConnectorMetadata getMetadata(ConnectorSession session, ConnectorTransactionHandle transaction) {
+            ConnectorMetadata metadata = base.getMetadata(session, transaction);
+            return Reflection.newProxy(ConnectorMetadata.class, (_, method, arguments) -> {
+                if (method.getName().equals("getTableHandleForExecute")) {
+                    new IcebergMetastore(folder).writableVersions(((IcebergTableHandle) arguments[2]).getTableName());
+                }
+                return Overlay.call(metadata, method, arguments);
+            });
+        }
+
         @Override
         public void shutdown() {
             base.shutdown();

@@ -56,16 +56,22 @@ final class IcebergMetastore extends FolderMetastore {
     /** The oldest version goes first, so that the table is never seen at an earlier one. The connector deletes the rest. */
     @Override
     public void dropTable(String schema, String name, boolean deleteData) {
-        List<Location> files = versions(folder.locate(name)).values().stream()
-                .flatMap(List::stream)
-                .toList();
-        files.forEach(IcebergMetastore::checkIsWritable);
+        List<Location> files = writableVersions(name);
         folder.reach(() -> {
             for (Location file : files) {
                 folder.files().deleteFile(file);
             }
             return null;
         });
+    }
+
+    /** A table's versions from the oldest on. It throws if the table belongs to a catalog service. */
+    List<Location> writableVersions(String name) {
+        List<Location> files = versions(folder.locate(name)).values().stream()
+                .flatMap(List::stream)
+                .toList();
+        files.forEach(IcebergMetastore::checkIsWritable);
+        return files;
     }
 
     static void checkIsWritable(Location version) {

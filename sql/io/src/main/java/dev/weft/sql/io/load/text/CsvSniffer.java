@@ -62,6 +62,14 @@ public final class CsvSniffer {
         List<List<String>> records = records(delimiter);
         for (int column = 0; column < width(records); column++) {
             String name = records.getFirst().get(column);
+            if (name.startsWith("# ")
+                    || name.isBlank()
+                            && column > 0
+                            && (column < width(records) - 1
+                                    || records.getFirst().getFirst().isBlank())) {
+                throw refusal(
+                        "its first line looks like a title or a comment, but must name the columns; remove it, or add --header if it does");
+            }
             if (OTHER_QUOTING.matcher(name).matches()) {
                 throw refusal("the name " + name.strip() + " is not quoted as CSV is, with a double quote right after"
                         + " the delimiter; add --header to keep such quotes as text");

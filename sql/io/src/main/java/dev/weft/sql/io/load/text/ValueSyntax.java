@@ -20,6 +20,7 @@ import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.ResolverStyle;
+import java.time.temporal.TemporalAccessor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -119,8 +120,16 @@ final class ValueSyntax {
         return text.length() == DATE_LENGTH ? date(text).atStartOfDay() : LocalDateTime.parse(iso(text));
     }
 
+    /** A time that a zone's clocks skipped, or showed twice, names no one instant. */
     static ZonedDateTime zonedTimestamp(String text) {
-        return ZonedDateTime.parse(iso(text), ZONED);
+        TemporalAccessor parts = ZONED.parse(iso(text));
+        ZonedDateTime time = ZonedDateTime.from(parts);
+        checkArgument(time.getZone()
+                        .getRules()
+                        .getValidOffsets(LocalDateTime.from(parts))
+                        .size()
+                == 1);
+        return time;
     }
 
     /** The elements of {@code [1, 2]} or {@code {1, 2}}, which may be arrays or quoted strings themselves. */

@@ -37,6 +37,9 @@ final class CsvSnifferTest {
             x,01234~y,01235       @ looks like a value
             x,2026-01-01~y,       @ looks like a value
             Ann,red~Bob,red       @ looks like a value
+            Report,,~a,b,c~1,2,3  @ a title or a comment
+            |a|b|~|-|-|           @ a title or a comment
+            a||b~1||2             @ a title or a comment
             'a','b'~'x','y'       @ is not quoted as CSV is
             "a", "b"~"x", "y"     @ is not quoted as CSV is
             """)

@@ -94,6 +94,8 @@ final class CsvTest {
         refuses("1000", createDecimalType(5, 2));
         refuses("2026-02-30", DATE);
         refuses("2026-03-01 10:00:00", TIMESTAMP_TZ_MICROS);
+        refuses("2026-03-29 02:30:00 Europe/Oslo", TIMESTAMP_TZ_MICROS);
+        refuses("2026-10-25 02:30:00 Europe/Oslo", TIMESTAMP_TZ_MICROS);
         refuses("four", createVarcharType(3));
         refuses("[1,,2]", new ArrayType(REAL));
     }
