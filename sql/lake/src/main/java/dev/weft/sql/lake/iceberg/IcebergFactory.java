@@ -100,8 +100,24 @@ public final class IcebergFactory implements ConnectorFactory {
                 if (method.getName().equals("getTableHandleForExecute")) {
                     new IcebergMetastore(folder).writableVersions(((IcebergTableHandle) arguments[2]).getTableName());
                 }
-                return Overlay.call(metadata, method, arguments);
+                try {
+                    return Overlay.call(metadata, method, arguments);
+                } catch (TrinoException e) {
+                    throw withOwnAdvice(e);
+                }
             });
+        }
+
+        /** Trino's advice is to give each table a folder with a random name, by which it could not be found here. */
+        private static TrinoException withOwnAdvice(TrinoException failure) {
+            String message = failure.getRawMessage();
+            int advice = message.indexOf(", set 'iceberg.unique-table-location");
+            return advice < 0
+                    ? failure
+                    : new TrinoException(
+                            StandardErrorCode.ALREADY_EXISTS,
+                            message.substring(0, advice)
+                                    + "; if a failed statement left those files, delete the folder");
         }
 
         @Override
