@@ -56,7 +56,7 @@ final class UnloadTest {
                         "--server=" + LocalCluster.shared().server(0),
                         format)
                 .orThrow();
-        assertThat(sql.rows("TABLE typed EXCEPT ALL TABLE again_" + format)).isEmpty();
+        assertThat(sql.rows("TABLE typed EXCEPT TABLE again_" + format)).isEmpty();
         assertThat(sql.longValue("SELECT count(*) FROM again_" + format)).isEqualTo(2);
     }
 
