@@ -16,12 +16,14 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** JSON Lines: one object on each line, whose keys are the columns. Numbers, arrays and objects keep their text, and so every digit. */
 public final class JsonRows implements TextRows {
     /** A file with more keys than this uses them for data. */
     public static final int KEYS_MAX = 2000;
 
+    private static final Pattern DETAILS = Pattern.compile("(?s)[:(\\n].*");
     private static final JsonFactory JSON = JsonFactory.builder()
             .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
             .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
@@ -63,8 +65,8 @@ public final class JsonRows implements TextRows {
             if (!ValueSyntax.isText(record())) {
                 throw fault(TextReader.NOT_TEXT);
             }
-            String text = record().toStringUtf8();
-            if (!text.isBlank()) {
+            String text = record().toStringUtf8().strip();
+            if (!text.isEmpty()) {
                 parse(text);
                 return true;
             }
@@ -107,11 +109,13 @@ public final class JsonRows implements TextRows {
     }
 
     private void parse(String text) {
+        // Most bad lines are cut short. The parser would find that too, but only with a costly exception.
+        if (!text.startsWith("{") || !text.endsWith("}")) {
+            throw fault("each line must hold one JSON object");
+        }
         values.clear();
         try (JsonParser parser = JSON.createParser(text)) {
-            if (parser.nextToken() != JsonToken.START_OBJECT) {
-                throw fault("each line must hold one JSON object");
-            }
+            parser.nextToken();
             while (parser.nextToken() == JsonToken.FIELD_NAME) {
                 int column = column(parser.currentName().strip().toLowerCase(Locale.ROOT));
                 if (values.containsKey(column)) {
@@ -125,7 +129,7 @@ public final class JsonRows implements TextRows {
             }
         } catch (JsonProcessingException e) {
             throw fault("this is not a whole JSON object ("
-                    + e.getOriginalMessage().replaceFirst("(?s)[:(\\n].*", "").strip() + ")");
+                    + DETAILS.matcher(e.getOriginalMessage()).replaceFirst("").strip() + ")");
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
