@@ -127,7 +127,7 @@ report() {
     local passed failed=0 name count
     for name in $(awk '$1 == "FAILED" { print $NF }' "$logs/parts.txt"); do
         printf '\n--- %s (all of it is in %s)\n' "$name" "${logs#"$root"/}/$name.log"
-        grep -v '^\[INFO\]\|^WARNING\|^\s*at \(org\.junit\|java\.base\)' "$logs/$name.log" | tail -n 150 | cut -c1-400
+        grep -av '^\[INFO\]\|^WARNING\|^\s*at \(org\.junit\|java\.base\)' "$logs/$name.log" | tail -n 150 | cut -c1-400
         count=$(awk -F'[ ,]+' '/^\[ERROR\] Tests run:.*Skipped: [0-9]+$/ { sum += $6 + $8 } END { print sum + 0 }' "$logs/$name.log")
         failed=$((failed + (count > 0 ? count : 1)))
     done

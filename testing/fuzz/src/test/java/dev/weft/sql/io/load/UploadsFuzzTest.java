@@ -90,6 +90,7 @@ final class UploadsFuzzTest {
                     while (reader.nextBadRow(types).isPresent()) {
                         // The test is only that it ends.
                     }
+                    new TextReader(new JsonRows("f", 1, input, List.of(), Set.of()), DateOrder.DMY, false).guessTypes();
                 });
     }
 
