@@ -13,6 +13,7 @@ import dev.weft.training.job.control.JobStatus;
 import dev.weft.training.job.records.Job;
 import dev.weft.training.job.records.Jobs;
 import dev.weft.training.job.records.TrainingSchedule;
+import dev.weft.training.model.Models;
 import dev.weft.training.version.Versions;
 import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
@@ -150,6 +151,12 @@ public record NodeMetrics(
                         .mapToLong(ending -> ending.at().getEpochSecond())
                         .max()
                         .orElse(0));
+        metricsScrape.gauge(
+                "models_withheld",
+                "Models whose last result was meant to be published, and is not; system.jobs says why.",
+                Models.all(snapshot).stream()
+                        .filter(model -> Jobs.isWithheld(snapshot, model))
+                        .count());
         LongFunction<JobStatus> statuses = training.statuses();
         active.forEach(job -> readJob(metricsScrape, snapshot, job, statuses.apply(job.id())));
     }

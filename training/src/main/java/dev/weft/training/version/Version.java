@@ -137,6 +137,23 @@ public record Version(
                 endsJob);
     }
 
+    public Version asOf(Instant commitTime) {
+        return new Version(
+                number,
+                commitTime,
+                fingerprint,
+                minCopies,
+                bytes,
+                loss,
+                job,
+                manifest,
+                trend,
+                smoothedLoss,
+                heldOut,
+                origin,
+                endsJob);
+    }
+
     public Version endingJob() {
         return new Version(
                 number,
@@ -172,11 +189,11 @@ public record Version(
                 endsJob);
     }
 
-    /** A new version with this one's content, as of now. It has made no checks of its own, so it has no trend. */
+    /** A new version with this one's content. It has made no checks of its own, so it has no trend. */
     public Version copiedAs(long newNumber, long newJob, String fromModel) {
         return new Version(
                 newNumber,
-                Instant.now(),
+                committedAt,
                 fingerprint,
                 minCopies,
                 bytes,

@@ -5,6 +5,7 @@ import static dev.weft.acceptance.models.Models.number;
 import static dev.weft.acceptance.models.Models.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.acceptance.operations.Pages;
 import dev.weft.harness.Await;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.LocalNode;
@@ -90,8 +91,10 @@ final class WeekOfNightsTest {
 
         awaitSighting(published, client);
 
+        awaitAlerts(1);
         sql.execute("UPDATE trips SET late = NOT late");
         sql.execute("ALTER MODEL late RESTORE VERSION 'published'");
+        awaitAlerts(0);
         return number(job, "committed_version") + 1;
     }
 
@@ -161,6 +164,13 @@ final class WeekOfNightsTest {
         return sql.doubleValue("""
    SELECT (sum(place) FILTER (WHERE late) - count_if(late) * (count_if(late) + 1) / 2e0) / count_if(late) / count_if(NOT late)
    FROM (SELECT late, rank() OVER (ORDER BY x + z) AS place FROM yardstick)""");
+    }
+
+    private void awaitAlerts(double count) {
+        Await.until(
+                "the leader's metrics count " + count,
+                () -> Pages.metric(cluster.node(leader(sql)), "weft_models_withheld")
+                        .equals(List.of(count)));
     }
 
     private int leader(Sql any) {

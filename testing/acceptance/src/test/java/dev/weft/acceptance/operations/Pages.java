@@ -10,7 +10,7 @@ import java.net.http.HttpResponse;
 import java.util.List;
 
 /** What a node tells a monitor. */
-final class Pages {
+public final class Pages {
     private static final HttpClient HTTP =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
@@ -27,7 +27,7 @@ final class Pages {
     }
 
     /** A metric's values, whatever their labels. */
-    static List<Double> metric(LocalNode node, String name) throws IOException, InterruptedException {
+    public static List<Double> metric(LocalNode node, String name) throws IOException, InterruptedException {
         return get(node, "/metrics")
                 .body()
                 .lines()

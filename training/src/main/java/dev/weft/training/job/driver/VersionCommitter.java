@@ -67,8 +67,10 @@ final class VersionCommitter {
         this.run = run;
         this.resumePoint = resumePoint;
         this.smoothedLoss = resumePoint.from().flatMap(Version::smoothedLoss);
-        this.heldOut =
-                resumePoint.from().filter(version -> version.job() == run.job()).flatMap(Version::heldOut);
+        this.heldOut = resumePoint
+                .from()
+                .filter(version -> version.number() > resumePoint.recipe().after())
+                .flatMap(Version::heldOut);
         this.history = resumePoint
                 .from()
                 .map(version -> VersionManifest.read(store, version.manifest())

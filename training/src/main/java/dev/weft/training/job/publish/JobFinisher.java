@@ -108,11 +108,11 @@ public record JobFinisher(ClusterNode cluster, Store store, Validator validator)
 
         Verdict verdict() {
             Version result = restoredBest().orElse(latest);
-            if (result.job() != job.id()) {
+            if (!job.hasMade(result)) {
                 return Verdict.NONE;
             }
             try {
-                Optional<Version.HeldOut> drawn = latest.heldOut().filter(_ -> latest.job() == job.id());
+                Optional<Version.HeldOut> drawn = latest.heldOut().filter(_ -> job.hasMade(latest));
                 FileRef tonight = validator.heldOutRows(recipe, drawn, lease);
                 float loss = loss(result, tonight);
                 result = result.measured(

@@ -14,6 +14,7 @@ import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.Version;
 import dev.weft.training.version.VersionSelector;
 import dev.weft.training.version.Versions;
+import java.time.Instant;
 import java.util.function.UnaryOperator;
 
 /** What a user can do with a model's versions, on any gateway. None of it copies a block. */
@@ -30,8 +31,8 @@ public record VersionCommands(ClusterNode cluster, Store store) {
                         .restored(pin.snapshot(), model, original, Version.NO_JOB, open.lease());
                 cluster.catalog().update(snapshot -> {
                     cluster.membership().probeMajority(snapshot);
-                    var change =
-                            ModelChanges.restore(snapshot, ModelRef.to(model).get(snapshot), recipe, restored);
+                    var change = ModelChanges.restore(
+                            snapshot, ModelRef.to(model).get(snapshot), recipe, restored.asOf(Instant.now()));
                     return open.lease().guardAndEnd(pin.guard(change)).build();
                 });
             }
@@ -65,7 +66,8 @@ public record VersionCommands(ClusterNode cluster, Store store) {
             Version first = original.copiedAs(original.number(), Version.NO_JOB, model.name());
             cluster.catalog().update(snapshot -> {
                 cluster.membership().probeMajority(snapshot);
-                return rider.apply(pin.guard(ModelChanges.createClone(snapshot, clone, recipe, first)))
+                return rider.apply(
+                                pin.guard(ModelChanges.createClone(snapshot, clone, recipe, first.asOf(Instant.now()))))
                         .build();
             });
         }

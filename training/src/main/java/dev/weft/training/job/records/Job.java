@@ -57,6 +57,11 @@ public record Job(
         return ending.isEmpty();
     }
 
+    /** Goes by the version's number, since one from a backup can carry an id that a job of this cluster has too. */
+    public boolean hasMade(Version version) {
+        return version.number() > terms.startVersion;
+    }
+
     /** How many iterations the job has run when it reaches the version. Making version 0 does not count as one. */
     public long iterationsUpTo(long version) {
         return Math.max(0, version - Math.max(0, terms.startVersion));

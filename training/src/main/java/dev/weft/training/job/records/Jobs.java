@@ -12,6 +12,7 @@ import dev.weft.training.model.ModelException;
 import dev.weft.training.model.ModelException.Reason;
 import dev.weft.training.model.Models;
 import dev.weft.training.source.FrozenQuery;
+import dev.weft.training.version.Tags;
 import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.Version;
 import dev.weft.training.version.VersionEdit;
@@ -40,6 +41,15 @@ public final class Jobs {
 
     public static Optional<Job> find(Snapshot snapshot, long id) {
         return snapshot.get(key(id), Job.class);
+    }
+
+    /** Whether a job has made a result that was meant to be published, and neither it nor a later version is. */
+    public static boolean isWithheld(Snapshot snapshot, Model model) {
+        long published = Tags.of(snapshot, model).published().orElse(-1L);
+        return Versions.lasting(snapshot, model).stream()
+                .filter(version -> version.endsJob() && version.number() > published)
+                .flatMap(version -> find(snapshot, version.job()).stream())
+                .anyMatch(job -> !job.terms().unpublished());
     }
 
     public static Optional<Job> activeOn(Snapshot snapshot, Model model) {
@@ -194,14 +204,12 @@ public final class Jobs {
         TrainingRecipe recipe = job.recipe().orElseThrow();
         VersionEdit edit = new VersionEdit(transaction.requireUnchanged(key(job.id())), recipe.model());
         Optional<Version> latest = Versions.latest(snapshot, recipe.model());
-        Optional<Version> result = verdict.result()
-                .or(() -> latest)
-                .filter(version -> version.job() == job.id())
-                .map(Version::endingJob);
+        Optional<Version> result =
+                verdict.result().or(() -> latest).filter(job::hasMade).map(Version::endingJob);
         result.ifPresent(version -> {
             long parent = latest.orElseThrow().number();
             if (version.number() > parent) {
-                edit.append(recipe.following(parent), version);
+                edit.append(recipe.following(parent), version.asOf(now));
             } else {
                 edit.replace(version);
             }

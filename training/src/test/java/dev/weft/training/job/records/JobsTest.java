@@ -16,6 +16,7 @@ import dev.weft.training.model.Model;
 import dev.weft.training.model.ModelDefinition;
 import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.SourceQuery;
+import dev.weft.training.version.Tags;
 import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.Version;
 import dev.weft.training.version.Versions;
@@ -184,6 +185,65 @@ final class JobsTest {
         Transaction unaware = Jobs.commit(now(), run, 0, version(10), LEASE);
         beginCopy();
         assertRefused(unaware);
+    }
+
+    @Test
+    void aTagAndTheCommitThatWouldDropItsVersionExcludeEachOther() {
+        RunId run = startJob();
+        commit(run, -1, 0);
+        commit(run, 0, 10);
+        Transaction unaware = Jobs.commit(now(), run, 10, version(20), LEASE);
+        apply(ModelChanges.retag(now(), MODEL, edit -> edit.tag("first", 0)));
+        assertRefused(unaware);
+
+        commit(run, 10, 20);
+        Transaction tooLate = ModelChanges.retag(now(), MODEL, edit -> edit.tag("second", 10));
+        commit(run, 20, 30);
+        assertRefused(tooLate);
+        assertThat(Versions.all(now(), MODEL)).extracting(Version::number).containsExactly(0L, 20L, 30L);
+    }
+
+    @Test
+    void aRestoreAndAJobFromTheSameVersionExcludeEachOther() {
+        RunId run = startJob();
+        commit(run, -1, 0);
+        apply(Jobs.end(now(), run, Optional.empty(), Instant.EPOCH));
+        Transaction job = submission();
+        apply(restoration());
+        assertRefused(job);
+
+        Transaction restore = restoration();
+        startJob();
+        assertRefused(restore);
+    }
+
+    @Test
+    void theLatestVersionOfAModelFromBeforeTagsIsPublishedAndStaysSo() {
+        RunId first = startJob();
+        commit(first, -1, 0);
+        commit(first, 0, 10);
+        apply(Jobs.end(now(), first, Optional.empty(), Instant.EPOCH));
+        assertThat(Tags.of(now(), MODEL).published())
+                .as("the jobs of this test do not publish")
+                .isEmpty();
+        apply(Transaction.on(now()).delete(now().scan("tags/").getFirst().key()).build());
+        assertThat(Tags.of(now(), MODEL).published()).contains(10L);
+
+        RunId second = startJob();
+        commit(second, 10, 20);
+        commit(second, 20, 30);
+        commit(second, 30, 40);
+        assertThat(Versions.published(now(), MODEL)).map(Version::number).contains(10L);
+    }
+
+    private Transaction restoration() {
+        Version latest = Versions.latest(now(), MODEL).orElseThrow();
+        return ModelChanges.restore(
+                        now(),
+                        MODEL,
+                        Versions.recipeOf(now(), MODEL, latest),
+                        latest.copiedAs(latest.number() + 1, Version.NO_JOB, MODEL.name()))
+                .build();
     }
 
     private Lease beginCopy() {
