@@ -10,12 +10,21 @@ import dev.weft.tensor.Span;
 import dev.weft.training.version.BlockShape;
 import io.airlift.log.Logger;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Stand-ins through which the simulation watches the real code, and spares it what is slow. */
 public final class Taps {
     private Taps() {}
 
     public static void warmUp() {}
+
+    /**
+     * Planning runs without its watchdog, which guards the real clock and heap. The watchdog is a scoped value, and so belongs to
+     * the one real thread: a strand that was switched out or killed while it planned would leave its own to all the others.
+     */
+    public static <T> T during(Runnable unused, Supplier<T> work) {
+        return work.get();
+    }
 
     public static double measureFlops() {
         return 100e9;
