@@ -18,6 +18,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [Keys without a map](embeddings.md) | How tables of vectors are addressed, spread, updated and committed |
 | [Equal but not alike](equal-values.md) | Which of 0 and -0, or of one instant in two zones, a source keeps |
 | [Early stopping and schedules](early-stopping-and-schedules.md) | How the database decides by itself, alike after any failure |
+| [Published versions](published-versions.md) | How a bad night is kept out of production, and undone |
 | [Scoring](scoring.md) | How a model that fits on no node predicts |
 
 | Speed and memory | |

@@ -21,14 +21,15 @@ node and two runs that began on three gave equal losses at all seven checks.
 
 The held-out rows are scored by one more kind of the feed's scans, where they are read. That costs a scan of the whole source for
 each check, 0.3 to 0.5 s for a thousand rows on a busy machine. Spooling them once would be cheaper for a large source with a small
-holdout, and was not built.
+holdout, and was built later: see [published versions](published-versions.md).
 
 The first idea was to count setbacks within a job. Then one run and two runs stop at different versions, and `TO VERSION`, which is
 meant to be safe to send twice, trains on after a stop. Counting for ever is wrong too: tomorrow's losses are of other rows, and a
 nightly model would stop once and for all. So the count goes on exactly while the recipe is the same. The recipes are compared,
 and not a stored hash of them, because a restore renames the files in both.
 
-We keep the best version but do not make it the latest. Versions only go up, and readers rely on that.
+We keep the best version but do not make it the latest. Versions only go up, and readers rely on that. Newer models get both, since the best is
+[restored as a higher version](published-versions.md).
 
 ## Firing once
 

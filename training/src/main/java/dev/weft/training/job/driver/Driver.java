@@ -367,9 +367,11 @@ final class Driver implements AutoCloseable {
         while (!closed) {
             Duration patience = stopRequested ? JUDGING_PATIENCE_IF_STOPPED : JUDGING_PATIENCE;
             try {
-                if (now() - patience.toMillis() > failingSince
+                JobFinisher.Outcome outcome = now() - patience.toMillis() > failingSince
                         ? finisher.finishUnjudged(run, error)
-                        : finisher.finish(run, error)) {
+                        : finisher.finish(run, error);
+                if (outcome != JobFinisher.Outcome.OVERTAKEN) {
+                    // If the job is still active, it gets a new driver once this one is closed.
                     return;
                 }
             } catch (FencedException e) {

@@ -36,13 +36,19 @@ public record JobFinisher(ClusterNode cluster, Store store, Validator validator)
     private static final Logger LOG = Logger.get(JobFinisher.class);
     private static final String NOT_SCORED = "The held-out rows could not be scored; the gateway's log says why";
 
+    public enum Outcome {
+        ENDED,
+        /** The catalog changed meanwhile, and the job is still to be ended. */
+        OVERTAKEN,
+        /** The job's last version lost its files before it was judged. A new attempt must compute it again, or fail. */
+        RESULT_LOST
+    }
+
     /**
-     * Returns whether the job has ended; if not, the catalog changed meanwhile.
-     *
      * @throws ClusterException if the cluster is in no state to judge the result, or to commit
      * @throws FencedException if the job has moved on
      */
-    public boolean finish(RunId run, Optional<String> error) {
+    public Outcome finish(RunId run, Optional<String> error) {
         Snapshot snapshot = cluster.catalog().snapshot();
         Model model = Jobs.current(snapshot, run).recipe().orElseThrow().model();
         if (error.isPresent()
@@ -52,13 +58,23 @@ public record JobFinisher(ClusterNode cluster, Store store, Validator validator)
         }
         try (PinnedSnapshot pin = store.pin();
                 OpenLease open = store.openLease("the result of model " + model.name())) {
-            Verdict verdict = new Review(pin.snapshot(), Jobs.current(pin.snapshot(), run), open.lease()).verdict();
+            Job job = Jobs.current(pin.snapshot(), run);
+            Optional<String> loss = Versions.latest(pin.snapshot(), model)
+                    .filter(job::hasMade)
+                    .flatMap(last -> DamageProbe.whatIsLost(last, store));
+            // A job that was stopped, or whose time is up, must not compute any more.
+            if (loss.isPresent() && !job.stopping() && job.terms().deadline().isEmpty()) {
+                return Outcome.RESULT_LOST;
+            }
+            Verdict verdict = loss.isPresent()
+                    ? new Verdict(Optional.empty(), loss)
+                    : new Review(pin.snapshot(), job, open.lease()).verdict();
             Snapshot now = cluster.catalog().snapshot();
             if (!Versions.latest(now, model).equals(Versions.latest(pin.snapshot(), model))
                     || !Tags.of(now, model)
                             .published()
                             .equals(Tags.of(pin.snapshot(), model).published())) {
-                return false;
+                return Outcome.OVERTAKEN;
             }
             Transaction.Builder transaction = open.lease().guardAndEnd(pin.guard(Transaction.on(now)));
             if (verdict.result().flatMap(Version::origin).isPresent()) {
@@ -70,7 +86,7 @@ public record JobFinisher(ClusterNode cluster, Store store, Validator validator)
     }
 
     /** Ends the job where it is, for when there is no more time to wait for {@link #finish}. */
-    public boolean finishUnjudged(RunId run, Optional<String> error) {
+    public Outcome finishUnjudged(RunId run, Optional<String> error) {
         Snapshot snapshot = cluster.catalog().snapshot();
         boolean needsJudging = Jobs.current(snapshot, run)
                 .recipe()
@@ -84,8 +100,8 @@ public record JobFinisher(ClusterNode cluster, Store store, Validator validator)
                 Transaction.on(snapshot), run, error, new Verdict(Optional.empty(), objection), Instant.now()));
     }
 
-    private boolean commit(Transaction transaction) {
-        return cluster.catalog().commit(transaction).committed();
+    private Outcome commit(Transaction transaction) {
+        return cluster.catalog().commit(transaction).committed() ? Outcome.ENDED : Outcome.OVERTAKEN;
     }
 
     /** The judging of one job, at a pinned snapshot. */

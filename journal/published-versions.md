@@ -1,0 +1,71 @@
+# Published versions
+
+## The problem
+
+On three million real flights, one night on corrupt labels took the model in production from an AUC of 0.63 to 0.37 within three seconds. The good version
+was deleted a second later, since `keep_versions` counts checkpoints. Early stopping left the worse version in use. And every check of the held-out rows scanned
+the whole source, which the largest jobs cannot afford.
+
+## What a plain read sees
+
+| Option | Why not |
+|---|---|
+| A read that names nothing sees the published version | Whoever watches a job would see it stand still, and the second promise would have two meanings |
+| Undo by moving `published` back, or by deleting later versions | Clients would go backwards, and a number could come to name other bits |
+| **A reserved tag that only moves forward, and an undo that is a new version** | Chosen |
+
+A restore writes one manifest, with the old tiles and the latest history, so it costs the same for any model. A clone writes no file at all. Both are commits like any other,
+so they first check that every file is on two machines that are up, and hear from a majority. The price is that no iteration made such a version, so it cannot be computed
+again if all its copies are lost.
+
+The end of a job, the restore of its best version and the move of the tag are one transaction. As separate steps, a crash between them would leave a finished job
+with nobody to publish it. The judging before it remembers nothing, so a new leader repeats it to the same verdict.
+
+## Which rows judge a night
+
+Tonight's held-out rows alone are not enough, because they are as corrupt as tonight's training rows. On the flights with every label turned over, the bad model
+scored 0.457 on its own held-out rows, which is *better* than the good model's 0.469 on its own. On the rows kept with the published version it scored 1.506. Those rows alone are not enough
+either, since they age. So a version must pass on both, and a person can overrule that.
+
+After that night the latest version had an AUC of 0.32 on June, and `published` still had 0.67.
+
+## The held-out sample
+
+| Question | Choice | Instead of |
+|---|---|---|
+| Which rows | Those with the lowest seeded hashes, with identical rows kept once and counted | A rate guessed from the table's size, which misses by far for a condition such as the last month |
+| In what form | As the source gave them | The spool's encoded examples. The rows outlive their job, so they should not depend on a format that is free to change |
+| How long they live | As roots of the versions of their job | Drawing the published version's rows again from its snapshot, which costs a second scan each night. That remains as the fallback if they are lost |
+
+The gateway asks eight nodes at a time for their hashes, and only for those below the lowest so far, so the traffic grows with the logarithm of the number of nodes.
+
+Both ways of checking are still there, since older models must stop where they always did. On the flights, with two hidden layers of 1,024, a batch of 1,024, 400 iterations and four checks, on
+three local nodes of two threads (a5b26d9a, load 83 to 100, run in turn):
+
+| | Seconds for the statement |
+|---|---|
+| No holdout | 14.6, 12.0, 12.7 |
+| A sample of 8,192 rows, drawn once | 15.9, 13.9, 13.9 |
+| A scan for each check (`holdout_rows = 0`) | 34.8, 36.6, 32.5 |
+
+So the sample cost this short job 9 to 16%, and not the 3% that its arithmetic comes to. That includes the one scan to draw it, which a longer job would spread thinner. We have not measured a large job.
+
+## Defaults
+
+| Trap | Before | Now |
+|---|---|---|
+| An unscaled label (`extendedprice` from `quantity`) | An R² of -2.62 | Over 0.84 |
+| Flights of January to March, and June's mean risk, which is 21.3% | 1.2% | 21.0% |
+| Early stopping on a 600th of the flights | The last check's version, with a loss of 0.941 | The best one's, with 0.472 |
+
+We did not clamp a date's place on the time line to the range that was seen. The encoding is fitted once, so a month later every new row would have the same value.
+
+## Derived features
+
+`TRANSFORM` could have been a rewrite of the statement that scores. But Trino does not rewrite the bodies of views, and a view is how production scores. So the scoring functions
+compile the expressions themselves, with Trino's own analyser and compiler, on whichever node has the rows.
+
+## What failed
+
+- The simulation found that a job whose last version lost both disks while it was being judged waited ten minutes to end, in 4 of 700 schedules. It now computes the version again.
+- We took "this job's version" from the job id in the version's record. Ids are revisions of the catalog, so after a restore from a backup an old version can carry a new job's id. It now goes by the number.
