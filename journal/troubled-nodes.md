@@ -15,6 +15,7 @@ failures instead: a job banned the node that could not save, tried it again afte
 | **Draft small files in memory, for other nodes to keep** | Built too. A cluster with one gateway has nobody to hand over to, and clients of the old leader still write |
 
 With `weft faults --seed 1 --nodes 5 --storms 0 --kinds full-disk-leader,failing-disk-leader` at adcab20e, on a busy machine, the longest wait for a commit was 3.5 s, after each of two full disks, and 3.5 s at worst after three halted ones.
+The same fault breaks `RECOVERS` on the nodes of 834be45: nothing was committed for 185 s, until the disk was emptied.
 
 Stuck threads move no lead. A new leader costs every job an attempt, and a client must not be able to cause that. We count threads that one split has held for ten seconds, rather than send
 a test query: under a heavy load a test query would be late too, and the node would be taken out just when it is needed. Since [admission](admission.md), a client's expression
