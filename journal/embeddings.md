@@ -83,6 +83,14 @@ process grew beyond 0.8 GB. One key was in a third of all rows, yet the four nod
 **Uneven traffic remains where the network is small.** With hidden layers of 256 and 128 on those ten nodes, the planner keeps the arithmetic on
 a few of them, and the busiest moves 2.5 times the mean. With `layout = data` it is 1.55 times, but the job took 16 s in place of 11.
 
+## Under faults
+
+`weft faults --embed --nodes 5 --seconds 200` ran twice, with third copies every second. Seed 1 kept every promise. Seed 2, with backups and only
+faults of processes and disks, met a machine at a load of over 200, and we cut it off during its last reads; its record breaks no rule but the one
+that asks for those reads. In it one attempt closed with "No value present", and no stack was logged. The likely cause is that `SpeedObservations`
+assumed a speed for every span of time, which a node that only serves keys may not show. That is mended, and such failures are now logged, but we
+did not reproduce it.
+
 ## Not done
 
 A job reads all stored vectors before its first iteration. Keys are never dropped. Each table costs three messages for each node and iteration,

@@ -1,6 +1,7 @@
 package dev.weft.training.job.driver;
 
 import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.rpc.Endpoint;
 import dev.weft.cluster.rpc.Peer;
@@ -16,6 +17,7 @@ import dev.weft.training.job.protocol.Grant;
 import dev.weft.training.job.protocol.JobCalls;
 import dev.weft.training.job.protocol.LeasedGrant;
 import dev.weft.training.job.protocol.LeasedGrant.Change;
+import io.airlift.log.Logger;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +34,7 @@ import java.util.stream.Stream;
  * another.
  */
 final class GrantSender implements AutoCloseable {
+    private static final Logger LOG = Logger.get(GrantSender.class);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
 
     private interface Interruptible {
@@ -100,6 +103,9 @@ final class GrantSender implements AutoCloseable {
                 routes.forEach(route -> route.grants.put(leasedGrant));
             }
         } catch (RuntimeException e) {
+            if (!(e instanceof ClusterException) && !Thread.currentThread().isInterrupted()) {
+                LOG.warn(e, "Run %s could not be granted more iterations", assignment.run());
+            }
             events.accept(new DriverEvent.NotCommitted(assignment.run().attempt(), e.getMessage()));
         }
     }

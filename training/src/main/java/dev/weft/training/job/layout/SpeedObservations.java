@@ -91,10 +91,12 @@ public final class SpeedObservations {
         SpeedEstimate estimate = estimates.get(place);
         double iteration = prices(place).perIteration();
         OptionalDouble usual = estimate.flopsUpTo(USUAL_SECONDS, USUAL_ITERATIONS * iteration);
-        if (estimate.flops(RECENT_SECONDS, 0).isEmpty()) {
+        OptionalDouble latest = estimate.flopsUpTo(RECENT_SECONDS, iteration);
+        // A node that does little but serve keys may show no busy time over one span, though it does over another.
+        if (estimate.flops(RECENT_SECONDS, 0).isEmpty() || latest.isEmpty() || usual.isEmpty()) {
             return OptionalDouble.empty();
         }
-        double recent = estimate.flopsUpTo(RECENT_SECONDS, iteration).orElseThrow();
+        double recent = latest.orElseThrow();
         // No machine's ordinary noise is this large, so something has happened to the node.
         boolean changed = recent < SUDDEN_CHANGE * usual.orElseThrow();
         return OptionalDouble.of(changed ? recent : 2 / (1 / recent + 1 / usual.orElseThrow()));
