@@ -73,6 +73,8 @@ final class ExchangeTest {
     void onnxRuntimeClassifiesAsPredictDoes() throws OrtException {
         Path file = export("exported", "classifier.onnx", "--model-version=10");
         assertSameClasses(OnnxFile.run(file, rawColumns()), predict("exported", ", version => 10"));
+        sql.execute("ALTER MODEL exported SET TAG halfway TO VERSION 10");
+        assertThat(export("exported", "tagged.onnx", "--tag=halfway")).hasSameBinaryContentAs(file);
     }
 
     /** Without it, an export that broke off would look whole to a browser, or to most HTTP libraries. */
