@@ -4,6 +4,18 @@
 statement that was "light" by its plan never waited. A user with no rights could end a gateway with texts that were posted and never started, or lock it with statements
 left unread or bodies sent slowly, and one nested `reduce` could not be killed. Each earlier defence guarded one resource, and all of them came after a statement had its thread, its text and its plan.
 
+## Two candidates
+
+| | Clients' SQL in a child process | One admission controller |
+|---|---|---|
+| Memory | A second engine, since the scans that feed training must survive the child. A process with an idle engine holds 400 to 480 MB, and 590 to 1,000 MB under load. A node of 4 GB has about 2.2 GB for training, so that is a fifth to almost half of it | None that we could measure |
+| A query that spins | Kill the child, and with it every other user's queries on that node, for the 7 to 12 s that an engine takes to start | A checkpoint in each function. One call of a function without any stays unstoppable |
+| A flood | Still needs admission, or the lookups drown inside the child | Solves it |
+| A heap filled in some new way | The node and its job survive | The node ends, unless the guard of the heap sees it coming |
+
+We measured the processes' memory and starting time on four local nodes of 4 GB, but did not build the child. It would have needed admission as well, and its one real gain, the last row, costs
+more memory than a small node has. On gateways of 16 GB it remains the only way to end that class for good.
+
 ## The design
 
 **One controller, ahead of the engine.** `Admission` counts a statement before its text is read, and queues it before it is parsed, so a waiting statement costs a few hundred
@@ -18,6 +30,26 @@ bytes and a refusal costs one HTTP request. Trino's protocol allows that, since 
 That makes a query killable, but until someone kills it, it would still hold one of the executor's four threads. `TurnRunner` therefore lends each turn to another thread and stops waiting after 150 ms of processor time.
 
 This replaced the queues after planning as the only gate, the separate limit on bodies, the count of waiting long statements, and the two semaphores of sign-ins. The guard of the heap stays, since admission cannot know what one row will take.
+
+## Results
+
+`weft bench overload` on four local nodes of 4 GB with one thread each. The machine was shared, at a load of 50 to 80 on 24 cores, and each line is one run. Training's speed, above all, is noisy: between two quiet phases it moved by up to 34%.
+
+| Gateways | Load | Served a second | Lookups' p99 | Training | Open 10 s later |
+|---|---|---|---|---|---|
+| Three that train, 60 s a load, 16 joins may always wait | 1 x 5.0 | 4.8 | 0.72 s | 73% | 2 |
+| | 3 x | 5.5 | 0.24 s | 61% | 16 |
+| | 10 x | 5.5 | 0.80 s | 73% | 15 |
+| The same, and 4 may always wait, as now | 10 x 4.9 | 5.3 | 0.41 s | 72% | 2 |
+| One dedicated, 120 s a load, at 3e6762f, with the machine at a load of 140 to 175 | 1 x 8.1 | 8.0 | 2.70 s | 50% | 0 |
+| | 3 x | 11.5 | 0.81 s | 67% | 0 |
+| | 10 x | 12.6 | 0.48 s | 84% | 0 |
+
+The targets are 80% of the best throughput, a p99 under 1 s, and 70% of training's speed. The last run missed all three at its lightest load and met them at its heaviest, so we suspect the
+machine, but have not shown that. It needs repeating on quiet machines. No run had a new attempt, a change of leader, a wrong answer, or an error that did not say to retry.
+
+These nodes were not pinned, which flatters gateways that train. At ten times the capacity, the threads that do not train took 0.34 of a core on the worker, against 0.09 when it was quiet, but 0.8 on each gateway.
+Planning, scheduling and refusing are not held back by the quota. So a gateway with one real core cannot keep 70% of its training under such a load, and should be dedicated.
 
 ## What failed
 

@@ -19,7 +19,6 @@ import dev.weft.training.model.Models;
 import dev.weft.training.version.Version;
 import dev.weft.training.version.VersionSelector;
 import dev.weft.training.version.Versions;
-import io.airlift.http.client.Request;
 import jakarta.ws.rs.core.Response;
 import java.io.IOException;
 import java.util.List;

@@ -10,7 +10,6 @@ import dev.weft.sql.tables.access.Access;
 import dev.weft.store.group.CopyGroup;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ColumnMetadata;
-import jakarta.ws.rs.core.Context;
 import java.util.List;
 
 /**

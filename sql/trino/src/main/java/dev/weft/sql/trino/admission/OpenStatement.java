@@ -29,12 +29,18 @@ final class OpenStatement {
     /** Why it must not go on, if that was decided before the engine knew it. */
     volatile TrinoException verdict;
 
-    /** Rounds of the sweeper since its client was last heard, since it arrived, since it last used a processor, and since it ended. */
+    /** How many rounds of the sweeper have passed since its client was last heard. */
     volatile int silentRounds;
 
+    /** For how many rounds it has waited to be parsed. */
     int waitingRounds;
+
+    /** For how many rounds its client has been silent and its processor time has stood still. */
     int idleRounds;
+
+    /** How many rounds have passed since it ended. */
     int endedRounds;
+
     long cpuMillis;
     boolean ended;
 

@@ -44,8 +44,7 @@ public final class Dialect extends SqlParser {
     }
 
     /**
-     * Parses with a time limit. A statement cannot be cancelled until it has been parsed, and nested parentheses can
-     * make that take very long.
+     * Parses under watch, because nested parentheses can take very long and much memory.
      */
     private Statement inTime(Supplier<Statement> parse) {
         Runnable outer = Cancellation.current();
