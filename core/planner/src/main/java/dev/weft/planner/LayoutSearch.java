@@ -322,6 +322,10 @@ final class LayoutSearch {
                 break;
             }
             best = new Trial(best.arrangement(), best.shares(), best.memoryOptions(), pricer, plan);
+            // The first round gains the most.
+            if (pricer.taskCount() > COSTLY_ROUND) {
+                break;
+            }
         }
         return best;
     }
