@@ -53,13 +53,14 @@ network's, which moves 4.9 GB an iteration. A machine of 4 GB has a budget of 1.
 | | Our first attempt, at 1.6 GB | Now, at 1.5 GB | Now, at 3 GB | GB moved, first and now |
 |---|--:|--:|--:|--:|
 | Plain, with clipping | 100% | 100% | 100% | 5.1, 4.9 |
-| Plain, with `layer` normalisation of every layer | 57% | 84% | 87% | 12.2, 4.6 |
-| Blocks of two, no normalisation | 83% | 84% | 84% | 7.7, 6.9 |
-| Blocks of two, `rms` | 70% | 79% | 85% | 9.8, 7.0 |
-| Blocks of two, `layer` | 65% | 78% | 84% | 10.4, 7.4 |
-| Blocks of one, `layer` | 51% | 68% | 73% | 14.6, 7.9 |
+| Plain, with `layer` normalisation of every layer | 57% | 87% | 89% | 12.2, 4.6 |
+| Blocks of two, no normalisation | 83% | 88% | 88% | 7.7, 7.1 |
+| Blocks of two, `rms` | 70% | 78% | 85% | 9.8, 7.0 |
+| Blocks of two, `layer` | 65% | 74% | 85% | 10.4, 7.3 |
+| Blocks of one, `layer` | 51% | 71% | 75% | 14.6, 7.9 |
 
-The target for the default, blocks of two with `layer`, was 85%, so by this estimate it is missed. In mixed precision the share is 73% at 1.5 GB, since the stream stays in float32
+The target for the default, blocks of two with `layer`, was 85%, so by this estimate it is missed on `rack`'s own machines. The cost model also changed a little between the first
+column and the others. In mixed precision the share is 73% at 1.5 GB, since the stream stays in float32
 while everything else shrinks.
 
 **Our wrong guess** was that normalising across nodes would cost its row sums. Those are one number a row. It cost two other things:
@@ -68,10 +69,20 @@ while everything else shrinks.
    Now it runs where the least has to travel, which sends the half-empty error to the rows, once.
 2. The stream crosses the network once in each direction for each block, dense, and always between the few nodes where a block's sums end. The planner evened out loads by
    changing nodes' shares, and that did not help here, probably because new shares rearrange the tiles and the load stays with the place. Now a plan that is still uneven has its borders shifted,
-   as a running job's are. On 400 nodes the busiest node's bytes fell from 1.55 times the mean to 1.43, and the speed rose from 72% to 78%. In mixed precision it is 1.74 times.
+   as a running job's are. On 400 nodes the busiest node's bytes fell from 1.55 times the mean to 1.42 (1.46 on 1,000 nodes), and the speed rose from 72% to 79%. In mixed precision it is 1.74 times (1.82).
 
 Neither changed a golden plan. The stream is also why a block has two layers by default. Spreading it over all nodes of a block would add two transfers and remove the hot
 spot. We have not tried that. Clipping costs under 2% even on 400 nodes: the squares are summed where the gradients lie, and one number travels.
+
+Planning takes longer too. In new JVMs on a machine with a load near 70, three runs each, 30 iterations took the following seconds. The first release's plain network takes about 1.5 s
+on an idle machine, so the residual one may miss the target of 2 s on 1,000 nodes. Since these runs, a large plan's borders are shifted once instead of up to three times. `./weft bench plan` measures all but the first row.
+
+| | 400 nodes | 1,000 nodes |
+|---|--:|--:|
+| Plain, by hand, in the first release | 3.5, 2.8, 2.8 | 3.4, 3.7, 2.9 |
+| Plain, derived | 3.3, 3.0, 3.7 | 4.8, 4.5, 2.8 |
+| Residual | 3.9, 3.6, 3.5 | 7.1, 5.4, 4.8 |
+| Residual, mixed | 4.0, 3.3, 4.1 | 4.4, 4.7, 4.8 |
 
 ## What they gain
 
@@ -95,4 +106,6 @@ So at this small size the slower step pays for itself about three times over. We
 - The same programs, and every variant of the standard network, are printed as joins and must train to the same bits, the random ones in both precisions. `PlainQueriesTest` has Trino itself run the printed steps.
 - `PyTorchTest` compares 14 combinations of options with 20 steps of PyTorch 1.13 in float64, to 1e-5.
 - `FuzzTest` prints every damaged program that is accepted. It found that a gradient need not read its own table, so that the printed program lost that table from its state.
+- Once, by hand, a residual network with embeddings, dropout, sample weights, clipping, a schedule and mixed precision trained for three epochs on two nodes, and again on four of which one
+  was killed. The fingerprints were equal.
 - One random program failed, at `l2_normalize` of a row of exact zeros, where the slope is 1e12 and differences mean nothing. The generator now keeps away from that point.
