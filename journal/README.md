@@ -25,6 +25,8 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 |---|---|
 | [Matrix kernels](matrix-kernels.md) | Products in Java that match native BLAS, and the JIT's traps |
 | [Activations on the wire](wire-format.md) | A lossless code for what nodes send each other |
+| [Mixed precision](mixed-precision.md) | How partial sums are rounded without the bits depending on the cuts |
+| [The pipeline's simulator](pipeline-simulator.md) | What moving work within an iteration would gain, and other ideas that lost |
 | [Slow nodes](slow-nodes.md), then [shifting tiles](shifting-tiles.md) | How shares of the work follow the nodes' speeds |
 | [Short of memory](short-of-memory.md) | What training gives up when it does not fit |
 | [Speed on one machine](desk.md) | What closed the gap to PyTorch, and what did nothing |

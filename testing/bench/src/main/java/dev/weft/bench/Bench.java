@@ -4,6 +4,7 @@ import dev.weft.bench.analysts.Analysts;
 import dev.weft.bench.analysts.Overload;
 import dev.weft.bench.kernels.CompilationSpread;
 import dev.weft.bench.kernels.KernelBenchmark;
+import dev.weft.bench.results.ReportCommand;
 import dev.weft.bench.simulation.Simulate;
 import dev.weft.harness.Sql;
 import picocli.CommandLine;
@@ -20,6 +21,7 @@ import picocli.CommandLine;
             Flights.class,
             Planning.class,
             Simulate.class,
+            ReportCommand.class,
             Peak.class,
             Queries.class,
             Analysts.class,

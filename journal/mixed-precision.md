@@ -1,0 +1,80 @@
+# Mixed precision: rounding at points that belong to the definition
+
+## The problem
+
+Links took a third of a node's time, and no setting of a socket lowers their price ([below](#what-a-message-costs)). The lossless
+[code on the wire](wire-format.md) was within 2% of the entropy of float32, so the only way to send less was to keep fewer bits.
+
+Rounding an activation is easy, since it is one value whoever computes it. More than half of the bytes, though, are partial sums on their
+way along a [chain](chained-sums.md). If a node rounded them when it sent them, the bits would depend on where the matrix is cut, and
+the planner could no longer move a border or replace a node.
+
+## Options for the partial sums
+
+| Option | Bits depend on the cuts | Bytes | Verdict |
+|---|---|---|---|
+| Leave them in float32 | No | 73% of float32's | Too little gain |
+| Round where they are sent | Yes | 42% | Breaks the third promise |
+| Round after every 512th term | No | 42% | Cuts 512 apart are a sixth of a tile, too coarse to balance with |
+| **Round after every 128th term, with more bits for longer sums** | No | 45%, measured | Chosen |
+| Sum each segment from zero, and add the segments up along the chain | No | The same | Not built. A hop would not wait for a product, but a node would write and read about 40 partial results where it now has one |
+| Exact integer sums on a common scale, added in a tree | No | About the same | Not built. The scale of a row must be known before any node begins, which takes a further sum across the nodes in each layer, or a guess that can overflow |
+| Two chains that meet in the middle | No | The same | Not built. On paper it saves 29% of the round trip, which is 4% of an iteration at 400 nodes of one core, and 8% at four cores |
+
+The last three would shorten the round trip. At 100 machines that is only 0.1 to 0.6 s of 8, so we have not yet measured a cluster on which they
+would pay. They remain open for 400 nodes of four cores, where the simulator gives the round trip a quarter of an iteration.
+
+The chosen rule has a property that we did not plan. **A cut may still fall anywhere.** The points of rounding count from the start of the
+whole sum, and the code on the wire is lossless and looks at the bits of each row. A cut between two points therefore sends full floats, and
+gives the same result. No part of the planner has to know about alignment to be right, and `ExecutorTest` cuts mixed programs at blocks of 4, 7 and 16.
+
+One rounding to bfloat16 has a relative error of 0.17%, and the errors of n roundings grow as the root of n/2. So a sum keeps 8 significant bits for up to
+32 segments, 9 for up to 128 and 10 for up to 512, which holds its error under 0.7% at any width. Each further bit is a plane of its own on the wire.
+
+## Where the kernel rounds
+
+Products of 128 or 64 rows by 3,968 by 3,072, on one core of an EPYC with AVX-512. The builds ran in turn in one process, and the figures are medians of 120, in GFLOP/s.
+
+| Kernel | 128 rows | 64 rows | 128 rows, with AVX2 |
+|---|--:|--:|--:|
+| float32, as before | 198 | 183 | 105 |
+| Called for each segment, rounding as it stores the sums (49ad06f) | 186 | 170 | 100 |
+| **A loop over segments inside the kernel, rounding in registers** | 197 | 187 | 103 |
+
+The first way would have given back a third of what mixed precision gains. The second is free, because its two integer instructions for each
+register run beside the multiplications. It rounds ties away from zero, since ties to even take twice the instructions, and one sum in 65,000 is a tie.
+
+## What is sent
+
+`weft bench kernels WIRE`, in bits an element. Encoding takes 0.5 to 0.7 ns an element and decoding 0.4 to 0.6, much as before.
+
+| | float32 | mixed |
+|---|--:|--:|
+| Activations, half of them zero | 14.0 | 6.0 |
+| Partial sums, at 9 bits | 26.8 | 11.8 |
+| Gated partial sums | 14.6 | 7.0 |
+| `quarter`, at the sockets | 22.0 GB | 9.9 GB |
+
+Sparse, gated and narrow used to be patterns of syntax, so that `sign(a)` for `step(a)` cost half as many bytes again. `ValueProperties` now derives them from the
+parts of a formula, and `EXPLAIN TRAIN` lists the bytes of each kind.
+
+## What a message costs
+
+With fewer bytes, the number of messages matters more. Twelve machines of one core sent 20 MB/s round a ring, on four connections each, beside a busy loop
+that counted the time that it lost. The figures are nanoseconds a byte, for both ends together, and each is the mean of 36 trials.
+
+| Bytes in a message | 59,000 | 95,000 | 250,000 | 1,000,000 |
+|---|--:|--:|--:|--:|
+| As we do it | 12.9 | 12.6 | 10.5 | 8.8 |
+| A fixed receive buffer | | | 10.2 | |
+| No quick acknowledgements | | | 10.3 | |
+| Reading only once a whole message should be there | | | 10.4 | |
+| Reno in place of BBR | | | 9.7 | |
+
+So a message costs 0.35 ms and 8.6 ns a byte, whatever the socket is told. We had counted 0.8 acknowledgements for each packet, and guessed that they
+were a quarter of the cost; nothing that we tried removed more than a tenth of the packets. The planner now tries pieces of 2,048 columns where the round trip
+stays hidden, which on `quarter` leaves 760 of a node's 1,100 messages.
+
+## Not known
+
+The residual stream of a residual network is read by no product, so it stays float32, and such a network sends 1.55 times the plain one's bytes in mixed precision.

@@ -1,0 +1,84 @@
+# A simulator for the pipeline, and the ideas that it stopped
+
+## The problem
+
+On 100 machines the mean node is busy for two thirds of an iteration, and waits for whichever node is slowest just then. There were many ideas
+for that wait, each days of work, and a trial on real machines costs 8 core-hours and differs by 10% from the next.
+
+## The simulator
+
+`weft bench simulate` runs the real planner, every node's real dataflow with its real order of work, and the real grants and balancing. Only the arithmetic
+and the sockets are replaced, by the cost model's prices and a [measured price for a message](mixed-precision.md#what-a-message-costs).
+
+What makes it useful is its record of speeds. We first used one of machines that only multiplied, and it had half of the real noise. `system.iterations` showed why:
+from one iteration to the next a machine's arithmetic changes by 4%, but **the price of its links changes by 16%**, and the two go together. The slowest
+node of an iteration typically pays 2.4 s for the bytes that cost the luckiest 0.9 s. So the record has both speeds, for 100 machines and 31 iterations.
+
+| Run | Real seconds an iteration | Simulated | |
+|---|--:|--:|--:|
+| `quarter`, float32, 93ebad7, a peak of 212 a core, on the quiet machines' record | 8.0 | 7.9 | -1% |
+| `full`, float32, 2efc9e7, a peak of 155, micro-batches of 64 | 17.0 | 16.3 | -4% |
+| `quarter`, mixed, fixed shares | 7.5 | 7.2 | -4% |
+| The same with whole tiles as pieces | 7.6 | 7.2 | -5% |
+| The same with micro-batches of 256 | 9.3 | 8.5 | -9% |
+| `quarter`, mixed, shifting as 93ebad7 does, in a process's first job | 8.0 | 7.0 | **-13%** |
+| 25 machines of four cores, mixed | 1.87 to 2.01 | 1.91 | -5 to +2% |
+| The same in float32 | 2.33 to 2.42 | 2.48 | +2 to +6% |
+
+The third to the sixth rows are the runs that the record was taken from, so they test the model of the pipeline and not that of the machines. On noisier machines,
+an hour later, `quarter` took 8.1 to 8.6 s where the simulator says 6.9. It knows nothing of compilers, commits or a job's start.
+
+## What it said
+
+`quarter` in mixed precision unless stated, in seconds an iteration. Differences under 0.1 s are noise. The trials are in 612d5f5.
+
+| Idea | Without | With | Verdict |
+|---|--:|--:|---|
+| Move work within an iteration, once: as a fluid, at the price of the weights and gradients that must travel | 7.00 | 6.96 | Not built |
+| The same, three times | 7.00 | 6.87 | |
+| The same, three times, if moving were free | 7.00 | 6.57 | |
+| A late node passes on no messages for others, if all knew which nodes have slow links | 6.95 | 6.74 | Not built |
+| The same, going by who has had no idle time | 6.95 | 6.87 | |
+| Micro-batches that taper from 256 rows to 32 at both ends of the batch | 6.96 | 7.23 to 7.60 | Built, and removed |
+| From 128 to 32, on `full` | 11.6 | 12.4 | |
+| From 128 to 32, on 400 nodes of four cores | 4.04 | 4.23 | |
+| Four fifths of the batch in flight, let in faster | 6.95 | 7.01 | No change |
+| Pieces of 2,048 columns | 6.95 | 6.87 | The planner tries them |
+| Forecast a node midway between its recent and its usual speed | 6.95, with 36 shifts | 6.93, with 23 | Kept |
+
+### Why moving work within an iteration gains so little
+
+A replay of recorded speeds had promised that four changes an iteration would bring the slowest node from 1.21 to 1.08 times the mean. The simulator agrees: the wait for the slowest node
+falls from 1.37 s to 0.5 s. But two things take the gain away, and a replay of speeds sees neither.
+
+- **The round trip comes out from behind the slowest node.** That node has put off its gradient, and does it while the last rows go back and the first come forward. Relieve
+  it, and all nodes wait for that round trip instead: 0.15 s becomes 0.6 to 0.75 s.
+- **The slow node pays for the move, with its slow links.** A strip's weights go out and its gradient is handed on, in float32. That is 0.3 s of the remaining 0.43.
+
+The trial flatters the idea, too: work is a fluid, any node of a layer can take any other's, planning is free, and the speeds are known 0.7 s after they hold. So 2% is a bound, for a design that would give each
+part of the batch its own schedule. It would be worth another look only together with a shorter round trip.
+
+### Why tapering loses
+
+We argued that small micro-batches at both ends would shorten the round trip, while large ones in the middle saved messages. The round trip did fall. But the iteration is set by its busiest node,
+and each small micro-batch costs that node a full set of messages and a full pass over its weights. [An earlier guess](shifting-tiles.md#wrong-guesses) had the right verdict for another reason.
+
+### How far ahead a speed can be known
+
+No rule foretold the next iteration better than 1.22 times the mean: not the last iteration, nor any mean of earlier ones, nor one that trusts bad news more than good. Following each change in full only moved
+more tiles, and on real machines the first job with shifting was slower than one without (8.0 against 7.5 s). With the forecast midway, and a full search only beyond 20% of unevenness,
+shifting won again: 8.6 and 8.1 s against 9.1, in turn on the same machines.
+
+## Reading ahead in several streams
+
+A product of 128 rows runs at 220 GFLOP/s from the second-level cache, and at 185 from memory. The kernel can read the next panel ahead in a slow trickle, but a trickle stalls at each
+new page. Four trickles in step overlap those stalls. On machines of four cores, all of them multiplying, in GFLOP/s:
+
+| | Quiet machine: 64 rows | 128 | 256 | Machine with busy memory: 64 rows | 128 | 256 |
+|---|--:|--:|--:|--:|--:|--:|
+| As before: one stream, from 192 rows up | 142 | 164 | 169 | 87 | 117 | 105 |
+| Four streams, at any height | 154 | 172 | 172 | 54 | 85 | 135 |
+| Eight streams, at any height | 155 | 173 | 171 | 65 | 111 | 140 |
+
+On the quiet machine, and on our own, four streams won everywhere, and we nearly shipped that. The slowest machine sets the pace, though, and there they lose badly at low blocks. So blocks under 192 rows still do not read
+ahead on these processors, and taller ones, which are mostly gradients, now use four streams. We had no Intel processor to try it on.
