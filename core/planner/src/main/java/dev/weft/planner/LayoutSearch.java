@@ -33,9 +33,7 @@ final class LayoutSearch {
     /** Planning stops improving once it has priced about this many tasks and operators. */
     private static final long EFFORT_MAX = 450_000;
 
-    /**
-     * The effort counts this many times over when memory is short, since many windows are then tried for each tiling.
-     */
+    /** Planning for scarce memory tries many windows for each tiling, so it may spend this many times the usual effort. */
     private static final long THRIFTY_EFFORT = 2;
     /** With this many tasks, tiles are a few blocks wide, and rounding them undoes what further rounds would correct. */
     private static final int COSTLY_ROUND = 40_000;
@@ -62,7 +60,7 @@ final class LayoutSearch {
         this.costs = costs;
     }
 
-    /** The best plan, or nothing if none fits. */
+    /** Returns the fastest plan that fits in memory, if there is one. */
     Optional<Plan> best() {
         List<Trial> roomy = new ArrayList<>();
         for (Arrangement arrangement : layoutCandidates.all()) {
@@ -104,10 +102,7 @@ final class LayoutSearch {
         return neededBytes == Long.MAX_VALUE ? 2 * arithmeticProfile.heavyBytes() : neededBytes;
     }
 
-    /**
-     * Adds the trials that give something up to save memory. The disk is not considered if a plan fits without giving
-     * anything up.
-     */
+    /** Adds trials that save memory. Spilling to disk is not considered if a plan fits without giving anything up. */
     private void addThrifty(List<Trial> trials) {
         List<MemoryOptions> choices = new ArrayList<>();
         for (boolean repacks : List.of(false, true)) {
@@ -158,7 +153,7 @@ final class LayoutSearch {
                                 * layoutCandidates.budgetOf(plan.layout().machines());
     }
 
-    /** The share of its budget that the fullest of the nodes which play this part needs. */
+    /** Returns the share of its memory budget that a node needs, taking the fullest among the nodes that hold the same tiles in each replica. */
     private double fullness(Trial trial, int part) {
         Layout layout = trial.plan().layout();
         return IntStream.range(0, layout.replicas())
@@ -290,8 +285,8 @@ final class LayoutSearch {
     }
 
     /**
-     * Tries smaller groups of rows for a small batch, because the gradient of a batch's last group cannot fill the wait
-     * for that group.
+     * Tries smaller groups of rows for a small batch. A node fills its idle time with the gradients of complete groups, and a batch of only a
+     * few groups leaves it too little of such work.
      */
     private Plan withBestGroups(Trial trial, Plan plan) {
         if (arithmeticProfile.batchRows() > 4 * plan.layout().groupRowsMax()) {

@@ -31,16 +31,17 @@ import java.util.function.Supplier;
 public final class Dataflow {
     private static final double SHARE_IN_FLIGHT = 0.5;
 
-    /** @param rect in the value's coordinates */
+    /** A rectangle that an operation reads or writes, in its value's coordinates, and the chunk of memory that holds it. */
     public record Access(int chunk, Rect rect) {}
 
     /**
-     * One run of a task, on one slice of the batch.
+     * One run of a task, on some rows of the batch.
      *
-     * @param entersBatch whether it is a first product, of the batch itself
-     * @param brief whether it takes so little time that one thread is quicker with many of its kind than several are
+     * @param entersBatch whether it is a product of the first layer, by which new rows enter the pipeline
+     * @param brief whether it is so short that handing it to another thread would cost more than running it
      * @param accesses the reads, and then the write if there is one
-     * @param rank among the operations of an iteration that are ready, the lowest runs first
+     * @param rank among the operations of an iteration that are ready, the one with the lowest rank runs first
+     * @param followers the operations that must wait for this one
      */
     public record Operation(
             int index,
@@ -136,10 +137,7 @@ public final class Dataflow {
         return new RowWindow(layout, operations);
     }
 
-    /**
-     * The likely order of the operations. It is worked out only when it is first asked for, since most runs never
-     * spill.
-     */
+    /** Returns when each chunk is next needed. It is computed on demand, since only a node that spills to disk asks for it. */
     NextUses nextUses() {
         return nextUses.get();
     }
@@ -226,11 +224,15 @@ public final class Dataflow {
     }
 
     /**
-     * Ranks an operation, so that the lowest rank runs first. Messages go first, as they are short and another node may
-     * be idle. Then come the micro-batches, each step when it would be due in a pipeline that holds half of the batch.
-     * Putting the oldest first would keep the later nodes short of work, and every hesitation of one node would then
-     * stop the rest. Sums over the batch take what time is left, oldest rows first to free their memory; between
-     * replicas, first piece first, so that the next replica can start.
+     * Returns an operation's place in the order of work, which has three classes.
+     *
+     * <p>Messages go first, as they are short and another node may be idle until they arrive.
+     *
+     * <p>Then come the steps of micro-batches, each at the time when it would be due in a pipeline that holds half of the batch. Always
+     * preferring the oldest micro-batch would keep the later nodes short of work, and any delay of one node would then stop the rest.
+     *
+     * <p>Sums over the batch, such as gradients, take the time that is left. Their oldest rows go first, to free memory. With replicas, their
+     * first piece goes first instead, so that the next replica can start on it.
      */
     private long rank(Task task, Span rows, int index) {
         long urgency = switch (task.work()) {

@@ -24,8 +24,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * A run's connections, each with a thread of its own. Reading never waits for the arithmetic, so no cycle of full
- * sockets can form, and a message that is only passing through goes on at once.
+ * The connections between this node and the other nodes of a run, each with a thread of its own. A reading thread never waits for the
+ * arithmetic, so nodes cannot block each other in a cycle of full sockets, and a message that is only passing through is sent on at once.
  */
 final class RunLinks {
     /** A link may be silent for as long as it would take to repeat the unsaved work, within these bounds. */
@@ -91,7 +91,10 @@ final class RunLinks {
         unsavedSeconds = 0;
     }
 
-    /** Sends a message along a route, and takes over the caller's hold on it. */
+    /**
+     * Queues a message for the first node of its route. The caller gives up its reference to the message's block, which is released once it is
+     * sent.
+     */
     void send(BlockMessage message, List<Integer> route) {
         outbox(route.getFirst()).add(new Envelope(message, route.subList(1, route.size())));
     }
@@ -158,8 +161,8 @@ final class RunLinks {
     }
 
     /**
-     * Watches for links that fall silent. It counts its own ticks, not the clock, so that a node that was paused does
-     * not wake and blame its peers.
+     * Fails the run when a peer has been silent for too long. It counts its own ticks instead of reading the clock, so that a node that was
+     * itself paused does not wake up and blame its peers.
      */
     private void watch() throws InterruptedException {
         while (true) {

@@ -8,7 +8,7 @@ import dev.weft.tensor.Rect;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Follows a single micro-batch through a schedule on otherwise idle nodes. */
+/** Computes how long a single micro-batch takes to pass forward and back through a schedule, if the nodes have nothing else to do. */
 final class RoundTrip {
     private record Written(Rect rect, double at, Written before) {}
 

@@ -6,13 +6,15 @@ import dev.weft.tensor.wire.MatrixCodec;
 import java.util.List;
 
 /**
- * The planner's decisions for a job. With the program, it is all that a node needs to derive its schedule.
+ * The planner's decisions for a job. Together with the program, a layout is all that a node needs to derive its own schedule.
  *
  * @param machines for each node of the run, its index in the list of machines that was offered
- * @param replicas how many equal sets of nodes each hold the model and take a part of the batch
- * @param homes where the matrices that cause most of the work live, in the last replica; the rest follows from these
- * @param groupRowsMax sums over the batch read and write a whole tile each time, so they wait for about this many rows
- * @param pieceWidth the most columns of a result that one task computes
+ * @param replicas how many equal sets of nodes each hold the whole model and take a part of the batch
+ * @param homes the tiles of the matrices that cause most of the work, in the last replica; all other values are placed beside these
+ * @param block the number of rows or columns that the borders of tiles are multiples of
+ * @param microBatch how many rows of the batch travel through the pipeline together
+ * @param groupRowsMax about how many rows a gradient takes at once; each time it reads and writes a whole tile, so more is cheaper
+ * @param pieceWidth the most columns of a result that one task computes and one message carries
  */
 public record Layout(
         Geometry.Strategy strategy,
@@ -27,8 +29,8 @@ public record Layout(
         MatrixCodec.Effort wire) {
 
     /**
-     * The fewest groups in a row window. A window moves on by a whole group, and the pipeline would drain if that were
-     * most of it.
+     * When memory is short, only a window of the batch's rows is under way. It advances by a whole group at a time, so it must hold several
+     * groups, or the pipeline would drain at each advance.
      */
     private static final int GROUPS_IN_A_WINDOW = 4;
 
@@ -42,8 +44,8 @@ public record Layout(
         return machines.size() / replicas;
     }
 
-    /** The node that plays the same part in another replica. */
-    public int peerInReplica(int node, int replica) {
+    /** Returns the node that holds the same tiles in another replica. */
+    public int twin(int node, int replica) {
         return replica * nodesPerReplica() + node % nodesPerReplica();
     }
 

@@ -21,7 +21,7 @@ public final class TileRebalancer {
     private static final int ROUNDS = 40;
     private static final double DAMPING = 0.7;
 
-    /** What a node's tiles cost it now: arithmetic goes with their area, and traffic with their edges. */
+    /** What a node's tiles cost it now. The arithmetic is proportional to their area, and the traffic to the length of their edges. */
     public record Cost(double computeSeconds, double networkSeconds) {
         public double seconds() {
             return computeSeconds + networkSeconds;
@@ -51,7 +51,11 @@ public final class TileRebalancer {
 
     private TileRebalancer() {}
 
-    /** @param costs by node; where there are replicas, the last replica's entries count */
+    /**
+     * Returns the same arrangement of tiles, with borders at which all nodes should take about the same time.
+     *
+     * @param costs one entry for each node; where there are replicas, only the last replica's entries are used
+     */
     public static Layout evenOut(Layout layout, List<Cost> costs) {
         List<Grid> grids = layout.homes().stream().map(Grid::of).toList();
         double[] scales = scales(grids, costs);
@@ -66,8 +70,8 @@ public final class TileRebalancer {
     }
 
     /**
-     * Divides a length into whole blocks by weight. Each share gets a block, so that its node's speed stays known, and
-     * each further block goes to whoever it overloads least.
+     * Divides a length into spans of whole blocks, in proportion to the weights. Each span gets at least one block, so that its node keeps
+     * working and its speed stays known. Each further block goes to the span that it overloads least.
      */
     private static List<Span> deal(int length, List<Double> weights, int block) {
         int[] blocks = new int[weights.size()];

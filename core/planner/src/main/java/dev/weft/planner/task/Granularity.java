@@ -5,15 +5,15 @@ import dev.weft.planner.layout.Layout;
 /** How often a task runs in an iteration. */
 public enum Granularity {
     ONCE,
-    /** Once for each micro-batch. Other nodes are waiting for such tasks. */
+    /** The task runs once for each micro-batch, and other nodes are waiting for its result. */
     MICRO_BATCH,
     /**
-     * Once for each group of micro-batches. Nobody needs such tasks before the update, so they fill the pipeline's
-     * bubbles.
+     * The task runs once for each group of micro-batches. Nothing needs its result before the weights are updated, so it runs while the node
+     * would otherwise be idle.
      */
     GROUP;
 
-    /** Slices begin at multiples of this many rows of the batch. */
+    /** Returns how many rows of the batch one run of such a task covers. */
     public int rows(Layout layout) {
         return switch (this) {
             case ONCE -> Integer.MAX_VALUE;

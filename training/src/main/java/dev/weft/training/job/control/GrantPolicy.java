@@ -5,7 +5,10 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.LongToDoubleFunction;
 
-/** Decides, within one attempt, how far the nodes may run and which versions they save. Times are in milliseconds. */
+/**
+ * Decides, within one attempt, how far the nodes may run and which versions they save. A grant is the driver's permission to run up to some
+ * iteration. All times are in milliseconds.
+ */
 public final class GrantPolicy {
     private static final int ITERATIONS_AHEAD_MIN = 2;
     private static final int ITERATIONS_AHEAD_MAX = 20_000;
@@ -84,7 +87,10 @@ public final class GrantPolicy {
         this.committedAt = now;
     }
 
-    /** Grants what can be granted now, but nothing after {@code fed}. Returns whether that was anything. */
+    /**
+     * Grants as many iterations as it can now, but none after {@code fed}, the last one whose batch has been sampled. Returns whether it
+     * granted any.
+     */
     public boolean advance(long fed, long now) {
         long before = granted;
         while (granted < Math.min(end, Math.min(fed, finished + iterationsAhead(now)))) {
@@ -111,7 +117,10 @@ public final class GrantPolicy {
         end = Math.min(end, Math.max(0, saved ? granted : granted + 1));
     }
 
-    /** Like {@link #endSoon}, but a job that has named its versions gets no others: it goes on to the next of those. */
+    /**
+     * Works like {@link #endSoon}, except that a job with {@code commit_every} goes on to its next regular version, since the user asked for
+     * no others.
+     */
     void endForNow() {
         if (commitEvery == 0 || granted == committed) {
             endSoon();
@@ -120,7 +129,7 @@ public final class GrantPolicy {
         }
     }
 
-    /** Makes the attempt's first iteration a version, unless the job has named its own. */
+    /** Asks for the attempt's first iteration to be saved as a version. This has no effect on a job with {@code commit_every}. */
     void commitEarly() {
         commitAtOnce = true;
     }

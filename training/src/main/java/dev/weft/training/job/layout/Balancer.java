@@ -21,24 +21,34 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
-/** Decides when the nodes of an attempt should have other shares, and which. */
+/**
+ * Decides whether the nodes of a running attempt should trade work because their speeds have changed, and proposes a new layout if the time
+ * that it saves exceeds the cost of moving the tiles.
+ */
 public final class Balancer {
     private static final long GAP_MILLIS = 6_000;
     private static final double GAIN_MIN = 1.04;
 
-    /** Beyond this, shifting borders has left so much undone that nodes may have to serve other matrices. */
+    /**
+     * If the busiest node still takes this many times the mean after borders have been shifted, the planner searches afresh, and may then give
+     * nodes other matrices.
+     */
     private static final double UNEVEN = 1.2;
 
     /** Speeds drift, so shares are not expected to suit for longer than this. */
     private static final double HORIZON_SECONDS = 25;
 
-    /** The time for each node to derive its new schedule. */
+    /** About how long the nodes take to derive their schedules from a new layout. */
     private static final double PLANNING_SECONDS = 0.2;
 
-    /** The factor of spare memory that a move needs, since old and new tiles lie side by side for a moment. */
+    /** During a move a node holds both its old and its new tiles, so it needs this many times its usual memory. */
     private static final double ROOM_TO_MOVE = 1.1;
 
-    /** @param live whether tiles can move between two iterations; if not, it takes a commit and a new attempt */
+    /**
+     * A better layout, and what it costs to change to it.
+     *
+     * @param live whether tiles can move between two iterations; if not, the change takes a commit and a new attempt
+     */
     public record Proposal(NodeAssignment assignment, boolean live, double costSeconds, String reason) {}
 
     private final Program program;
@@ -56,8 +66,10 @@ public final class Balancer {
     }
 
     /**
-     * @param machines those of the present assignment, at the speeds to expect
-     * @param bytesFree by place
+     * Returns the layout that saves most over the next few iterations, if any saves more than it costs.
+     *
+     * @param machines the machines of the present assignment, at the speeds that are expected of them
+     * @param bytesFree how much memory each node could use, in the order of the layout's nodes
      */
     public Optional<Proposal> propose(
             NodeAssignment present, List<Machine> machines, List<Long> bytesFree, double secondsLeft, long now) {
@@ -81,10 +93,7 @@ public final class Balancer {
                 .min(Comparator.comparingDouble(proposal -> total(proposal, iterations)));
     }
 
-    /**
-     * Plans under a watchdog, and returns no plans if that fails. The present shares will do if better ones cannot be
-     * planned.
-     */
+    /** Runs the planner under its time limit. If that fails, the job simply keeps its present layout. */
     private static List<Plan> watched(Supplier<List<Plan>> planning) {
         try {
             return PlanningWatchdog.once(PlanningWatchdog.STATEMENT_TIME_MAX, _ -> {}, planning);
@@ -123,10 +132,7 @@ public final class Balancer {
         return plan.estimate().busiestSeconds() > ratio * plan.estimate().meanSeconds();
     }
 
-    /**
-     * What each place costs. Nodes that play the same part in different replicas hold the same tiles, so each counts as
-     * the slowest of them.
-     */
+    /** Returns what each node's tiles cost it. Nodes that hold the same tiles in different replicas all count as the slowest of them. */
     private static List<TileRebalancer.Cost> costs(NodeAssignment assignment, List<Machine> machines) {
         Layout layout = assignment.plan().layout();
         return IntStream.range(0, layout.nodeCount())
@@ -169,7 +175,7 @@ public final class Balancer {
                 + iterations * proposal.assignment.plan().estimate().busiestSeconds();
     }
 
-    /** How long a move takes the node that is slowest to send and receive the parts of the state that change hands. */
+    /** Returns the time of the node that takes longest to send and receive the weights and optimizer state that change hands. */
     private static double moveSeconds(Layout before, NodeAssignment next) {
         Layout after = next.plan().layout();
         double[] bytes = new double[after.nodeCount()];

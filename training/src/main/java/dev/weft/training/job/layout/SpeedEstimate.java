@@ -5,7 +5,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.OptionalDouble;
 
-/** One node's speed of late: the work that it got done, as the cost model prices it, over the time that it needed. */
+/** Estimates one node's recent speed: the work that it did, as the cost model prices it, divided by the time that it was busy. */
 final class SpeedEstimate {
     private static final int READINGS_MAX = 400;
     private static final double READING_SECONDS_MIN = 0.5;
@@ -13,7 +13,7 @@ final class SpeedEstimate {
     /**
      * The cost model's prices for a node's share, in the floating-point operations of one core.
      *
-     * @param perFlop of its products, with all the packing and element-wise work that goes with them
+     * @param perFlop the price of one operation of its products, including the packing and element-wise work that go with them
      */
     record Prices(double perFlop, double perByte, double perIteration) {}
 
@@ -50,14 +50,14 @@ final class SpeedEstimate {
         return sum.elapsedSeconds >= seconds && sum.work >= work ? flops(sum) : OptionalDouble.empty();
     }
 
-    /** The speed over as many of those readings as there are. */
+    /** Works like {@link #flops(double, double)}, but makes do with fewer readings if there are not enough. */
     OptionalDouble flopsUpTo(double seconds, double work) {
         return flops(latest(seconds, work));
     }
 
     /**
-     * The speed that a sum of readings shows. Links also work while a node waits, and if it never had to wait, that
-     * time would no longer be free.
+     * Returns the speed that a sum of readings shows. Sending and receiving also go on while the compute threads are idle, so that part of the
+     * links' work was not done in the busy time, and is left out.
      */
     private static OptionalDouble flops(Reading sum) {
         if (sum.work <= 0 || sum.busySeconds <= 0) {
