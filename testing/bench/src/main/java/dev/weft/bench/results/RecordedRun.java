@@ -51,4 +51,14 @@ record RecordedRun(String file, JsonNode figures) {
     boolean isHeadline() {
         return isMainJob() && variant().isEmpty() && !has("faults") && number("seconds") >= 240;
     }
+
+    /** The rate over the whole statement. */
+    double samplesPerSecond() {
+        return number("samples_per_second_whole");
+    }
+
+    /** The workers' machines in a few words, such as "100 machines of one core". */
+    String cluster() {
+        return text("machines").replaceAll(" and \\d+ GiB.*|virtual |AMD EPYC ", "");
+    }
 }

@@ -28,6 +28,7 @@ public final class ReportCommand implements Callable<Integer> {
     /** The text of each file that is made, by its name. */
     static Map<String, String> pages(Path folder) throws IOException {
         List<RecordedRun> runs = RecordedRun.allIn(folder);
-        return Map.of("README.md", ResultTables.page(runs), "scaling.svg", ScalingPlot.of(runs, BASELINE));
+        List<List<Series>> clusters = Series.byCluster(runs, BASELINE);
+ return Map.of("README.md", ResultTables.page(runs, clusters), "scaling.svg", ScalingPlot.of(clusters));
     }
 }

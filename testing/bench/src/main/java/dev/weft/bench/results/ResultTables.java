@@ -31,7 +31,7 @@ final class ResultTables {
 
     private ResultTables() {}
 
-    static String page(List<RecordedRun> runs) {
+    static String page(List<RecordedRun> runs, List<List<Series>> clusters) {
         StringBuilder page = new StringBuilder("""
                 # Recorded runs
 
@@ -41,8 +41,9 @@ final class ResultTables {
 
                 ![Goodput on each cluster](scaling.svg)
                 """);
-        runs.stream()
-                .filter(RecordedRun::isMainJob)
+        page.append("\n| Machines | Program | Samples a second, in each run | Median over that before |\n|---|---|---|--:|\n");
+        clusters.forEach(cluster -> cluster.forEach(series -> page.append(comparison(series, cluster.getFirst()))));
+        runs.stream().filter(RecordedRun::isMainJob)
                 .collect(Collectors.groupingBy(
                         run -> "`%s` on %s".formatted(run.text("workload"), run.text("machines")),
                         TreeMap::new,
@@ -74,5 +75,14 @@ final class ResultTables {
     private static Column figure(String title, String name, String format, double scale) {
         return new Column(
                 title, run -> run.has(name) ? String.format(Locale.ROOT, format, scale * run.number(name)) : "");
+    }
+
+    private static String comparison(Series series, Series first) {
+        String rates = series.runs().stream()
+                .map(run -> String.format(Locale.ROOT, "%,.0f", run.samplesPerSecond()))
+                .collect(Collectors.joining("; "));
+        double ratio = series.median().samplesPerSecond() / first.median().samplesPerSecond();
+        return "| %s | %s | %s | %s |\n".formatted(series.median().cluster(), series.name(), rates,
+                first.isBaseline() && series != first ? String.format(Locale.ROOT, "%.2f", ratio) : "");
     }
 }

@@ -21,63 +21,36 @@ final class ScalingPlot {
         this.most = most;
     }
 
-    /** @param baseline the commit that the others are compared with */
-    static String of(List<RecordedRun> all, String baseline) {
-        List<RecordedRun> runs = all.stream()
-                .filter(RecordedRun::isHeadline)
-                .sorted(Comparator.comparingDouble(run -> run.number("workers")))
-                .toList();
-        ScalingPlot plot = new ScalingPlot(
-                runs.stream().mapToDouble(ScalingPlot::teraflops).max().orElse(1));
+    static String of(List<List<Series>> clusters) {
+        ScalingPlot plot = new ScalingPlot(clusters.stream()
+                .flatMap(List::stream)
+                .mapToDouble(series -> teraflops(series.runs().getLast()))
+                .max()
+                .orElse(1));
         plot.text(
                 10,
                 20,
                 "start",
                 "Goodput of the whole TRAIN statement, in TFLOP/s. A bar is the median, and a dot is a run.");
-        runs.stream()
-                .collect(Collectors.groupingBy(run -> run.text("machines"), LinkedHashMap::new, Collectors.toList()))
-                .values()
-                .stream()
-                .sorted(Comparator.comparingDouble(cluster -> cluster.getFirst().number("workers") * 1e6
-                        + cluster.getFirst().number("peak_gigaflops")))
-                .forEach(cluster -> plot.cluster(cluster, baseline));
+        clusters.forEach(plot::cluster);
         return "<svg xmlns='http://www.w3.org/2000/svg' width='860' height='%d' font-family='sans-serif' font-size='13'>\n<rect width='100%%' height='100%%' fill='white'/>\n%s</svg>\n"
                 .formatted(plot.y, plot.svg);
     }
 
-    private void cluster(List<RecordedRun> runs, String baseline) {
-        text(
-                10,
-                y + 14,
-                "start",
-                runs.getFirst().text("machines").replaceAll(" and \\d+ GiB.*|virtual |AMD EPYC ", ""));
-        text(
-                10,
-                y + 34,
-                "start",
-                String.format(
-                        Locale.ROOT, "%,.0f million parameters", runs.getFirst().number("parameters") / 1e6));
+    private void cluster(List<Series> cluster) {
+        RecordedRun any = cluster.getFirst().median();
+        text(10, y + 14, "start", any.cluster());
+        text(10, y + 34, "start", String.format(Locale.ROOT, "%,.0f million parameters", any.number("parameters") / 1e6));
         int top = y;
-        List<String> series = List.of("before", "float32", "mixed");
-        for (String name : series) {
-            bar(
-                    name,
-                    COLOURS.get(series.indexOf(name)),
-                    runs.stream()
-                            .filter(run ->
-                                    name.equals(run.text("commit").equals(baseline) ? "before" : run.text("precision")))
-                            .sorted(Comparator.comparingDouble(ScalingPlot::teraflops))
-                            .toList());
-        }
+        cluster.forEach(this::bar);
         y = Math.max(y, top + 2 * BAR_HEIGHT) + 16;
     }
 
-    private void bar(String name, String colour, List<RecordedRun> ascending) {
-        if (ascending.isEmpty()) {
-            return;
-        }
-        RecordedRun median = ascending.get((ascending.size() - 1) / 2);
-        text(LEFT - 6, y + 14, "end", name);
+    private void bar(Series series) {
+        List<RecordedRun> ascending = series.runs();
+        RecordedRun median = series.median();
+        String colour = COLOURS.get(Series.NAMES.indexOf(series.name()));
+        text(LEFT - 6, y + 14, "end", series.name());
         svg.append("<rect x='%d' y='%d' width='%d' height='%d' fill='%s'/>\n"
                 .formatted(LEFT, y, width(median), BAR_HEIGHT - 2, colour));
         ascending.forEach(run ->
@@ -100,6 +73,6 @@ final class ScalingPlot {
     }
 
     private static double teraflops(RecordedRun run) {
-        return 6e-12 * run.number("parameters") * run.number("samples_per_second_whole");
+        return 6e-12 * run.number("parameters") * run.samplesPerSecond();
     }
 }
