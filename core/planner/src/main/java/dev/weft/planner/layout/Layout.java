@@ -45,7 +45,7 @@ public record Layout(
     }
 
     /** Returns the node that holds the same tiles in another replica. */
-    public int twin(int node, int replica) {
+    public int peerInReplica(int node, int replica) {
         return replica * nodesPerReplica() + node % nodesPerReplica();
     }
 

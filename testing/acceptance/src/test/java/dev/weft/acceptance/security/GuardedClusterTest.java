@@ -657,10 +657,10 @@ final class GuardedClusterTest {
 
     @Test
     void vectorsAreWeightsAndTheirKeysBelongToTheSource() {
-        Sql owner = ownerOf("bank");
+        Sql owner = ownerOf("fund");
         Sql kim = user("kim", 0);
         owner.execute(
-                "CREATE MODEL payers WITH (label = 'late', embed = ARRAY['id']) AS SELECT id, late FROM bank.pay");
+                "CREATE MODEL payers WITH (label = 'late', embed = ARRAY['id']) AS SELECT id, late FROM fund.pay");
         owner.run("TRAIN MODEL payers FOR 2 ITERATIONS");
         String vector = "SELECT embedding FROM TABLE(embeddings('payers', 'id', TABLE(SELECT 7 AS id)))";
         String keys = "SELECT count(*) FROM payers.embeddings WHERE key_id = 7";
@@ -675,7 +675,7 @@ final class GuardedClusterTest {
                         .err())
                 .contains("Access Denied");
 
-        owner.execute("GRANT SELECT ON TABLE bank.pay TO kim");
+        owner.execute("GRANT SELECT ON TABLE fund.pay TO kim");
         assertThat(kim.longValue(keys)).isEqualTo(1);
         cluster.weft("kim", passwordOf("kim"), "export", "payers", file).orThrow();
     }

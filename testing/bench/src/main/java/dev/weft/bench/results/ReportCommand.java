@@ -29,6 +29,6 @@ public final class ReportCommand implements Callable<Integer> {
     static Map<String, String> pages(Path folder) throws IOException {
         List<RecordedRun> runs = RecordedRun.allIn(folder);
         List<List<Series>> clusters = Series.byCluster(runs, BASELINE);
- return Map.of("README.md", ResultTables.page(runs, clusters), "scaling.svg", ScalingPlot.of(clusters));
+        return Map.of("README.md", ResultTables.page(runs, clusters), "scaling.svg", ScalingPlot.of(clusters));
     }
 }

@@ -41,9 +41,11 @@ final class ResultTables {
 
                 ![Goodput on each cluster](scaling.svg)
                 """);
-        page.append("\n| Machines | Program | Samples a second, in each run | Median over that before |\n|---|---|---|--:|\n");
+        page.append(
+                "\n| Machines | Program | Samples a second, in each run | Median over that before |\n|---|---|---|--:|\n");
         clusters.forEach(cluster -> cluster.forEach(series -> page.append(comparison(series, cluster.getFirst()))));
-        runs.stream().filter(RecordedRun::isMainJob)
+        runs.stream()
+                .filter(RecordedRun::isMainJob)
                 .collect(Collectors.groupingBy(
                         run -> "`%s` on %s".formatted(run.text("workload"), run.text("machines")),
                         TreeMap::new,
@@ -82,7 +84,11 @@ final class ResultTables {
                 .map(run -> String.format(Locale.ROOT, "%,.0f", run.samplesPerSecond()))
                 .collect(Collectors.joining("; "));
         double ratio = series.median().samplesPerSecond() / first.median().samplesPerSecond();
-        return "| %s | %s | %s | %s |\n".formatted(series.median().cluster(), series.name(), rates,
-                first.isBaseline() && series != first ? String.format(Locale.ROOT, "%.2f", ratio) : "");
+        return "| %s | %s | %s | %s |\n"
+                .formatted(
+                        series.median().cluster(),
+                        series.name(),
+                        rates,
+                        first.isBaseline() && series != first ? String.format(Locale.ROOT, "%.2f", ratio) : "");
     }
 }

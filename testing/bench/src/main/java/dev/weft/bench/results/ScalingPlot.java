@@ -1,10 +1,7 @@
 package dev.weft.bench.results;
 
-import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.stream.Collectors;
 
 /** Draws the goodput of the headline runs, with a row of bars for each cluster and a dot for each run. */
 final class ScalingPlot {
@@ -40,7 +37,11 @@ final class ScalingPlot {
     private void cluster(List<Series> cluster) {
         RecordedRun any = cluster.getFirst().median();
         text(10, y + 14, "start", any.cluster());
-        text(10, y + 34, "start", String.format(Locale.ROOT, "%,.0f million parameters", any.number("parameters") / 1e6));
+        text(
+                10,
+                y + 34,
+                "start",
+                String.format(Locale.ROOT, "%,.0f million parameters", any.number("parameters") / 1e6));
         int top = y;
         cluster.forEach(this::bar);
         y = Math.max(y, top + 2 * BAR_HEIGHT) + 16;

@@ -34,7 +34,8 @@ record Series(String name, List<RecordedRun> runs) {
         return new Series(
                 name,
                 cluster.stream()
-                        .filter(run -> name.equals(run.text("commit").equals(baseline) ? NAMES.getFirst() : run.text("precision")))
+                        .filter(run -> name.equals(
+                                run.text("commit").equals(baseline) ? NAMES.getFirst() : run.text("precision")))
                         .sorted(Comparator.comparingDouble(RecordedRun::samplesPerSecond))
                         .toList());
     }
