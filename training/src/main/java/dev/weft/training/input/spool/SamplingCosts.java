@@ -16,10 +16,13 @@ record SamplingCosts(SpoolLimits limits, long storedRows, int cores) {
     private static final double SECONDS_PER_SCAN = 0.25;
 
     private static final double NANOS_PER_VALUE_SCANNED = 20;
-    private static final double NANOS_PER_OTHER_STORED_ROW = 150;
+    private static final double NANOS_PER_OTHER_STORED_ROW = 600;
     private static final double NANOS_PER_VECTOR_BYTE_SCANNED = 1.5;
     private static final double NANOS_PER_VALUE_SPOOLED = 25;
     private static final double NANOS_PER_BYTE_SPOOLED = 4;
+
+    /** A join reads one side after the other, and a scan ends with its slowest split, so not all cores are busy throughout. */
+    private static final double CORES_BUSY = 0.6;
 
     /** A table is read by one thread for about this many bytes. */
     private static final double BYTES_PER_THREAD = 32e6;
@@ -68,8 +71,10 @@ record SamplingCosts(SpoolLimits limits, long storedRows, int cores) {
                 + Math.max(0, storedRows - rows) * NANOS_PER_OTHER_STORED_ROW
                 + vectorsRead * limits.vectorBytes() * NANOS_PER_VECTOR_BYTE_SCANNED
                 + drawn * (columns * NANOS_PER_VALUE_SPOOLED + limits.recordBytes() * NANOS_PER_BYTE_SPOOLED);
-        double threads =
-                Math.clamp((double) Math.max(rows, storedRows) * limits.recordBytes() / BYTES_PER_THREAD, 1, cores);
+        double threads = Math.clamp(
+                (double) Math.max(rows, storedRows) * limits.recordBytes() / BYTES_PER_THREAD,
+                1,
+                Math.max(1, CORES_BUSY * cores));
         return SECONDS_PER_SCAN + nanos / 1e9 / threads;
     }
 }
