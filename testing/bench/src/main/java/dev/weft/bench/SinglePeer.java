@@ -47,9 +47,15 @@ final class SinglePeer implements AutoCloseable {
         heldOut = heldOutRows.map(others -> copy(sql, others));
     }
 
-    /** @param goal such as {@code --seconds=60} or {@code --iterations=100} */
-    Report runPyTorch(List<Integer> cores, int threads, List<Integer> hidden, int batch, String goal) {
-        return run("single.py", cores, hidden, batch, List.of("--threads=" + threads, goal));
+    /** @param goals such as {@code --seconds=60} or {@code --iterations=100}, of which the first to be reached ends the run */
+    Report runPyTorch(List<Integer> cores, int threads, List<Integer> hidden, int batch, String... goals) {
+        return run(
+                "single.py",
+                cores,
+                hidden,
+                batch,
+                Stream.concat(Stream.of("--threads=" + threads), Stream.of(goals))
+                        .toList());
     }
 
     Report run(String script, List<Integer> cores, List<Integer> hidden, int batch, List<String> options) {

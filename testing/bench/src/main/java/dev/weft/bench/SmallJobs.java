@@ -119,17 +119,7 @@ final class SmallJobs implements Runnable {
                         .path("expected_seconds")
                         .asDouble();
                 double ours = seconds(sql, train);
-                // Small products are often faster on one thread, and the peer gets the better of the two.
-                double theirs = IntStream.of(1, cores.size())
-                        .mapToDouble(threads -> peer.runPyTorch(
-                                        cores,
-                                        threads,
-                                        network.hidden,
-                                        network.batch,
-                                        "--iterations=" + network.iterations)
-                                .seconds())
-                        .min()
-                        .orElseThrow();
+                double theirs = peerSeconds(peer, network, cores);
                 runs.add(Map.of(
                         "network", network, "seconds", ours, "seconds_pytorch", theirs, "expected_seconds", expected));
                 System.out.printf(
@@ -143,6 +133,18 @@ final class SmallJobs implements Runnable {
                         creating);
             }
         }
+    }
+
+    /** Small products are often faster on one thread, and the peer gets the better of one and all. */
+    private static double peerSeconds(SinglePeer peer, Network network, List<Integer> cores) {
+        String goal = "--iterations=" + network.iterations;
+        double alone =
+                peer.runPyTorch(cores, 1, network.hidden, network.batch, goal).seconds();
+        // On a busy machine its threads can spin for minutes, so that run is stopped once it has lost.
+        double together = peer.runPyTorch(
+                        cores, cores.size(), network.hidden, network.batch, goal, "--seconds=" + alone)
+                .seconds();
+        return Math.min(alone, together);
     }
 
     private static double seconds(Sql sql, String statement) {
