@@ -154,7 +154,7 @@ public final class TrainingService implements AutoCloseable {
      */
     public LongFunction<SamplingForecast> forecastSampling(Model model, List<Machine> machines) {
         try (PinnedSnapshot pin = store.pin()) {
-            FrozenQuery source = feeds.freeze(model.definition().source(), pin.snapshot());
+            FrozenQuery source = feeds.freeze(model.definition().trainingSource(), pin.snapshot());
             return feeds.forecast(
                     new TrainingRecipe(0, model, source).feedSpec(store),
                     machines.size(),

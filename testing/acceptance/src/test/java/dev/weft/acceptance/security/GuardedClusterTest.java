@@ -578,7 +578,7 @@ final class GuardedClusterTest {
                     .isNotEmpty()
                     .asString()
                     .as(statement)
-                    .doesNotContain("bank.pay", CANARY, "late", "amount");
+                    .doesNotContain("bank.pay", CANARY, "late", "amount", "passes over");
         }
 
         owner.execute("GRANT SELECT ON bank.pay TO nora");

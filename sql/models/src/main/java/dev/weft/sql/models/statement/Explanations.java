@@ -38,8 +38,11 @@ final class Explanations {
     private final TrainingService trainingService;
     private final TrainingStatements statements;
     private final PlanningLimits limits;
+    private final ModelGuard guard;
 
-    Explanations(TrainingService trainingService, TrainingStatements statements, PlanningLimits limits) {
+    Explanations(
+            TrainingService trainingService, TrainingStatements statements, PlanningLimits limits, ModelGuard guard) {
+        this.guard = guard;
         this.trainingService = trainingService;
         this.statements = statements;
         this.limits = limits;
@@ -79,6 +82,7 @@ final class Explanations {
         RunForecast forecast = trainRequest.extent() instanceof TrainRequest.For(var time)
                 ? RunForecast.ofTime(time, explanation, planningMillis / 1e3, sampling)
                 : RunForecast.ofIterations(iterations, explanation, planningMillis / 1e3, sampling);
+        boolean seesSource = guard.seesSourceOf(model, context.scope());
         Optional<Long> job = explain.analyze() ? run(model, trainRequest) : Optional.empty();
         List<NodeProfile> profiles = job.map(trainingService::profiles).orElse(List.of());
         List<IterationSplit> splits =
@@ -86,7 +90,7 @@ final class Explanations {
         if (explain.json()) {
             Map<String, Object> figures = explanation.figures(planningMillis);
             figures.put("flops_per_byte", flopsPerByte);
-            figures.putAll(forecast.figures());
+            figures.putAll(forecast.figures(seesSource));
             if (explain.analyze()) {
                 figures.put("measured_network_bytes_per_iteration", MeasuredRun.bytesPerIteration(profiles));
                 figures.put("measured_spilled_bytes_per_iteration", MeasuredRun.spilledBytesPerIteration(profiles));
@@ -99,7 +103,7 @@ final class Explanations {
             return List.of(List.of(Json.write(figures)));
         }
         return List.of(List.of(explanation.text()
-                + forecast.text()
+                + forecast.text(seesSource)
                 + MeasuredRun.text(profiles, explanation.shortage())
                 + MeasuredRun.text(splits)));
     }

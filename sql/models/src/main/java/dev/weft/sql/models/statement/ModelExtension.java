@@ -60,7 +60,7 @@ public final class ModelExtension implements Extension {
         this.defining = new DefiningStatements(cluster, store, feeds, access, limits);
         this.trainingStatements = new TrainingStatements(trainingService, limits);
         this.schedules = new ScheduleStatements(cluster.catalog(), access);
-        this.explanations = new Explanations(trainingService, this.trainingStatements, limits);
+        this.explanations = new Explanations(trainingService, this.trainingStatements, limits, guard);
         this.tables = List.of(new ModelTables(store), new JobTables(cluster.catalog(), store, trainingService, access));
     }
 

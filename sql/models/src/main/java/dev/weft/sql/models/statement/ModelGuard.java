@@ -9,6 +9,7 @@ import dev.weft.sql.tables.access.Access;
 import dev.weft.sql.tables.access.Permissions;
 import dev.weft.sql.tables.access.syntax.Securable;
 import dev.weft.sql.tables.accounts.Privilege;
+import dev.weft.training.model.Model;
 import dev.weft.training.model.ModelException;
 import dev.weft.training.model.ModelRef;
 import dev.weft.training.model.Models;
@@ -22,6 +23,10 @@ record ModelGuard(Access access) {
     /** The model on which {@link #check} judged the statement, and so the only one that it may change. */
     static ModelRef checked(String model, Context context) {
         return ModelRef.to(Models.get(context.scope().snapshot(), model));
+    }
+
+    boolean seesSourceOf(Model model, StatementScope scope) {
+        return !access.enforced() || access.permissions(scope).seesSourceOf(model);
     }
 
     void check(ModelStatement statement, StatementScope scope) {

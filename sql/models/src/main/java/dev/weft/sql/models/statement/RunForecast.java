@@ -53,7 +53,11 @@ record RunForecast(
         return (double) iterations * batchSize / sampling.sourceRows();
     }
 
-    Map<String, Object> figures() {
+    /** @param seesSource whether the reader may know how large the source is. Anyone who may train can time a run */
+    Map<String, Object> figures(boolean seesSource) {
+        if (!seesSource) {
+            return Map.of("expected_seconds", seconds());
+        }
         Map<String, Object> figures = new LinkedHashMap<>();
         figures.put("source_rows", sampling.sourceRows());
         figures.put("scans", sampling.scans());
@@ -66,7 +70,10 @@ record RunForecast(
         return figures;
     }
 
-    String text() {
+    String text(boolean seesSource) {
+        if (!seesSource) {
+            return "In all: " + time(seconds()) + "\n";
+        }
         return String.format(
                 Locale.ROOT,
                 """
