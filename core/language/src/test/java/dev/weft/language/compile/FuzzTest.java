@@ -183,11 +183,8 @@ final class FuzzTest {
                 return false;
             }
             // What was accepted must also print as joins that are accepted.
-            String derived = ProgramCompiler.derived(text, MistakesTest.SIGNATURE, ProgramCompiler.PLAIN_DESCENT);
-            assertThat(ProgramCompiler.bind(derived, MistakesTest.SIGNATURE)
-                            .step(1)
-                            .state()
-                            .keySet())
+            String derived = ProgramCompiler.derived(text, signature, ProgramCompiler.PLAIN_DESCENT);
+            assertThat(ProgramCompiler.bind(derived, signature).step(1).state().keySet())
                     .isEqualTo(program.step(1).state().keySet());
             Map<Slot, Matrix> state = Map.of();
             KeyedState keyed = new KeyedState(program.keyedTables());
