@@ -68,6 +68,12 @@ SELECT * FROM TABLE(predict(model => 'prod', input => TABLE(points), version => 
 > ERROR: Give either a version or a tag, not both
 SELECT * FROM points FOR VERSION AS OF 'published';
 > ERROR: Name a version by its number, as in FOR VERSION AS OF 3
+SELECT count(*) FROM system.models FOR VERSION AS OF 40;
+> ERROR: Table 'system.models' has no versions; leave out FOR VERSION AS OF
+SELECT count(*) FROM system.nodes FOR VERSION AS OF 1;
+> ERROR: Table 'system.nodes' has no versions; leave out FOR VERSION AS OF
+SELECT count(*) FROM system.audit FOR VERSION AS OF 1;
+> ERROR: Table 'system.audit' has no versions; leave out FOR VERSION AS OF
 
 -- A restore is a new version in the same files, with the optimizer's state.
 ALTER MODEL prod RESTORE VERSION 'first_night';

@@ -5,6 +5,7 @@ import dev.weft.server.cli.CommandException;
 import dev.weft.server.cli.Gateway;
 import dev.weft.server.cli.GatewayOptions;
 import dev.weft.server.cli.ProgressBar;
+import dev.weft.server.cli.Quoting;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -107,11 +108,16 @@ public final class LoadCommand implements Callable<Integer> {
                     TargetTable.find(table, gateway.schema(), statements).types();
             return List.of(types.entrySet().stream()
                     .limit(COLUMNS_SHOWN_MAX)
-                    .map(column -> column.getKey() + " " + column.getValue())
+                    .map(column -> asTyped(column.getKey()) + " " + column.getValue())
                     .collect(Collectors.joining(", ", "Columns: ", types.size() > COLUMNS_SHOWN_MAX ? ", ..." : "")));
         } catch (SQLException _) {
             return List.of();
         }
+    }
+
+    /** A name with spaces or signs is shown in the quotes that it needs in a query. */
+    private static String asTyped(String column) {
+        return column.matches("[a-z_][a-z0-9_]*") ? column : Quoting.identifier(column);
     }
 
     private InputFiles source(List<InputFile> files) throws IOException {

@@ -161,6 +161,14 @@ final class LoadTest {
     }
 
     @Test
+    void namesArePrintedWithTheQuotesThatTheyNeed() throws IOException {
+        assertThat(load("quoted", write("quoted.csv", "Species,Cost Total $\nGull,300\n"))
+                        .orThrow()
+                        .out())
+                .contains("Columns: species varchar, \"cost total $\" bigint");
+    }
+
+    @Test
     void jsonKeysBecomeColumns() throws IOException {
         Path lines = write("a.txt", """
                 {"Id": 9007199254740993, "zip": "0123", "v": [0.5, 1]}

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 final class ReferencesTest {
     private static final Pattern LINK = Pattern.compile("]\\((?!\\w+:)([^)\\s]+)\\)");
     private static final Pattern HEADING = Pattern.compile("(?m)^#+ (.*)$");
+    private static final Pattern EMPTY_TABLE = Pattern.compile("(?m)^(\\|[-:|]+\\|)$(?!\\n\\|)");
     /** A test, such as {@code ExecutorTest}, or a class with some of its package, such as {@code executor.run.Run}. */
     private static final Pattern CLASS = Pattern.compile("`([A-Z]\\w+Test|(?:[a-z]+\\.)+[A-Z][a-z]\\w*)[`.]");
 
@@ -40,6 +41,13 @@ final class ReferencesTest {
                     .forEach(name -> missing.add(document + ": " + name));
         }
         assertThat(missing).isEmpty();
+    }
+
+    @Test
+    void everyTableHasRows() throws IOException {
+        assertThat(Document.in(".", "docs", "journal"))
+                .filteredOn(document -> !document.find(EMPTY_TABLE).isEmpty())
+                .isEmpty();
     }
 
     @Test

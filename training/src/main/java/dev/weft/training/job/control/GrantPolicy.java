@@ -15,7 +15,7 @@ public final class GrantPolicy {
     private static final long ITERATIONS_FORESEEN = 1_000_000_000;
     private static final long TIME_AHEAD = 1_000;
 
-    /** An iteration this long is granted only when the one before it is half over, since the grant fixes its shares. */
+    /** An iteration this long is granted only when the one before it is half over, since granting it fixes each node's share of its work. */
     private static final long LONG_ITERATION = 5_000;
 
     private static final double SPEED_MEMORY = 3_000;
@@ -160,6 +160,7 @@ public final class GrantPolicy {
         commitAtOnce = false;
     }
 
+    /** Whether to commit this iteration. Version 0, the last iteration and those that are validated are committed regardless. */
     private boolean isCommitDue(long iteration, long fed, long now) {
         if (commitEvery > 0) {
             return iteration % commitEvery == 0;

@@ -35,7 +35,8 @@ public interface TableProvider {
      * Looks up a table. It is called only for a schema that this provider lists, and once per statement for each name
      * and version.
      *
-     * @param version from {@code FOR VERSION AS OF}; throw a {@link TrinoException} if it is not kept
+     * @param version from {@code FOR VERSION AS OF}; throw a {@link TrinoException} if it is not kept. A table
+     *     in the schema {@code system} is never asked for a version
      */
     Optional<ProvidedTable> table(StatementScope scope, SchemaTableName name, OptionalLong version);
 

@@ -66,7 +66,7 @@ public final class AuditTable implements TableProvider {
 
     @Override
     public Optional<ProvidedTable> table(StatementScope scope, SchemaTableName name, OptionalLong version) {
-        if (!name.equals(NAME) || version.isPresent()) {
+        if (!name.equals(NAME)) {
             return Optional.empty();
         }
         long bytes = folder.list().stream().mapToLong(AuditFile::bytes).sum();

@@ -65,7 +65,7 @@ record NodesTable(Membership membership, Store store, Predicate<String> isServin
 
     @Override
     public Optional<ProvidedTable> table(StatementScope scope, SchemaTableName name, OptionalLong version) {
-        return name.equals(NAME) && version.isEmpty()
+        return name.equals(NAME)
                 ? Optional.of(new ProvidedTable.Computed(COLUMNS, _ -> rows(scope)))
                 : Optional.empty();
     }

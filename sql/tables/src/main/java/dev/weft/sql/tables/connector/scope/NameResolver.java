@@ -60,6 +60,12 @@ public final class NameResolver {
     }
 
     public Optional<ResolvedTable> find(SchemaTableName name, OptionalLong version) {
+        if (isSystem(name)
+                && version.isPresent()
+                && find(name, OptionalLong.empty()).isPresent()) {
+            throw new TrinoException(
+                    NOT_SUPPORTED, "Table '%s' has no versions; leave out FOR VERSION AS OF".formatted(name));
+        }
         return scope.remember(
                 new Lookup(name, version),
                 () -> findStored(name, version)
