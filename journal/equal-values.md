@@ -19,4 +19,7 @@ made some correlated subqueries unsupported, and changed which side of `a.x = b.
 optimizer's choices follow from the text alone, and so are repeatable. `SeparateTwins` therefore runs just before that step.
 
 **A surprise.** `EqualValuesTest` showed that Trino 483's `max_by(x, key, n)` can return NULL elements inside an array value, depending on the
-order of the rows. For arrays and rows, a source sorts instead of using Trino's heaps.
+order of the rows. At first a source sorted its arrays and rows instead, which held a whole group in memory and left ordinary queries wrong.
+We had also guessed too narrowly. Trino writes a new entry over the one that it displaces and never clears a flag for NULL, so
+`max_by(x, key, n)` was wrong even for a plain string, once a NULL had been among the best. `ClearedSlots` now gives Trino's own four aggregates
+writers that clear the memory first. That covers every query and window with no change to plans, and the sort is gone.

@@ -18,11 +18,13 @@ import io.trino.metadata.ResolvedFunction;
 import io.trino.spi.TrinoException;
 import io.trino.spi.block.Block;
 import io.trino.spi.block.SqlMap;
+import io.trino.spi.function.AggregationImplementation;
 import io.trino.spi.function.FunctionProvider;
 import io.trino.spi.function.InvocationConvention;
 import io.trino.spi.function.OperatorType;
 import io.trino.spi.function.ScalarFunctionImplementation;
 import io.trino.spi.type.FixedWidthType;
+import io.trino.spi.type.TypeOperators;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.util.HashMap;
@@ -34,7 +36,7 @@ import java.util.concurrent.ThreadLocalRandom;
 /**
  * Makes every function that returns a string, an array, a map or a matrix look at the heap now and then. Trino counts
  * nothing within a batch of rows, and lambdas let a single row grow without limit. For the same reason,
- * functions pass a {@link TurnThread#checkpoint}, where a cancelled query stops.
+ * functions pass a {@link TurnThread#checkpoint}, where a cancelled query stops. Four aggregates get {@link ClearedSlots}.
  */
 public final class GuardedFunctions extends FunctionManager {
     /** The chance of a check is in proportion to the result's size, which needs no counter for each thread. */
@@ -49,6 +51,7 @@ public final class GuardedFunctions extends FunctionManager {
     private final Map<Class<?>, MethodHandle> checks = new HashMap<>();
     private final SearchedTexts searches = new SearchedTexts();
     private final ParsedTexts texts = new ParsedTexts();
+    private final ClearedSlots slots;
     private final MethodHandle checkpoint;
     private final MethodHandle refusal;
     private final MethodHandle forgetRefusal;
@@ -59,9 +62,11 @@ public final class GuardedFunctions extends FunctionManager {
             CatalogServiceProvider<FunctionProvider> providers,
             GlobalFunctionCatalog catalog,
             LanguageFunctionProvider languageFunctions,
+            TypeOperators operators,
             HeapGuard guard)
             throws ReflectiveOperationException {
         super(providers, catalog, languageFunctions);
+        slots = new ClearedSlots(operators);
         MethodHandles.Lookup lookup = MethodHandles.lookup();
         for (Class<?> type : List.of(Slice.class, Block.class, SqlMap.class)) {
             checks.put(
@@ -92,6 +97,13 @@ public final class GuardedFunctions extends FunctionManager {
                 .instanceFactory(plain.getInstanceFactory())
                 .lambdaInterfaces(plain.getLambdaInterfaces())
                 .build();
+    }
+
+    @Override
+    public AggregationImplementation getAggregationImplementation(ResolvedFunction function) {
+        return slots.mended(
+                super.getAggregationImplementation(function),
+                function.signature().getArgumentTypes());
     }
 
     /** Those that take only numbers and times cannot, and neither can comparisons, which are too hot to burden. */

@@ -1,16 +1,7 @@
 package dev.weft.sql.trino.plan;
 
-import static io.trino.spi.type.BigintType.BIGINT;
-
 import io.trino.metadata.ResolvedFunction;
-import io.trino.spi.connector.SortOrder;
-import io.trino.spi.type.ArrayType;
-import io.trino.spi.type.RowType;
-import io.trino.spi.type.Type;
-import io.trino.sql.ir.ComparisonOperator;
-import io.trino.sql.ir.Constant;
 import io.trino.sql.ir.Expression;
-import io.trino.sql.ir.IrExpressions;
 import io.trino.sql.ir.Reference;
 import io.trino.sql.planner.OrderingScheme;
 import io.trino.sql.planner.Symbol;
@@ -96,10 +87,6 @@ record OrderAggregateResults(Twins twins) implements PlanOptimizer {
         return ExtraColumns.likeOriginal(node, rewritten, rewrite.results, context);
     }
 
-    private static boolean isNested(Type type) {
-        return type instanceof ArrayType || type instanceof RowType;
-    }
-
     private static RuntimeException distinctRefused(String construct) {
         return Unrepeatable.because(construct + " of this type", "select the distinct rows in a subquery instead");
     }
@@ -120,17 +107,10 @@ record OrderAggregateResults(Twins twins) implements PlanOptimizer {
             String name = call.function().name().functionName();
             boolean hasTwins = call.arguments().stream().anyMatch(argument -> Twins.occurIn(argument.type()));
             boolean isExtreme = name.equals("min") || name.equals("max");
-            if (isExtreme
-                    && call.distinct()
-                    && call.arguments().size() > 1
-                    && (hasTwins || isNested(call.arguments().getFirst().type()))) {
+            if (hasTwins && isExtreme && call.distinct() && call.arguments().size() > 1) {
                 throw distinctRefused(name + "(DISTINCT value, n)");
             } else if (name.equals("histogram")) {
                 results.put(output, histogram(call, hasTwins, form));
-            } else if (isExtreme
-                    && call.arguments().size() > 1
-                    && isNested(call.arguments().getFirst().type())) {
-                results.put(output, sortedExtremes(name, call, form));
             } else if (hasTwins && isExtreme) {
                 calls.put(output, form.apply(extreme(name, call)));
             } else if (hasTwins && name.equals("array_agg") && call.distinct()) {
@@ -161,24 +141,6 @@ record OrderAggregateResults(Twins twins) implements PlanOptimizer {
                     extra.add(twins.rank(arguments.getFirst(), name.equals("min")))
                             .toSymbolReference());
             return plain(name + "_by", arguments, Optional.empty());
-        }
-
-        /**
-         * Trino 483 keeps the n least or greatest values in a heap whose memory it reuses without clearing it. Arrays and rows
-         * can then come back with NULLs in them, depending on the order of the rows, so these are sorted instead.
-         */
-        private Expression sortedExtremes(String name, AggregateCall call, Function<AggregateCall, C> form) {
-            List<Expression> value = List.of(call.arguments().getFirst());
-            Symbol key = extra.add(twins.withTieBreaker(value.getFirst()));
-            SortOrder direction = name.equals("min") ? SortOrder.ASC_NULLS_LAST : SortOrder.DESC_NULLS_LAST;
-            var order = new OrderingScheme(List.of(key), Map.of(key, direction));
-            Expression sorted = compute(plain("array_agg", value, Optional.of(order)), form);
-            Expression present = compute(plain("count", value, Optional.empty()), form);
-            Expression wanted = compute(plain("max", List.of(call.arguments().getLast()), Optional.empty()), form);
-            return IrExpressions.ifExpression(
-                    IrExpressions.comparison(
-                            twins.metadata(), ComparisonOperator.LESS_THAN, new Constant(BIGINT, 0L), present),
-                    twins.call("slice", sorted, new Constant(BIGINT, 1L), twins.call("least", wanted, present)));
         }
 
         private AggregateCall plain(String name, List<Expression> arguments, Optional<OrderingScheme> order) {
