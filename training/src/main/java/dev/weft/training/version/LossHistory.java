@@ -93,6 +93,11 @@ public record LossHistory(List<Segment> segments, List<IterationLoss> recent) {
                 .toList();
     }
 
+    /** The files that the history has given up as lost. */
+    public List<FileRef> lostFiles() {
+        return segments.stream().filter(Segment::lost).map(Segment::file).toList();
+    }
+
     public LossHistory markingLost(Store store) {
         if (files().isEmpty()) {
             return this;

@@ -39,7 +39,7 @@ final class LostDisksTest {
 
     @Test
     void aModelAtRestOutlivesAnyTwoCopies() throws IOException {
-        create("rested");
+        create("rested", "");
         sql.execute("TRAIN MODEL rested TO VERSION 5");
         String weights = "SELECT checksum(to_array(block)) FROM rested.weights";
         Object before = sql.value(weights);
@@ -59,7 +59,7 @@ final class LostDisksTest {
     /** The first job's versions are long gone by then, so there is no replaying it all. */
     @Test
     void aLongJobThatLosesAllItsPairsGoesOnFromItsSafeVersion() throws IOException {
-        create("nightly");
+        create("nightly", ", keep_jobs = 0");
         sql.execute("TRAIN MODEL nightly TO VERSION 2");
         sql.execute("TRAIN MODEL nightly FOR INTERVAL '1' HOUR WITH (wait = false)");
         Await.until(
@@ -83,19 +83,10 @@ final class LostDisksTest {
 
     @Test
     void aLostPartOfTheHistoryHarmsNothingElse(@TempDir Path backup) throws IOException {
-        create("forgetful");
+        create("forgetful", ", keep_jobs = 0");
         sql.execute("TRAIN MODEL forgetful TO VERSION 203 WITH (commit_every = 1000)");
         awaitSafe("forgetful");
-        // A segment has 20 bytes for each loss, and the fifth part of a file's name is its size.
-        try (Stream<Path> paths = Files.list(cluster.node(0).dir().resolve("store"))) {
-            String segment = paths.map(path -> path.getFileName().toString())
-                    .filter(name -> name.matches("f(-\\w+){3}-" + Long.toString(203 * 20, 36) + "-\\w+"))
-                    .findFirst()
-                    .orElseThrow();
-            for (Path copy : Copies.of(cluster, segment)) {
-                Files.delete(copy);
-            }
-        }
+        loseHistory(203);
 
         sql.execute("TRAIN MODEL forgetful TO VERSION 600 WITH (commit_every = 150)");
 
@@ -107,6 +98,29 @@ final class LostDisksTest {
                 "no version that is kept needs the lost file",
                 () -> sql.longValue("SELECT min(version) FROM forgetful.versions") > 203);
         cluster.weft("backup", backup.toString()).orThrow();
+    }
+
+    /** By default the version that names the lost file stays for seven more jobs, and with a tag it stays for good. */
+    @Test
+    void aLostPartOfTheHistoryFailsNoBackupOfTheVersionsThatLast(@TempDir Path backup) throws IOException {
+        create("audited", "");
+        sql.execute("TRAIN MODEL audited TO VERSION 211 WITH (commit_every = 1000)");
+        sql.execute("ALTER MODEL audited SET TAG audit TO VERSION 211");
+        awaitSafe("audited");
+        String weights = "SELECT checksum(to_array(block)) FROM audited.weights FOR VERSION AS OF 'audit'";
+        Object before = sql.value(weights);
+        loseHistory(211);
+
+        sql.execute("TRAIN MODEL audited TO VERSION 220");
+
+        Await.until(
+                "the tagged version has let go of the lost file",
+                () -> cluster.node(0).log().contains("Version 211 of model 'audited' no longer needs"));
+        cluster.weft("backup", backup.toString()).orThrow();
+        assertThat(sql.value(weights)).isEqualTo(before);
+        for (String file : files("audited", "version = 211")) {
+            assertThat(Copies.of(cluster, file)).hasSize(3);
+        }
     }
 
     @Test
@@ -125,10 +139,23 @@ final class LostDisksTest {
         }
     }
 
-    private static void create(String model) {
-        sql.execute(
-                "CREATE MODEL %s WITH (label = 'odd', hidden = ARRAY[8], keep_versions = 2, keep_jobs = 0) AS TABLE numbers"
-                        .formatted(model));
+    private static void create(String model, String moreOptions) {
+        sql.execute("CREATE MODEL %s WITH (label = 'odd', hidden = ARRAY[8], keep_versions = 2%s) AS TABLE numbers"
+                .formatted(model, moreOptions));
+    }
+
+    /** Deletes every copy of the segment of history that has so many losses. */
+    private static void loseHistory(int losses) throws IOException {
+        // A segment has 20 bytes for each loss, and the fifth part of a file's name is its size.
+        try (Stream<Path> paths = Files.list(cluster.node(0).dir().resolve("store"))) {
+            String segment = paths.map(path -> path.getFileName().toString())
+                    .filter(name -> name.matches("f(-\\w+){3}-" + Long.toString(losses * 20L, 36) + "-\\w+"))
+                    .findFirst()
+                    .orElseThrow();
+            for (Path copy : Copies.of(cluster, segment)) {
+                Files.delete(copy);
+            }
+        }
     }
 
     private static void awaitSafe(String model) {
