@@ -159,6 +159,12 @@ final class Referee implements World.Witness {
                     "Promise 3: the model changed under job %d",
                     job.id());
         }
+        world.check(
+                after.scan("version/").size()
+                        == Models.all(after).stream()
+                                .mapToInt(each -> Versions.all(after, each).size())
+                                .sum(),
+                "Promise 3: a version was committed after its model was dropped");
         for (Model each : Models.all(after)) {
             for (Version version : Versions.all(after, each)) {
                 Optional<Version> was = Versions.find(before, each, version.number());
@@ -166,6 +172,11 @@ final class Referee implements World.Witness {
                     world.check(
                             was.get().fingerprint().equals(version.fingerprint()),
                             "Promise 3: version %d was changed",
+                            version.number());
+                    world.check(
+                            was.get().equals(version)
+                                    || Jobs.activeOn(before, each).isPresent(),
+                            "Promise 3: the record of version %d was changed after its job had ended",
                             version.number());
                 } else if (version.origin().isPresent()) {
                     world.check(Jobs.activeOn(after, each).isEmpty(), "Promise 4: a version was restored under a job");
@@ -328,6 +339,10 @@ final class Referee implements World.Witness {
                     !canBeComputedAgain(snapshot, model),
                     "Job %d gave up, though an earlier version is whole",
                     job.id());
+            if (Versions.all(snapshot, model).stream()
+                    .anyMatch(version -> !isAnyDestroyed(filesOf(version.manifest())))) {
+                count("job lost behind a restore or a gap");
+            }
         } else if (job.terms().target().isPresent()) {
             long target = job.terms().target().getAsLong();
             boolean early = Versions.latest(snapshot, model)

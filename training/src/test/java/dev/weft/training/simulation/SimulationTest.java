@@ -58,6 +58,10 @@ final class SimulationTest {
                     "%d schedules failed, with seeds %s".formatted(failures.size(), failures.keySet()),
                     failures.firstEntry().getValue());
         }
+        if (!publishing) {
+            // Without tags, restores or a lower keep_jobs, any version that is whole must be enough to go on from.
+            assertThat(totals).doesNotContainKey("job lost behind a restore or a gap");
+        }
         if (REPLAY == null) {
             assertThat(totals).containsKeys(mustHappen);
         }

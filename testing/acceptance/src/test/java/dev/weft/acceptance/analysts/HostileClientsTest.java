@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -29,6 +30,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Whatever clients send to the smallest of gateways, it stays up, serves the others, and its job keeps its attempt. */
 final class HostileClientsTest {
     private static final String JOIN = "SELECT count(DISTINCT b.n) FROM numbers a JOIN numbers b ON a.n = b.n";
+
+    /** Frames of a query's work. The generated class that only names Trino's release is also on the stacks of idle threads. */
+    private static final Pattern AT_WORK = Pattern.compile(
+            "TurnRunner\\$Turn\\.take|io\\.trino\\.(sql\\.planner|\\$gen\\.(?!Trino_))|IrExpressionOptimizer");
 
     private static LocalCluster cluster;
     private static Sql admin;
@@ -126,10 +131,7 @@ final class HostileClientsTest {
         Await.until(
                 "no thread works for it",
                 Duration.ofSeconds(30),
-                () -> cluster.nodes().stream()
-                        .map(HostileClientsTest::threads)
-                        .noneMatch(stacks ->
-                                stacks.contains("TurnRunner$Turn.take") || stacks.contains("io.trino.sql.planner")));
+                () -> cluster.nodes().stream().map(HostileClientsTest::threads).noneMatch(AT_WORK.asPredicate()));
     }
 
     @Test
