@@ -42,6 +42,8 @@ final class EncryptedLinkTest {
         try (var port = ServerSocketChannel.open().bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))) {
             near = SocketChannel.open(port.getLocalAddress());
             far = port.accept();
+            near.socket().setTcpNoDelay(true);
+            far.socket().setTcpNoDelay(true);
         }
     }
 
@@ -88,6 +90,35 @@ final class EncryptedLinkTest {
         tap.tampering = UnaryOperator.identity();
         send("second");
         assertThatThrownBy(this::receive).isInstanceOf(SSLException.class);
+    }
+
+    /** Each link has keys of its own, so one recording cannot be damaged again and again as the fuzzers do. */
+    @Test
+    void damageAnywhereInAStreamOpensOnlyWhatWasSentBeforeIt() throws Exception {
+        List<String> texts = List.of("what one ", "node tells ", "another");
+        var random = new Random(4);
+        for (int place = 0, length = 1; place < length; place++) {
+            for (boolean cutShort : List.of(false, true)) {
+                var link = new EncryptedLinkTest();
+                try {
+                    link.connect(SENDER, "sender");
+                    link.tap.seen.reset();
+                    link.tap.tampering = _ -> new byte[0];
+                    for (String text : texts) {
+                        link.send(text);
+                    }
+                    byte[] wire = link.tap.seen.toByteArray();
+                    length = wire.length;
+                    wire[place] ^= (byte) random.nextInt(1, 256);
+                    link.near.socket().getOutputStream().write(wire, 0, cutShort ? place : length);
+                    link.near.shutdownOutput();
+
+                    assertThat(String.join("", texts)).as("byte %d", place).startsWith(link.receiveUntilRefused());
+                } finally {
+                    link.close();
+                }
+            }
+        }
     }
 
     @Test
@@ -194,6 +225,18 @@ final class EncryptedLinkTest {
     private String receive() throws IOException {
         ByteBuffer text = ByteBuffer.allocate(100);
         receiver.read(text);
+        return ISO_8859_1.decode(text.flip()).toString();
+    }
+
+    private String receiveUntilRefused() throws IOException {
+        ByteBuffer text = ByteBuffer.allocate(100);
+        try {
+            while (receiver.read(text) >= 0) {
+                assertThat(text.hasRemaining()).isTrue();
+            }
+        } catch (SSLException _) {
+            // What was opened before the refusal is judged all the same.
+        }
         return ISO_8859_1.decode(text.flip()).toString();
     }
 
