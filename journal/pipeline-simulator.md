@@ -81,4 +81,5 @@ new page. Four trickles in step overlap those stalls. On machines of four cores,
 | Eight streams, at any height | 155 | 173 | 171 | 65 | 111 | 140 |
 
 On the quiet machine, and on our own, four streams won everywhere, and we nearly shipped that. The slowest machine sets the pace, though, and there they lose badly at low blocks. So blocks under 192 rows still do not read
-ahead on these processors, and taller ones, which are mostly gradients, now use four streams. We had no Intel processor to try it on.
+ahead on these processors, and taller ones, which are mostly gradients, now use four streams. At first we shipped the four streams for every processor, without having an Intel one or one without AVX-512 to try. On the first such machine, `desk` was slower than before in two
+pairs of three, so the other processors went back to one stream. We have not shown that the streams were the cause.

@@ -42,15 +42,22 @@ final class CacheBlocking {
     private static final int BLOCK_COLS = 1024;
 
     private static final int LINE_BYTES = 64;
-    /**
-     * Java cannot prefetch, but a slow trickle of reads sets off the processor's own prefetcher. Each trickle stalls the kernel whenever
-     * it enters a new page. So the next panel is read in several streams that keep step, and whose stalls overlap.
-     */
-    static final int STREAMS = 4;
 
+    private static final boolean AMD_WITH_AVX512 = LANES >= 16 && !isIntel();
+
+    /**
+     * Java cannot prefetch, but a slow trickle of reads sets off the processor's own prefetcher. A trickle stalls the kernel whenever it
+     * enters a new page, so on AMD's processors with AVX-512 the next panel is read in several streams, whose stalls overlap. On other
+     * processors that has not been shown to help, and one stream touches two cache lines at a time.
+     */
+    static final int STREAMS = AMD_WITH_AVX512 ? 4 : 1;
+
+    static final int LINES_PER_STREAM = AMD_WITH_AVX512 ? 1 : 2;
     static final int STREAM_BYTES = DEPTH * PANEL_ROW_BYTES / STREAMS;
+
     /** The fewer rows a block has, the faster it must read ahead. On AMD's processors with AVX-512, that stalls it when memory is busy. */
-    private static final int READING_AHEAD_ROWS_MIN = LANES < 16 || isIntel() ? 0 : 192;
+    private static final int READING_AHEAD_ROWS_MIN = AMD_WITH_AVX512 ? 192 : 0;
+
     /** The sums of this many rows are fetched at once, so that their cache misses overlap. */
     private static final int FETCH_ROWS = 8 * TALL_ROWS;
 

@@ -2,6 +2,7 @@ package dev.weft.tensor.product;
 
 import static dev.weft.tensor.raw.Raw.VECTOR_BYTES;
 
+import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Summation;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.TypeKind;
@@ -62,8 +63,11 @@ interface ProductKernel {
             if (readsAhead) {
                 int touched = writer.alignedAddress(ahead);
                 for (int stream = 0; stream < CacheBlocking.STREAMS; stream++) {
-                    writer.pushInt(touched, (long) stream * CacheBlocking.STREAM_BYTES);
-                    code.iload(rubbish).ixor().istore(rubbish);
+                    for (int line = 0; line < CacheBlocking.LINES_PER_STREAM; line++) {
+                        writer.pushInt(
+                                touched, (long) stream * CacheBlocking.STREAM_BYTES + (long) line * Matrix.ALIGNMENT);
+                        code.iload(rubbish).ixor().istore(rubbish);
+                    }
                 }
                 code.lload(code.parameterSlot(8));
                 writer.advance(ahead);
