@@ -75,6 +75,24 @@ So a message costs 0.35 ms and 8.6 ns a byte, whatever the socket is told. We ha
 were a quarter of the cost; nothing that we tried removed more than a tenth of the packets. The planner now tries pieces of 2,048 columns where the round trip
 stays hidden, which on `quarter` leaves 760 of a node's 1,100 messages.
 
+## Does it learn as well?
+
+We trained `desk` (42 million parameters) for 400 iterations in both precisions, from the same weights on the same batches, and scored the held-out rows every ten iterations.
+The middle columns give the steps that mixed precision needed to reach the best loss that float32 had by some iteration, over the steps that float32 needed.
+The [recorded runs](../docs/results/README.md) have the whole curves.
+
+| Optimizer | Seed | By 100 | By 200 | By 300 | Mean of the last ten losses: float32 | mixed |
+|---|--:|--:|--:|--:|--:|--:|
+| SGD | 21 | 1.00 | 1.00 | 1.00 | 1.023 | 0.998 |
+| SGD | 22 | 1.21 | 1.04 | 1.13 | 0.987 | 0.985 |
+| SGD | 23 | 1.00 | 1.00 | 1.03 | 1.053 | 1.062 |
+| Adam | 21 | 0.99 | 0.90 | 1.22 | 0.302 | 0.303 |
+| Adam | 22 | 0.98 | 0.99 | 1.01 | 0.275 | 0.274 |
+| Adam | 23 | 1.00 | 1.01 | 1.00 | 0.285 | 0.285 |
+
+The target is 1.05. The median is 1.00 and the mean 1.03, and three of the eighteen figures are over the target. The curves are not monotone, so one lucky check can move a figure that far, and the
+losses at the end show no difference. We have not repeated this at a larger width, where a sum is rounded more often.
+
 ## Not known
 
 The residual stream of a residual network is read by no product, so it stays float32, and such a network sends 1.55 times the plain one's bytes in mixed precision.
