@@ -51,7 +51,13 @@ public final class QuotaTaskExecutor implements TaskExecutor {
     private final Provider<SqlTaskManager> tasks;
     private final TokenBucketQuota cpuQuota;
     private final HeapGuard heap;
-    private final TurnRunner turns;
+    private final TurnRunner clientTurns;
+
+    /**
+     * The system's queries hold users' expressions too, in the sources of models. They are neither charged to the quota nor
+     * paused by it, and have a rotation of their own, since a client's turn keeps its core while it pauses.
+     */
+    private final TurnRunner systemTurns;
 
     private record Task(
             TaskId id, TaskHandle handle, boolean limited, boolean lookup, long bornNanos, AtomicLong cpuNanos)
@@ -70,7 +76,8 @@ public final class QuotaTaskExecutor implements TaskExecutor {
             LocalMemoryManager memory,
             HeapGuard heap,
             ClusterNode node) {
-        this.turns = new TurnRunner(node.self().cores(), cpuQuota);
+        this.clientTurns = new TurnRunner(node.self().cores(), cpuQuota::waitNanos);
+        this.systemTurns = new TurnRunner(node.self().cores(), () -> 0);
         this.heap = heap;
         this.memory = memory.getMemoryPool();
         this.executor = executor;
@@ -145,11 +152,11 @@ public final class QuotaTaskExecutor implements TaskExecutor {
 
         @Override
         public ListenableFuture<Void> processFor(Duration offered) {
-            if (!task.limited()) {
-                return takeTurn();
-            }
             if (overrun != null) {
                 return outcomeOf(overrun);
+            }
+            if (!task.limited()) {
+                return outcomeOf(systemTurns.run(_ -> {}, this::takeTurn));
             }
             boolean brief = task.cpuNanos().get() < BRIEF_TASK_NANOS;
             if (isYielding()) {
@@ -167,7 +174,7 @@ public final class QuotaTaskExecutor implements TaskExecutor {
                 task.cpuNanos().addAndGet(used);
                 cpuQuota.charge(used, brief);
             };
-            return outcomeOf(turns.run(account, this::takeTurn));
+            return outcomeOf(clientTurns.run(account, this::takeTurn));
         }
 
         /** While a turn goes on, its split counts as blocked. */

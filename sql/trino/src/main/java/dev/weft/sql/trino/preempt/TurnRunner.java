@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.weft.sql.spi.statement.CpuAccount;
-import dev.weft.training.scoring.CpuQuota;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.concurrent.CompletableFuture;
@@ -14,10 +13,11 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
- * Runs the turns of clients' splits so that none can keep one of the engine's few threads. A split is asked to yield
+ * Runs the turns of splits so that none can keep one of the engine's few threads. A split is asked to yield
  * after 50 ms, but cannot do so in the midst of a row, and one row can take hours. So the engine's thread only lends each
  * turn to another thread, and stops waiting if it overruns. Turns that have overrun then take the cores in rotation.
  */
@@ -31,11 +31,12 @@ public final class TurnRunner {
 
     private final Executor threads = Executors.newCachedThreadPool(TurnThread::new);
     private final Semaphore cores;
-    private final CpuQuota quota;
+    private final LongSupplier pauseNanos;
 
-    public TurnRunner(int cores, CpuQuota quota) {
+    /** @param pauseNanos how long a turn that has overrun must wait before its next slice */
+    public TurnRunner(int cores, LongSupplier pauseNanos) {
         this.cores = new Semaphore(cores, true);
-        this.quota = quota;
+        this.pauseNanos = pauseNanos;
     }
 
     /** Returns when the work is done or has overrun. The account is charged as it goes. */
@@ -99,7 +100,7 @@ public final class TurnRunner {
             endSlice();
             try {
                 hasCore = cores.tryAcquire(CORE_WAIT_SECONDS_MAX, SECONDS);
-                NANOSECONDS.sleep(quota.waitNanos());
+                NANOSECONDS.sleep(pauseNanos.getAsLong());
             } catch (InterruptedException _) {
                 // The next checkpoint ends the turn.
                 Thread.currentThread().interrupt();
