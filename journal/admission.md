@@ -28,6 +28,8 @@ bytes and a refusal costs one HTTP request. Trino's protocol allows that, since 
 
 **A turn that overruns loses its thread.** Java cannot stop a thread, and Trino's compiled expressions never look at an interrupt. So each function over texts, arrays or lambdas now passes a checkpoint.
 That makes a query killable, but until someone kills it, it would still hold one of the executor's four threads. `TurnRunner` therefore lends each turn to another thread and stops waiting after 150 ms of processor time.
+At first the system's own queries were exempt. But a model's source is a user's text, and one `CREATE MODEL` with an endless expression left `SELECT count(*)` unanswered on three nodes until it was cancelled.
+Their turns are now lent in the same way, in a rotation of their own that the quota neither counts nor pauses.
 
 This replaced the queues after planning as the only gate, the separate limit on bodies, the count of waiting long statements, and the two semaphores of sign-ins. The guard of the heap stays, since admission cannot know what one row will take.
 

@@ -127,9 +127,41 @@ final class HostileClientsTest {
         running("user = 'spinner'")
                 .forEach(id -> admin.execute("CALL system.runtime.kill_query('%s', 'Enough')".formatted(id)));
         assertThat(spinning.join()).contains("Enough");
+        awaitIdleThreads();
+    }
 
+    /** A model's source is run by the system, as a query that is outside the clients' quota. */
+    @Test
+    void anEndlessSourceHoldsUpNobodyAndCanBeStopped() {
+        String model = """
+                CREATE MODEL %s WITH (label = 'linestatus') AS
+                SELECT linestatus, IF(size = 1, 0, reduce(sequence(1, size), orderkey * 1e0, (s, x) -> reduce(sequence(1, size), s,
+                    (t, y) -> reduce(sequence(1, size), t, (u, z) -> u + z, u -> u), t -> t), s -> s)) AS x
+                FROM tpch.tiny.lineitem, sizes""";
+        admin.execute("CREATE TABLE sizes AS SELECT 1 size");
+        admin.execute(model.formatted("endless"));
+        admin.execute("UPDATE sizes SET size = 9999");
+
+        admin.execute("TRAIN MODEL endless FOR 1 ITERATIONS WITH (wait = false)");
+        List<CompletableFuture<String>> creations = IntStream.range(0, 4)
+                .mapToObj(each -> outcome("modeller" + each, model.formatted("endless" + each)))
+                .toList();
         Await.until(
-                "no thread works for it",
+                "a node has more endless turns than its engine has threads",
+                () -> cluster.nodes().stream()
+                        .anyMatch(node -> threads(node).split("ArrayReduceFunction.reduce").length > 3 * 4 + 1));
+        assertThat(admin.longValue(JOIN)).isEqualTo(10_000);
+
+        admin.execute("STOP TRAINING endless");
+        running("user LIKE 'modeller%' AND source <> 'weft'")
+                .forEach(id -> admin.execute("CALL system.runtime.kill_query('%s', 'Enough')".formatted(id)));
+        assertThat(creations).allSatisfy(creation -> assertThat(creation.join()).contains("Enough"));
+        awaitIdleThreads();
+    }
+
+    private static void awaitIdleThreads() {
+        Await.until(
+                "no thread works for a query",
                 Duration.ofSeconds(30),
                 () -> cluster.nodes().stream().map(HostileClientsTest::threads).noneMatch(AT_WORK.asPredicate()));
     }

@@ -100,6 +100,46 @@ final class TrustingClusterTest {
     }
 
     @Test
+    void neitherCommentsNorPaddingHideAStatement() {
+        String padding = "/*" + "x".repeat(3000) + "*/" + " ".repeat(3000);
+        try (Sql sly = Sql.connect(cluster.jdbcUrl(0), "sly")) {
+            sly.execute("CREATE TABLE tracks AS SELECT 0 n");
+            sly.execute("--\r/*\nPREPARE password */ DELETE FROM tracks WHERE n = 1");
+            sly.execute(padding + "DELETE FROM tracks WHERE n = 2" + padding);
+            sly.execute("EXECUTE IMMEDIATE '" + padding + "DELETE FROM tracks WHERE n = 3" + padding + "'");
+
+            String changes = "SELECT statement FROM system.audit WHERE user = 'sly' AND outcome = 'finished'";
+            Await.until("all four are recorded", () -> sly.rows(changes).size() == 4);
+            assertThat(sly.column(changes + " AND event = 'change'"))
+                    .contains(
+                            "--\r/*\nPREPARE password */ DELETE FROM tracks WHERE n = 1",
+                            "DELETE FROM tracks WHERE n = 2",
+                            "EXECUTE IMMEDIATE 'DELETE FROM tracks WHERE n = 3'");
+        }
+    }
+
+    @Test
+    void aCatalogsCredentialsAreNotKeptHoweverTheStatementIsWritten() {
+        String attach = "CREATE CATALOG c USING iceberg WITH (\"iceberg.catalog.type\" = 'rest', %s"
+                + "\"iceberg.rest-catalog.uri\" = 'http://me:sesame@localhost:1', \"iceberg.rest-catalog.oauth2.credential\" = 'sesame')";
+        try (Sql careless = Sql.connect(cluster.jdbcUrl(0), "careless");
+                Sql reader = cluster.connect(0)) {
+            assertThatThrownBy(() -> careless.run(attach.formatted("/*" + " ".repeat(70_000) + "*/")))
+                    .hasStackTraceContaining("at most 64 kB");
+            assertThatThrownBy(() -> careless.run(attach.formatted("-- The service:\r")))
+                    .hasMessageContaining("oauth2.credential");
+
+            String events = "SELECT statement FROM system.audit WHERE user = 'careless' AND outcome <> 'running'";
+            Await.until("both are recorded", () -> reader.rows(events).size() == 2);
+            assertThat(reader.column(
+                            events + " UNION ALL SELECT query FROM system.runtime.queries WHERE user = 'careless'"))
+                    .map(Object::toString)
+                    .anyMatch(text -> text.contains("= 'rest'"))
+                    .noneMatch(text -> text.contains("sesame"));
+        }
+    }
+
+    @Test
     void aStrangerCannotFillTheLog() throws IOException {
         LocalNode node = cluster.node(2);
         int before = node.log().length();

@@ -181,12 +181,21 @@ public final class Tokens {
             if (Character.isWhitespace(sql.charAt(at))) {
                 at++;
             } else if (sql.startsWith("--", at)) {
-                at = after("\n", at);
+                at = endOfLine(at);
             } else if (sql.startsWith("/*", at)) {
                 at = after("*/", at + 2);
             } else {
                 break;
             }
+        }
+        return at;
+    }
+
+    /** As in Trino's grammar, a carriage return ends a line too. Otherwise one text could be two different statements. */
+    private int endOfLine(int from) {
+        int at = from;
+        while (at < sql.length() && sql.charAt(at) != '\n' && sql.charAt(at) != '\r') {
+            at++;
         }
         return at;
     }

@@ -21,8 +21,9 @@ public record AuditEvent(
         String outcome,
         String detail,
         long skipped) {
+    public static final int STATEMENT_LENGTH_MAX = 4000;
+
     private static final int NAME_LENGTH_MAX = 130;
-    private static final int STATEMENT_LENGTH_MAX = 4000;
     private static final int DETAIL_LENGTH_MAX = 500;
     private static final String GAP = " [...] ";
 
@@ -49,7 +50,7 @@ public record AuditEvent(
     }
 
     /** Keeps both ends, so that a long comment at either does not hide the rest. No character is cut in half. */
-    private static String shorten(String text, int lengthMax) {
+    public static String shorten(String text, int lengthMax) {
         if (text == null || text.length() <= lengthMax) {
             return text;
         }

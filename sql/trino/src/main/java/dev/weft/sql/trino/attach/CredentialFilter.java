@@ -1,17 +1,24 @@
 package dev.weft.sql.trino.attach;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import jakarta.annotation.Priority;
+import jakarta.ws.rs.Priorities;
 import jakarta.ws.rs.container.ContainerRequestContext;
 import jakarta.ws.rs.container.ContainerRequestFilter;
+import jakarta.ws.rs.core.MediaType;
+import jakarta.ws.rs.core.Response;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.SequenceInputStream;
 
-/** Encrypts the credentials in a statement before the engine sees and records its text. */
+/**
+ * Encrypts the credentials in a statement before the engine sees and records its text. It runs after {@link
+ * dev.weft.sql.trino.admission.StatementGate}, which has bounded the text and counted it.
+ */
+@Priority(Priorities.USER + 1)
 public record CredentialFilter(Credentials credentials) implements ContainerRequestFilter {
-    /** No statement that attaches a catalog is longer, short of its comments. */
+    /** Encrypting makes a text of many short strings far longer, so a longer statement may not attach a catalog. */
     private static final int STATEMENT_BYTES_MAX = 64 << 10;
 
     @Override
@@ -20,13 +27,17 @@ public record CredentialFilter(Credentials credentials) implements ContainerRequ
                 || !request.getUriInfo().getPath().startsWith("v1/statement")) {
             return;
         }
-        InputStream body = request.getEntityStream();
-        byte[] head = body.readNBytes(STATEMENT_BYTES_MAX);
-        if (head.length < STATEMENT_BYTES_MAX) {
-            String sql = new String(head, UTF_8);
+        byte[] body = request.getEntityStream().readAllBytes();
+        if (body.length <= STATEMENT_BYTES_MAX) {
+            String sql = new String(body, UTF_8);
             String concealed = credentials.conceal(sql);
-            head = concealed.equals(sql) ? head : concealed.getBytes(UTF_8);
+            body = concealed.equals(sql) ? body : concealed.getBytes(UTF_8);
+        } else if (Credentials.attaches(new String(body, ISO_8859_1))) {
+            request.abortWith(Response.status(Response.Status.REQUEST_ENTITY_TOO_LARGE)
+                    .type(MediaType.TEXT_PLAIN)
+                    .entity("A statement that attaches a catalog may have at most 64 kB")
+                    .build());
         }
-        request.setEntityStream(new SequenceInputStream(new ByteArrayInputStream(head), body));
+        request.setEntityStream(new ByteArrayInputStream(body));
     }
 }

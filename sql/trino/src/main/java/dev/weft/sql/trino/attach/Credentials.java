@@ -63,9 +63,7 @@ public final class Credentials {
         boolean attaching = false;
         String name = "";
         while (tokens.peek().kind() != Kind.END) {
-            attaching |= tokens.accept("CREATE", "CATALOG")
-                    || tokens.accept("REPLACE", "CATALOG")
-                    || tokens.accept("ALTER", "CATALOG");
+            attaching |= acceptAttaching(tokens);
             boolean nested = tokens.accept("EXECUTE", "IMMEDIATE");
             boolean assigned = tokens.accept("=");
             Token token = tokens.next();
@@ -90,9 +88,39 @@ public final class Credentials {
         return concealed.append(sql, copied, sql.length()).toString();
     }
 
-    /** The form in which a property may be kept and shown. An address may have a password before an at sign. */
+    /** Whether a statement, or one that it executes, may hold credentials. */
+    static boolean attaches(String sql) {
+        if (!MENTIONS_CATALOG.matcher(sql).find()) {
+            return false;
+        }
+        var tokens = new Tokens(sql);
+        while (tokens.peek().kind() != Kind.END) {
+            if (acceptAttaching(tokens)) {
+                return true;
+            }
+            boolean nested = tokens.accept("EXECUTE", "IMMEDIATE");
+            Token token = tokens.next();
+            if (nested && token.kind() == Kind.STRING && attaches(token.text())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean acceptAttaching(Tokens tokens) {
+        return tokens.accept("CREATE", "CATALOG")
+                || tokens.accept("REPLACE", "CATALOG")
+                || tokens.accept("ALTER", "CATALOG");
+    }
+
+    /** Whether a property's value is known to be no credential. An address may have a password before an at sign. */
+    public static boolean isPublic(String name, String value) {
+        return PUBLIC.contains(name) && !value.contains("@");
+    }
+
+    /** The form in which a property may be kept and shown. */
     String stored(String name, String value) {
-        if (value.startsWith(PREFIX) || PUBLIC.contains(name) && !value.contains("@")) {
+        if (value.startsWith(PREFIX) || isPublic(name, value)) {
             return value;
         }
         var nonce = new byte[NONCE_BYTES];

@@ -44,6 +44,7 @@ import java.util.stream.Collectors;
  */
 public final class AuditedStatements extends QueryMonitor {
     private static final Duration LONG = Duration.ofSeconds(1);
+    private static final String PREPARED_AS = "\n-- prepared as: ";
     private static final Set<QueryType> READING = Set.of(QueryType.SELECT, QueryType.EXPLAIN, QueryType.DESCRIBE);
 
     /** Their messages are the gateway's own. Any other may quote a row, or a password. */
@@ -134,10 +135,7 @@ public final class AuditedStatements extends QueryMonitor {
             String executed = query.getPreparedQuery().orElseGet(() -> AuditedText.executedBy(sent));
             boolean inert = query.getQueryType().isEmpty() || AuditedText.beginsWith(sent, "PREPARE");
             UnaryOperator<String> concealed = inert ? AuditedText::ofInert : AuditedText::ofParsed;
-            String text = concealed.apply(sent)
-                    + query.getPreparedQuery()
-                            .map(prepared -> "\n-- prepared as: " + concealed.apply(prepared))
-                            .orElse("");
+            String text = textOf(concealed.apply(sent), query.getPreparedQuery().map(concealed));
             AuditStream stream = inert || onlyReads(query, executed) ? AuditStream.QUERIES : AuditStream.CHANGES;
             audit.record(AuditEvent.of(
                             refused ? AuditStream.REFUSALS : stream,
@@ -146,6 +144,19 @@ public final class AuditedStatements extends QueryMonitor {
                     .withStatement(query.getQueryId().toString(), text)
                     .withOutcome(outcome, detail));
         });
+    }
+
+    /** Of a text that is too long for the log, the beginning of what was executed must remain, whatever surrounds it. */
+    private static String textOf(String sent, Optional<String> prepared) {
+        String whole = sent + prepared.map(PREPARED_AS::concat).orElse("");
+        if (whole.length() <= AuditEvent.STATEMENT_LENGTH_MAX) {
+            return whole;
+        }
+        String bare = AuditedText.withoutPadding(sent);
+        return prepared.map(text -> AuditEvent.shorten(bare, AuditEvent.STATEMENT_LENGTH_MAX / 4)
+                        + PREPARED_AS
+                        + AuditedText.withoutPadding(text))
+                .orElse(bare);
     }
 
     /** To Trino, a command that returns rows is a query. */

@@ -3,7 +3,9 @@ package dev.weft.sql.trino.audit;
 import dev.weft.sql.spi.syntax.Tokens;
 import dev.weft.sql.tables.access.syntax.AccessParser;
 import dev.weft.sql.tables.catalog.Tables;
+import dev.weft.sql.trino.attach.Credentials;
 import io.trino.spi.TrinoException;
+import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -27,7 +29,7 @@ final class AuditedText {
         }
         if (attachesCatalog(sql)) {
             Matcher property = BEFORE_A_CATALOGS_SECRET.matcher(sql);
-            return property.find() ? sql.substring(0, property.end()) + LEFT_OUT : sql;
+            return upTo(Math.min(startOfCredentials(sql), property.find() ? property.end() : sql.length()), sql);
         }
         try {
             return AccessParser.parse(sql, Tables.DEFAULT_SCHEMA)
@@ -47,7 +49,49 @@ final class AuditedText {
         if (account.find() && quote.find(account.end())) {
             end = Math.min(end, quote.start());
         }
+        return upTo(end, sql);
+    }
+
+    /**
+     * Takes the comments and runs of blanks out of a statement, and out of the one that it executes. The log keeps only
+     * the two ends of a long text, and those could otherwise be all padding.
+     */
+    static String withoutPadding(String sql) {
+        String executed = executedBy(sql);
+        StringBuilder kept = new StringBuilder();
+        Tokens tokens = new Tokens(sql);
+        boolean nests = !executed.equals(sql);
+        int end = 0;
+        for (Tokens.Token token = tokens.next(); token.kind() != Tokens.Kind.END; token = tokens.next()) {
+            if (token.start() > end && end > 0) {
+                kept.append(' ');
+            }
+            if (nests && token.kind() == Tokens.Kind.STRING) {
+                kept.append("'%s'".formatted(withoutPadding(executed).replace("'", "''")));
+                nests = false;
+            } else {
+                kept.append(sql, token.start(), token.end());
+            }
+            end = token.end();
+        }
+        return kept.toString();
+    }
+
+    private static String upTo(int end, String sql) {
         return end == sql.length() ? sql : sql.substring(0, end).stripTrailing() + LEFT_OUT;
+    }
+
+    /** Where a catalog's first value begins that is not known to be public. */
+    private static int startOfCredentials(String sql) {
+        Tokens tokens = new Tokens(sql);
+        String name = "";
+        for (Tokens.Token token = tokens.next(); token.kind() != Tokens.Kind.END; token = tokens.next()) {
+            if (token.kind() == Tokens.Kind.STRING && !Credentials.isPublic(name, token.text())) {
+                return token.start();
+            }
+            name = token.is("=") ? name : token.text().toLowerCase(Locale.ROOT);
+        }
+        return sql.length();
     }
 
     /** What an EXECUTE IMMEDIATE runs, and any other statement as it is. */
