@@ -104,10 +104,17 @@ final class HostileClientsTest {
                         "Too many small joins and scorings are waiting; nothing was changed, and the statement can be retried");
     }
 
-    /** They spin in a row's lambdas, in those of a constant, in a routine, and in the optimizer. */
+    /** They spin in a row's lambdas, in those of a constant, in a routine's one loop, its short loops and its calls, and in the optimizer. */
     static Stream<String> spinningQueries() {
         String tables = IntStream.range(1, 200)
                 .mapToObj(each -> " JOIN numbers t%d ON t%<d.n = t%d.n".formatted(each, each - 1))
+                .collect(Collectors.joining());
+        String shortLoops = Stream.of("a", "b", "c", "d", "e")
+                .map("SET %1$s = 0; WHILE %1$s < 900 DO SET %1$s = %1$s + 1; "::formatted)
+                .collect(Collectors.joining());
+        String doublings = IntStream.range(1, 45)
+                .mapToObj(
+                        each -> ", FUNCTION f%d(n bigint) RETURNS bigint RETURN f%d(f%<d(n))".formatted(each, each - 1))
                 .collect(Collectors.joining());
         return Stream.of(
                 Attack.SPIN,
@@ -115,6 +122,11 @@ final class HostileClientsTest {
                         + " (t, y) -> reduce(sequence(1, 9999), t, (u, z) -> u + z, u -> u), t -> t), s -> s)",
                 "WITH FUNCTION spin(n bigint) RETURNS bigint BEGIN WHILE n > 0 DO SET n = n % 7 + 1; END WHILE; RETURN n; END"
                         + " SELECT sum(spin(n)) FROM numbers",
+                "WITH FUNCTION spin(n bigint) RETURNS bigint BEGIN DECLARE a, b, c, d, e bigint; " + shortLoops
+                        + "SET n = n % 7 + e; " + "END WHILE; ".repeat(5)
+                        + "RETURN n; END SELECT sum(spin(n)) FROM numbers",
+                "WITH FUNCTION f0(n bigint) RETURNS bigint RETURN n % 7 + 1" + doublings
+                        + " SELECT sum(f44(n)) FROM numbers",
                 "SELECT count(*) FROM numbers t0" + tables);
     }
 
@@ -125,6 +137,21 @@ final class HostileClientsTest {
         CompletableFuture<String> spinning = outcome("spinner", text);
         Await.until("it spins", () -> queryCpuSeconds() > before + 1.5);
         running("user = 'spinner'")
+                .forEach(id -> admin.execute("CALL system.runtime.kill_query('%s', 'Enough')".formatted(id)));
+        assertThat(spinning.join()).contains("Enough");
+        awaitIdleThreads();
+    }
+
+    @Test
+    void aLoopThatCallsNoFunctionIsHeldToTheQuota() {
+        CompletableFuture<String> spinning = outcome(
+                "looper",
+                "WITH FUNCTION spin(n bigint) RETURNS bigint BEGIN WHILE true DO SET n = n; END WHILE; RETURN n; END"
+                        + " SELECT sum(spin(n)) FROM numbers");
+        Await.until(
+                "it is paused",
+                () -> cluster.nodes().stream().anyMatch(node -> threads(node).contains("TurnRunner$Turn.throttle(")));
+        running("user = 'looper'")
                 .forEach(id -> admin.execute("CALL system.runtime.kill_query('%s', 'Enough')".formatted(id)));
         assertThat(spinning.join()).contains("Enough");
         awaitIdleThreads();

@@ -12,6 +12,7 @@ import io.airlift.slice.Slice;
 import io.trino.connector.CatalogServiceProvider;
 import io.trino.metadata.FunctionManager;
 import io.trino.metadata.GlobalFunctionCatalog;
+import io.trino.metadata.LanguageFunctionManager;
 import io.trino.metadata.LanguageFunctionProvider;
 import io.trino.metadata.OperatorNameUtil;
 import io.trino.metadata.ResolvedFunction;
@@ -47,6 +48,9 @@ public final class GuardedFunctions extends FunctionManager {
             TRY_CAST_FUNCTION_NAME, JSON_VALUE_FUNCTION_NAME, JSON_QUERY_FUNCTION_NAME, JSON_EXISTS_FUNCTION_NAME);
 
     private static final ThreadLocal<RuntimeException> LAST_REFUSAL = new ThreadLocal<>();
+
+    /** Whether a SQL routine is being compiled. Its loops and calls can make an endless computation of the cheapest steps. */
+    private static final ScopedValue<Boolean> IN_ROUTINE = ScopedValue.newInstance();
 
     private final Map<Class<?>, MethodHandle> checks = new HashMap<>();
     private final SearchedTexts searches = new SearchedTexts();
@@ -87,9 +91,12 @@ public final class GuardedFunctions extends FunctionManager {
     @Override
     public ScalarFunctionImplementation getScalarFunctionImplementation(
             ResolvedFunction function, InvocationConvention convention) {
-        ScalarFunctionImplementation plain = super.getScalarFunctionImplementation(function, convention);
+        boolean inRoutine = IN_ROUTINE.orElse(false);
+        ScalarFunctionImplementation plain = ScopedValue.where(
+                        IN_ROUTINE, LanguageFunctionManager.isTrinoSqlLanguageFunction(function.functionId()))
+                .call(() -> super.getScalarFunctionImplementation(function, convention));
         MethodHandle call = guarded(searches.limited(function, texts.limited(function, plain.getMethodHandle())));
-        if (canTakeLong(function)) {
+        if (inRoutine || canTakeLong(function)) {
             call = MethodHandles.foldArguments(call, checkpoint);
         }
         return ScalarFunctionImplementation.builder()
