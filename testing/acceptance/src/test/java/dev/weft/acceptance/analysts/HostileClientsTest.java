@@ -104,17 +104,13 @@ final class HostileClientsTest {
                         "Too many small joins and scorings are waiting; nothing was changed, and the statement can be retried");
     }
 
-    /** They spin in a row's lambdas, in those of a constant, in a routine's one loop, its short loops and its calls, and in the optimizer. */
+    /** They spin in a row's lambdas, in those of a constant, in a routine's one long loop and its many short ones, and in the optimizer. */
     static Stream<String> spinningQueries() {
         String tables = IntStream.range(1, 200)
                 .mapToObj(each -> " JOIN numbers t%d ON t%<d.n = t%d.n".formatted(each, each - 1))
                 .collect(Collectors.joining());
         String shortLoops = Stream.of("a", "b", "c", "d", "e")
                 .map("SET %1$s = 0; WHILE %1$s < 900 DO SET %1$s = %1$s + 1; "::formatted)
-                .collect(Collectors.joining());
-        String doublings = IntStream.range(1, 45)
-                .mapToObj(
-                        each -> ", FUNCTION f%d(n bigint) RETURNS bigint RETURN f%d(f%<d(n))".formatted(each, each - 1))
                 .collect(Collectors.joining());
         return Stream.of(
                 Attack.SPIN,
@@ -125,8 +121,6 @@ final class HostileClientsTest {
                 "WITH FUNCTION spin(n bigint) RETURNS bigint BEGIN DECLARE a, b, c, d, e bigint; " + shortLoops
                         + "SET n = n % 7 + e; " + "END WHILE; ".repeat(5)
                         + "RETURN n; END SELECT sum(spin(n)) FROM numbers",
-                "WITH FUNCTION f0(n bigint) RETURNS bigint RETURN n % 7 + 1" + doublings
-                        + " SELECT sum(f44(n)) FROM numbers",
                 "SELECT count(*) FROM numbers t0" + tables);
     }
 
@@ -202,6 +196,20 @@ final class HostileClientsTest {
         assertThatThrownBy(() -> admin.run(
                         "SELECT max(strpos(rpad('', 1000000 + n, 'a'), rpad('', 500000, 'a') || 'b')) FROM numbers"))
                 .hasMessageContaining("too long to search");
+    }
+
+    @Test
+    void routinesThatDoubleEachOtherAreRefused() {
+        String doublings = IntStream.range(1, 45)
+                .mapToObj(
+                        each -> ", FUNCTION f%d(n bigint) RETURNS bigint RETURN f%d(f%<d(n))".formatted(each, each - 1))
+                .collect(Collectors.joining());
+        String routines = "WITH FUNCTION f0(n bigint) RETURNS bigint RETURN n + 1" + doublings;
+        assertThat(admin.longValue(routines + " SELECT max(f10(n)) FROM numbers"))
+                .isEqualTo(10_000 + 1024);
+        for (String query : List.of(" SELECT max(f44(n)) FROM numbers", " SELECT f44(1)")) {
+            assertThatThrownBy(() -> admin.run(routines + query)).hasStackTraceContaining("at most 10000 calls");
+        }
     }
 
     @Test

@@ -16,6 +16,7 @@ import io.trino.metadata.LanguageFunctionManager;
 import io.trino.metadata.LanguageFunctionProvider;
 import io.trino.metadata.OperatorNameUtil;
 import io.trino.metadata.ResolvedFunction;
+import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
 import io.trino.spi.block.Block;
 import io.trino.spi.block.SqlMap;
@@ -33,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Makes every function that returns a string, an array, a map or a matrix look at the heap now and then. Trino counts
@@ -52,11 +54,18 @@ public final class GuardedFunctions extends FunctionManager {
     /** Whether a SQL routine is being compiled. Its loops and calls can make an endless computation of the cheapest steps. */
     private static final ScopedValue<Boolean> IN_ROUTINE = ScopedValue.newInstance();
 
+    /** A routine's state holds a copy of the state of each function that it calls, for each place that calls it. */
+    private static final int STATES_MAX = 10_000;
+
+    private static final int STATE_BYTES = 256;
+    private static final ScopedValue<AtomicInteger> STATES_MADE = ScopedValue.newInstance();
+
     private final Map<Class<?>, MethodHandle> checks = new HashMap<>();
     private final SearchedTexts searches = new SearchedTexts();
     private final ParsedTexts texts = new ParsedTexts();
     private final ClearedSlots slots;
     private final MethodHandle checkpoint;
+    private final MethodHandle newState;
     private final MethodHandle refusal;
     private final MethodHandle forgetRefusal;
     private final MethodHandle repeatRefusal;
@@ -79,6 +88,11 @@ public final class GuardedFunctions extends FunctionManager {
                             .bindTo(guard));
         }
         checkpoint = lookup.findStatic(TurnThread.class, "checkpoint", methodType(void.class));
+        newState = lookup.findStatic(
+                        GuardedFunctions.class,
+                        "newState",
+                        methodType(Object.class, HeapGuard.class, MethodHandle.class))
+                .bindTo(guard);
         refusal = lookup.findStatic(
                         GuardedFunctions.class,
                         "refuse",
@@ -92,8 +106,8 @@ public final class GuardedFunctions extends FunctionManager {
     public ScalarFunctionImplementation getScalarFunctionImplementation(
             ResolvedFunction function, InvocationConvention convention) {
         boolean inRoutine = IN_ROUTINE.orElse(false);
-        ScalarFunctionImplementation plain = ScopedValue.where(
-                        IN_ROUTINE, LanguageFunctionManager.isTrinoSqlLanguageFunction(function.functionId()))
+        boolean routine = LanguageFunctionManager.isTrinoSqlLanguageFunction(function.functionId());
+        ScalarFunctionImplementation plain = ScopedValue.where(IN_ROUTINE, routine)
                 .call(() -> super.getScalarFunctionImplementation(function, convention));
         MethodHandle call = guarded(searches.limited(function, texts.limited(function, plain.getMethodHandle())));
         if (inRoutine || canTakeLong(function)) {
@@ -101,7 +115,9 @@ public final class GuardedFunctions extends FunctionManager {
         }
         return ScalarFunctionImplementation.builder()
                 .methodHandle(FORGIVING.contains(function.name().functionName()) ? unforgiving(call) : call)
-                .instanceFactory(plain.getInstanceFactory())
+                .instanceFactory(plain.getInstanceFactory()
+                        .map(factory ->
+                                routine || inRoutine ? newState.bindTo(factory).asType(factory.type()) : factory))
                 .lambdaInterfaces(plain.getLambdaInterfaces())
                 .build();
     }
@@ -111,6 +127,19 @@ public final class GuardedFunctions extends FunctionManager {
         return slots.mended(
                 super.getAggregationImplementation(function),
                 function.signature().getArgumentTypes());
+    }
+
+    /** Forty routines that each call the one before them twice would fill any heap before they saw a row. */
+    private static Object newState(HeapGuard guard, MethodHandle factory) throws Throwable {
+        AtomicInteger made = STATES_MADE.orElse(new AtomicInteger());
+        if (made.incrementAndGet() > STATES_MAX) {
+            throw new TrinoException(
+                    StandardErrorCode.QUERY_TEXT_TOO_LARGE,
+                    "A routine may come to at most %d calls of other routines, counting those that they make"
+                            .formatted(STATES_MAX));
+        }
+        maybeCheck(guard, STATE_BYTES);
+        return ScopedValue.where(STATES_MADE, made).call(() -> factory.invoke());
     }
 
     /** Those that take only numbers and times cannot, and neither can comparisons, which are too hot to burden. */
