@@ -30,6 +30,8 @@ bytes and a refusal costs one HTTP request. Trino's protocol allows that, since 
 That makes a query killable, but until someone kills it, it would still hold one of the executor's four threads. `TurnRunner` therefore lends each turn to another thread and stops waiting after 150 ms of processor time.
 At first the system's own queries were exempt. But a model's source is a user's text, and one `CREATE MODEL` with an endless expression left `SELECT count(*)` unanswered on three nodes until it was cancelled.
 Their turns are now lent in the same way, in a rotation of their own that the quota neither counts nor pauses.
+Functions of numbers alone were at first thought too cheap to need a checkpoint. In a SQL routine they are not: Trino looks for an interrupt only in every thousandth round of one loop, so five nested loops of 900 rounds
+kept 5.6 cores busy after their query was cancelled. Within a routine, every call now passes a checkpoint. And 45 routines that each called the one before them twice ended all three nodes, since each call has its own copy of the callee's state.
 
 This replaced the queues after planning as the only gate, the separate limit on bodies, the count of waiting long statements, and the two semaphores of sign-ins. The guard of the heap stays, since admission cannot know what one row will take.
 
