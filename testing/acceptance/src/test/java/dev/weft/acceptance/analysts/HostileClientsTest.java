@@ -52,7 +52,13 @@ final class HostileClientsTest {
     void theNodesAndTheJobAreAsTheyWere() {
         assertThat(cluster.nodes()).allMatch(LocalNode::isRunning);
         awaitProgress();
-        assertThat(cluster.node(0).log()).doesNotContain("closes attempt");
+        // Only the job that a test stops on purpose may have closed an attempt.
+        List<String> stopped = admin.column("SELECT job_id FROM system.jobs WHERE model = 'endless'").stream()
+                .map("Job %s closes attempt 1: the job is over"::formatted)
+                .toList();
+        assertThat(cluster.node(0).log().lines())
+                .filteredOn(line -> line.contains("closes attempt"))
+                .allMatch(line -> stopped.stream().anyMatch(line::endsWith));
     }
 
     @AfterAll
