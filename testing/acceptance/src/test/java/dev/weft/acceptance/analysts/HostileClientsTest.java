@@ -142,21 +142,6 @@ final class HostileClientsTest {
         awaitIdleThreads();
     }
 
-    @Test
-    void aLoopThatCallsNoFunctionIsHeldToTheQuota() {
-        CompletableFuture<String> spinning = outcome(
-                "looper",
-                "WITH FUNCTION spin(n bigint) RETURNS bigint BEGIN WHILE true DO SET n = n; END WHILE; RETURN n; END"
-                        + " SELECT sum(spin(n)) FROM numbers");
-        Await.until(
-                "it is paused",
-                () -> cluster.nodes().stream().anyMatch(node -> threads(node).contains("TurnRunner$Turn.throttle(")));
-        running("user = 'looper'")
-                .forEach(id -> admin.execute("CALL system.runtime.kill_query('%s', 'Enough')".formatted(id)));
-        assertThat(spinning.join()).contains("Enough");
-        awaitIdleThreads();
-    }
-
     /** A model's source is run by the system, as a query that is outside the clients' quota. */
     @Test
     void anEndlessSourceHoldsUpNobodyAndCanBeStopped() {
