@@ -22,6 +22,7 @@ import dev.weft.training.version.Version;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.foreign.Arena;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,7 +42,8 @@ record ModelImport(ClusterNode cluster, Store store, Feeds feeds) {
             Version version = write(model, head, file, lease);
             cluster.catalog().update(snapshot -> {
                 cluster.membership().probeMajority(snapshot);
-                var change = ModelChanges.startFrom(snapshot, before, new TrainingRecipe(-1, model, source), version);
+                var change = ModelChanges.startFrom(
+                        snapshot, before, new TrainingRecipe(-1, model, source), version.asOf(Instant.now()));
                 return lease.guardAndEnd(pin.guard(change)).build();
             });
             return version;
