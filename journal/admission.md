@@ -55,6 +55,10 @@ machine, but have not shown that. It needs repeating on quiet machines. No run h
 These nodes were not pinned, which flatters gateways that train. At ten times the capacity, the threads that do not train took 0.34 of a core on the worker, against 0.09 when it was quiet, but 0.8 on each gateway.
 Planning, scheduling and refusing are not held back by the quota. So a gateway with one real core cannot keep 70% of its training under such a load, and should be dedicated.
 
+We then repeated it at 1e05189 on an idle virtual machine of eight cores, with `--pin`, so that each node had one core. **It misses the targets there too, so the busy machine was not the cause.** With a dedicated gateway,
+throughput kept 76% of its best, training 64% of its speed, and the lookups' p99 was up to 4.6 s. With three gateways that train, the figures were 70%, 44% and 2.0 s.
+[On 25 real machines](../docs/real-machines.md#too-many-analysts) the lookups met their target, and training did not.
+
 ## What failed
 
 - **The 900 threads were not the load's.** Trino's pool for planning has 1,000 core threads, and so starts a new one for each task until it has them all. With admission in place a gateway still reached 1,600 threads, of which 950 were idle in that pool.

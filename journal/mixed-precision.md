@@ -75,6 +75,12 @@ So a message costs 0.35 ms and 8.6 ns a byte, whatever the socket is told. We ha
 were a quarter of the cost; nothing that we tried removed more than a tenth of the packets. The planner now tries pieces of 2,048 columns where the round trip
 stays hidden, which on `quarter` leaves 760 of a node's 1,100 messages.
 
+## What it gained
+
+Over the whole statement, in [three runs each](../docs/real-machines.md#mixed-precision-against-the-first-release), mixed precision was 1.24 times as fast as the first release on 100 machines of one core, and 1.35 times on 25 of four.
+The targets were 1.4 and 1.45. The bytes fell to 45%, but the links' time only to 63%, since each message has a price of its own. And the wait for the slowest node hardly changed. We had also hoped for 1.15 times in float32,
+from reading ahead, wider pieces and calmer shifting. Each had won a few percent in its own trial, and together they gave 1.01 to 1.02, which is within the noise.
+
 ## Does it learn as well?
 
 We trained `desk` (42 million parameters) for 400 iterations in both precisions, from the same weights on the same batches, and scored the held-out rows every ten iterations.
