@@ -359,10 +359,31 @@ one node at a time (3bd07ec), and caught the bug in both of two runs. Seeds 9200
 In two of the planted runs a paused node "exited by itself". That was a hang-up signal, sent as the shell that had started the run ended: ending a shell in mid-pause
 did it again, also to a stopped `sleep`, and three runs without that kept every rule.
 
+## With embeddings, mixed precision and published versions
+
+Someone who wrote none of these features checked them on one busy machine. Besides `weft faults`, a script of their own trained a mixed, residual model with embeddings, AdamW and a holdout, and a hand-written
+program, on three layouts, and compared both with quiet runs. That script is not in the repository.
+
+| Run | Commit | Seed | Faults | Statements | Result |
+|---|---|--:|--:|--:|---|
+| The script | ea1b581 | 81001 | 12 | 4,844 | Nothing found |
+| The script, with TLS | ea1b581 | 81003 | 13 | 5,638 | An import took its commit time before the majority had answered, and so looked like a minority's commit. Mended in 7b0e027, which has no test |
+| `--embed --backups`, with faults of disks and power | ea1b581 | 2 | 21 | 4,628 | Every rule kept |
+| `--embed --releases --guarded --chores` | ea1b581 | 81002 | 30 | 9,295 | Every rule kept |
+| The script, with TLS | 1be39a0 | 81005 | 5 | 2,849 | Nothing found |
+| `--embed --releases --guarded --chores` | 1be39a0 | 81004 | 6 | 2,658 | Stopped by hand before its last reads, so it has no verdict on `RECOVERS`. The other rules were kept |
+| The same options and seed, with `--nodes 5 --seconds 150` | 1ae90f4 | 81004 | 13 | 5,929 | Every rule kept |
+
+The next commit came at most 7.5 s after a kill, 15.6 s after a pause, 14.2 s after a node was cut off, and 19.3 s after a disk was wiped. The last is over the 15 s that a kill may take.
+
+Three planted bugs were run again. Two were caught at once. `one-copy` was missed at first: a restore now checks for two copies, and that hung the run without faults before the checker had seen
+a version. The patch now disables that check too, and is caught.
+
 ## Not covered
 
 - The promises that [other tests cover](../docs/guarantees.md#what-weft-faults-does-not-check).
-- Losing both copies, faults during a restore or an import, recursive programs, and queries that fill the heap.
+- Losing both copies, writes to attached catalogs, and queries that fill the heap. Imports and hand-written programs were under faults only in the script above.
+- Mixed precision under power loss or damaged disks, and a pause that a job waits out for more than 4 s.
 - Whether one statement reads two tables at the same moment.
 - On real machines: five or dedicated gateways, recoveries, drains and damaged disks.
 - `DELETES_KEPT` and `SPACE_RETURNS` have failed only on doctored records.

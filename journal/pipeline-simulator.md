@@ -82,4 +82,4 @@ new page. Four trickles in step overlap those stalls. On machines of four cores,
 
 On the quiet machine, and on our own, four streams won everywhere, and we nearly shipped that. The slowest machine sets the pace, though, and there they lose badly at low blocks. So blocks under 192 rows still do not read
 ahead on these processors, and taller ones, which are mostly gradients, now use four streams. At first we shipped the four streams for every processor, without having an Intel one or one without AVX-512 to try. On the first such machine, `desk` was slower than before in two
-pairs of three, so the other processors went back to one stream. We have not shown that the streams were the cause.
+pairs of three, so the other processors went back to one stream. The streams may well be innocent: in five more pairs, with no other cluster on the machine, the four streams were as fast as the old code.
