@@ -21,7 +21,7 @@ the planner could no longer move a border or replace a node.
 | Exact integer sums on a common scale, added in a tree | No | About the same | Not built. The scale of a row must be known before any node begins, which takes a further sum across the nodes in each layer, or a guess that can overflow |
 | Two chains that meet in the middle | No | The same | Not built. On paper it saves 29% of the round trip, which is 4% of an iteration at 400 nodes of one core, and 8% at four cores |
 
-The last three would shorten the round trip. At 100 machines that is only 0.1 to 0.6 s of 8, so we have not yet measured a cluster on which they
+The last three would shorten the round trip. At 100 machines that is only 0.1 to 0.6 s of 8, or 0.7 to 1.0 s of 12 on busy hosts, so we have not yet measured a cluster on which they
 would pay. They remain open for 400 nodes of four cores, where the simulator gives the round trip a quarter of an iteration.
 
 The chosen rule has a property that we did not plan. **A cut may still fall anywhere.** The points of rounding count from the start of the

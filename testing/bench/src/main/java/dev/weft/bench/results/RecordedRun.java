@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 
 /** One file of {@code docs/results}. */
 record RecordedRun(String file, JsonNode figures) {
-    /** In the order of their names, which is that of their times. */
+    /** Reads the runs in a folder, oldest first. A file's name begins with the time at which its run ended. */
     static List<RecordedRun> allIn(Path folder) throws IOException {
         List<RecordedRun> runs = new ArrayList<>();
         try (Stream<Path> files = Files.list(folder)) {
@@ -48,6 +48,7 @@ record RecordedRun(String file, JsonNode figures) {
                 .strip();
     }
 
+    /** Whether it may be compared with other runs: the main job as it is defined, without faults, for at least four minutes. */
     boolean isHeadline() {
         return isMainJob() && variant().isEmpty() && !has("faults") && number("seconds") >= 240;
     }

@@ -44,7 +44,7 @@ record Series(String name, List<RecordedRun> runs) {
         return name.equals(NAMES.getFirst());
     }
 
-    /** Of an even number of runs, this is the slower of the middle two. */
+    /** Returns the run with the median rate. If the number of runs is even, that is the slower of the middle two. */
     RecordedRun median() {
         return runs.get((runs.size() - 1) / 2);
     }
