@@ -66,6 +66,8 @@ parts_at_once() {
 }
 
 # Runs Maven in the background, as soon as it would make no more than $width JVMs test at once.
+# Surefire deletes its temporary folder when a run ends. Parts that test the same module must therefore not share one, or the part that
+# ends takes away the files from which another is just starting its JVM.
 start_part() {
     local name=$1 jvms=$2
     shift 2
@@ -73,7 +75,7 @@ start_part() {
     echo "$jvms" >"$logs/$name.running"
     (
         local began=$SECONDS verdict=ok
-        maven --no-transfer-progress "-Dtest.forks=$jvms" "$@" >"$logs/$name.log" 2>&1 || verdict=FAILED
+        maven --no-transfer-progress "-Dtest.forks=$jvms" "-DtempDir=surefire-$name" "$@" >"$logs/$name.log" 2>&1 || verdict=FAILED
         printf '%-6s %4d s  %s\n' $verdict $((SECONDS - began)) "$name" | tee -a "$logs/parts.txt"
         rm "$logs/$name.running"
     ) &
@@ -127,7 +129,7 @@ report() {
     local passed failed=0 name count
     for name in $(awk '$1 == "FAILED" { print $NF }' "$logs/parts.txt"); do
         printf '\n--- %s (all of it is in %s)\n' "$name" "${logs#"$root"/}/$name.log"
-        grep -av '^\[INFO\]\|^WARNING\|^\s*at \(org\.junit\|java\.base\)' "$logs/$name.log" | tail -n 150 | cut -c1-400
+        grep -av '^\[INFO\]\|^WARNING\|\sat \(org\.junit\|java\.base\|org\.apache\.maven\|org\.codehaus\)' "$logs/$name.log" | tail -n 150 | cut -c1-400
         count=$(awk -F'[ ,]+' '/^\[ERROR\] Tests run:.*Skipped: [0-9]+$/ { sum += $6 + $8 } END { print sum + 0 }' "$logs/$name.log")
         failed=$((failed + (count > 0 ? count : 1)))
     done
