@@ -23,6 +23,7 @@
     <module>sql/trino</module>
     <module>server</module>
     <module>testing/testkit</module>
+    <module>testing/simulation</module>
     <module>testing/harness</module>
     <module>testing/acceptance</module>
     <module>testing/faults</module>

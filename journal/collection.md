@@ -55,7 +55,7 @@ to the number of files, on the collector and on their holders.
 
 ## How it is tested
 
-`SimulationTest` runs the real store on a fake clock, network and disk, with writers, readers and restorers on every
+`StoreSimulationTest` runs the real store on a fake clock, network and disk, with writers, readers and restorers on every
 node, and fourteen kinds of fault. A watcher checks all along that every file that is committed, pinned or under a lease
 has a good, synced copy where readers would look. After the faults end, every disk must hold exactly what it should.
 

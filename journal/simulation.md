@@ -3,8 +3,8 @@
 Faults on real processes come a few to the minute, and cannot be replayed. We also had no thousand machines. So we
 wanted the code that commits, recovers and collects to run on a fake clock, disk and network, from a seed.
 
-    ./weft test dev.weft.training.simulation.SimulationTest -Dsimulation.schedules=10000
-    ./weft test 'dev.weft.training.simulation.SimulationTest#keeps*' -Dsimulation.replay=SEED
+    ./weft test TrainingSimulationTest -Dsimulation.schedules=10000
+    ./weft test 'TrainingSimulationTest#keeps*' -Dsimulation.replay=SEED
     ./weft test GrowthTest -Dsimulation.workers=100,400,1000
 
 ## Getting threaded code into simulated time

@@ -14,8 +14,8 @@ long_tests=(PromisesTest TrainingPromisesTest DurabilityTest GuardedClusterTest 
     NodeOptionsTest AttachedCatalogsTest WorkerLossTest MillionFilesTest FeedFaultsTest HungryQueriesTest LostDisksTest TroubledNodesTest IdleMemoryTest SmallNodesTest)
 
 # ./weft test quick leaves out these unit tests, which take longer than a few seconds, and the acceptance and fuzz modules.
-slow_unit_tests=(GatewayChaosTest GatewayFailureTest LoneGatewayTest ClonedGatewayTest SimulationTest GrowthTest
-    RunningClusterTest ExecutorTest ShortOfMemoryTest FuzzTest HugeMatrixTest WarmUpTest SameBitsTest)
+slow_unit_tests=(GatewayChaosTest GatewayFailureTest LoneGatewayTest ClonedGatewayTest GrowthTest StoreSimulationTest
+    TrainingSimulationTest RunningClusterTest ExecutorTest ShortOfMemoryTest FuzzTest HugeMatrixTest WarmUpTest SameBitsTest)
 
 # Installs what the given test files need. A few train on Fashion-MNIST, open the console in Chromium, or run Trino's npm client.
 install_tools_for() {

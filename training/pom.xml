@@ -9,11 +9,6 @@
   <artifactId>weft-training</artifactId>
   <description>Models, their versions and their input; scoring; and the jobs that train, commit and recover</description>
 
-  <properties>
-    <!-- The simulation runs its threads as continuations. -->
-    <test.jvm.flags>--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED</test.jvm.flags>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>dev.weft</groupId>

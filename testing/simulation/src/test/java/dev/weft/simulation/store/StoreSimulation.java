@@ -1,0 +1,117 @@
+package dev.weft.simulation.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.cluster.membership.Member;
+import dev.weft.simulation.store.StoreWorld.Node;
+import dev.weft.store.FileRef;
+import dev.weft.store.group.CopyGroup;
+import dev.weft.store.lease.LeaseRecord;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** One schedule: some minutes of work under faults, in which no file may be lost, and then calm, in which all must heal. */
+final class StoreSimulation {
+    private static final Duration STORM = Duration.ofMinutes(4);
+
+    /** How long the calm lasts, which is longer than any fault or client that the storm leaves behind. */
+    private static final Duration AFTERMATH = Duration.ofSeconds(200);
+
+    private static final Duration HEALING = Duration.ofSeconds(100);
+
+    private final StoreWorld world;
+    private final StoreLedger ledger;
+    private boolean storming = true;
+
+    StoreSimulation(long seed) {
+        world = new StoreWorld(seed, this::boot);
+        ledger = new StoreLedger(world);
+    }
+
+    /** Returns how often each thing happened. */
+    Map<String, Integer> run() {
+        world.scheduler.run(() -> {
+            boolean dedicated = world.random.nextInt(4) == 0;
+            int size = (dedicated ? 5 : 3) + world.random.nextInt(4);
+            for (int index = 0; index < size; index++) {
+                world.add(world.newName("m"), index < 3, index >= 3 || !dedicated);
+            }
+            world.leader = world.nodes.getFirst();
+            world.stragglers = world.random.nextBoolean();
+            world.scheduler.spawn(world.ether, this::watchFiles);
+
+            var saboteur = new StoreSaboteur(world, ledger);
+            int gapSecondsMax = world.any(List.of(6, 20, 60));
+            while (world.now() < STORM.toNanos()) {
+                world.sleepUpTo(gapSecondsMax);
+                saboteur.strike();
+            }
+            storming = false;
+            world.stragglers = false;
+            world.scheduler.sleep(AFTERMATH.plus(HEALING));
+            checkHealed();
+        });
+        world.counts.put("steps", (int) world.scheduler.steps());
+        return world.counts;
+    }
+
+    private void boot(StoreProcess boot) {
+        var client = new StoreClient(world, ledger, boot, boot.startStore());
+        for (int thread = 0; thread < 2; thread++) {
+            boot.repeat(() -> {
+                world.sleepUpTo(8);
+                if (storming) {
+                    client.doSomething();
+                }
+            });
+        }
+    }
+
+    private void watchFiles() {
+        while (true) {
+            world.sleepUpTo(4);
+            for (FileRef file : ledger.owed()) {
+                if (ledger.safeCopies(file).isEmpty()) {
+                    throw new AssertionError("At %d ms: file %s (group %d, %s) is on none of %s"
+                            .formatted(
+                                    world.now() / 1_000_000,
+                                    file,
+                                    file.group(),
+                                    ledger.leases.containsKey(file) ? "leased" : "committed",
+                                    ledger.holders(file)));
+                }
+            }
+        }
+    }
+
+    private void checkHealed() {
+        List<Member> members = Member.allIn(world.truth());
+        long machines = members.stream()
+                .filter(Member::takesWork)
+                .map(Member::machine)
+                .distinct()
+                .count();
+        assertThat(members).allMatch(member -> member.state() == Member.State.ACTIVE || member.gateway(), "drained");
+        assertThat(world.truth().scan(LeaseRecord.PREFIX, LeaseRecord.class)).allMatch(LeaseRecord::pins, "for pins");
+
+        Set<FileRef> committed = ledger.reachable(world.truth());
+        for (FileRef file : committed) {
+            CopyGroup group = CopyGroup.in(world.truth(), file.group()).orElseThrow();
+            assertThat(ledger.safeCopies(file).stream().map(node -> node.member.machine()))
+                    .as("machines with %s of %s", file, group)
+                    .doesNotHaveDuplicates()
+                    .hasSize((int) Math.min(group.copies(), machines));
+        }
+        for (Node node : world.nodes) {
+            boolean stores =
+                    Member.in(world.truth(), node.member.id()).orElseThrow().takesWork();
+            assertThat(node.disk.names())
+                    .as("files on %s", node.member.id())
+                    .containsExactlyInAnyOrderElementsOf(FileRef.names(committed.stream()
+                            .filter(file -> stores && ledger.safeCopies(file).contains(node))
+                            .toList()));
+        }
+    }
+}

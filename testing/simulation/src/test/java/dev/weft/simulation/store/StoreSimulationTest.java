@@ -1,0 +1,47 @@
+package dev.weft.simulation.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.simulation.machine.Seeds;
+import dev.weft.simulation.time.InSimulatedTime;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.logging.Level;
+import java.util.logging.Logger;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** {@link Seeds} says how to run more schedules, and how to replay one. */
+@InSimulatedTime
+final class StoreSimulationTest {
+    private static final int SCHEDULES = Seeds.count(60);
+    private static final Logger STORE_LOG = Logger.getLogger("dev.weft.store");
+
+    @BeforeAll
+    static void silenceLogsUnlessReplaying() {
+        STORE_LOG.setLevel(Seeds.REPLAYING ? null : Level.OFF);
+    }
+
+    @AfterAll
+    static void restoreLogs() {
+        STORE_LOG.setLevel(null);
+    }
+
+    @Test
+    void losesNothingUnderFaultsAndThenHeals() {
+        Map<String, Long> totals = Seeds.run(SCHEDULES, seed -> new StoreSimulation(seed).run());
+        if (SCHEDULES >= 60) {
+            assertThat(totals).containsKeys("write", "read", "restore", "drop");
+            assertThat(totals.keySet())
+                    .containsAll(Arrays.stream(StoreSaboteur.Fault.values())
+                            .map(Enum::name)
+                            .toList());
+        }
+    }
+
+    @Test
+    void aSeedReplays() {
+        assertThat(new StoreSimulation(Seeds.FIRST).run()).isEqualTo(new StoreSimulation(Seeds.FIRST).run());
+    }
+}

@@ -1,0 +1,121 @@
+package dev.weft.simulation.store;
+
+import dev.weft.cluster.catalog.CatalogState;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.catalog.Transaction;
+import dev.weft.cluster.catalog.TransactionOutcome;
+import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.rpc.Address;
+import dev.weft.simulation.machine.SimulatedDisk;
+import dev.weft.simulation.machine.SimulatedWorld;
+import dev.weft.simulation.time.Scheduler;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.function.Consumer;
+
+/** The simulated machines, their network, and the catalog's real state machine. */
+final class StoreWorld extends SimulatedWorld {
+    /** A disk with an identity, and whatever process is running on it. */
+    static final class Node {
+        final Member member;
+        SimulatedDisk disk = new SimulatedDisk();
+        StoreProcess boot;
+        long cutOffUntil;
+        long deafUntil;
+
+        private Node(Member member) {
+            this.member = member;
+        }
+
+        boolean running() {
+            return !boot.life.ended;
+        }
+    }
+
+    final List<Node> nodes = new ArrayList<>();
+
+    /** While true, some messages take far longer than anyone waits for them. */
+    boolean stragglers;
+
+    Node leader;
+
+    /** A former leader that has not noticed yet that it no longer leads. */
+    Node deposed;
+
+    private final CatalogState catalog = new CatalogState();
+    private final Consumer<StoreProcess> onBoot;
+    private int names;
+
+    StoreWorld(long seed, Consumer<StoreProcess> onBoot) {
+        super(new Random(seed), new Scheduler(new Random(~seed)));
+        this.onBoot = onBoot;
+    }
+
+    Snapshot truth() {
+        return catalog.snapshot();
+    }
+
+    TransactionOutcome apply(Transaction transaction) {
+        return catalog.apply(transaction).orElseThrow();
+    }
+
+    String newName(String kind) {
+        return "%s%02d".formatted(kind, names++);
+    }
+
+    Node add(String machine, boolean gateway, boolean computes) {
+        String rack = "rack" + machine.hashCode() % 2;
+        var node = new Node(new Member(
+                newName("n"), new Address(machine, 1), machine, rack, gateway, computes, 1, 1, Member.State.ACTIVE));
+        record(node.member);
+        nodes.add(node);
+        start(node);
+        return node;
+    }
+
+    void record(Member member) {
+        apply(Transaction.on(truth()).put(Member.key(member.id()), member).build());
+    }
+
+    void remove(Node node) {
+        node.boot.close();
+        nodes.remove(node);
+        apply(Transaction.on(truth()).delete(Member.key(node.member.id())).build());
+    }
+
+    void start(Node node) {
+        node.boot = new StoreProcess(this, node);
+        scheduler.spawn(node.boot.life, () -> onBoot.accept(node.boot));
+    }
+
+    Optional<Node> find(String id) {
+        return nodes.stream().filter(node -> node.member.id().equals(id)).findFirst();
+    }
+
+    boolean delivers(Node from, Node to) {
+        return from == to || Math.max(Math.max(from.cutOffUntil, to.cutOffUntil), to.deafUntil) <= now();
+    }
+
+    boolean inTouch(Node node) {
+        return node.running() && Math.max(node.cutOffUntil, node.boot.life.pausedUntil) <= now();
+    }
+
+    /** The time that one message takes. */
+    void travel() {
+        int luck = random.nextInt(200);
+        int millisMax = stragglers && luck == 0 ? 30_000 : stragglers && luck < 6 ? 4_000 : 20;
+        scheduler.sleep(Duration.ofMillis(random.nextInt(millisMax)));
+    }
+
+    void sleepUpTo(int seconds) {
+        scheduler.sleep(Duration.ofMillis(random.nextInt(1000 * seconds)));
+    }
+
+    /** A random time within the next so many seconds. */
+    long within(int seconds) {
+        return now() + upTo(Duration.ofSeconds(seconds));
+    }
+}

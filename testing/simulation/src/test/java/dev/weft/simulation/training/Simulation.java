@@ -1,0 +1,125 @@
+package dev.weft.simulation.training;
+
+import dev.weft.simulation.training.world.Plant;
+import dev.weft.simulation.training.world.Server;
+import dev.weft.simulation.training.world.World;
+import dev.weft.training.job.records.Job;
+import dev.weft.training.job.records.Jobs;
+import dev.weft.training.job.records.TrainRequest;
+import dev.weft.training.model.Models;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** One schedule: a cluster, its users, a minute of faults, and then a recovery that must finish all that was begun. */
+final class Simulation {
+    private static final Duration RECOVERY_MAX = Duration.ofMinutes(3);
+
+    private final World world;
+    private final Referee referee;
+    private final Clients clients;
+
+    Simulation(long seed, Optional<Plant> plant, boolean verbose) {
+        this(seed, plant, verbose, false);
+    }
+
+    /** @param publishing whether the users also use holdouts, tags, restores and clones */
+    Simulation(long seed, Optional<Plant> plant, boolean verbose, boolean publishing) {
+        world = new World(seed);
+        referee = new Referee(world);
+        clients = new Clients(world, referee, publishing);
+        world.witness = referee;
+        world.plant = plant;
+        world.verbose = verbose;
+        world.scheduler.preemption = world.any(List.of(0.0, 0.002, 0.02));
+        world.iterationTime = Duration.ofMillis(world.any(List.of(50, 300, 1_000)));
+    }
+
+    /** How often each thing happened. */
+    Map<String, Integer> run() {
+        world.run(() -> {
+            startCluster();
+            clients.start();
+            new Saboteur(world, referee).strikeFor(Duration.ofSeconds(45));
+            clients.stop();
+            world.log("all faults have ended");
+            recover();
+        });
+        world.counts.put("seconds", (int) (world.now() / 1_000_000_000));
+        world.counts.put("thousand steps", (int) (world.scheduler.steps() / 1_000));
+        return world.counts;
+    }
+
+    long steps() {
+        return world.scheduler.steps();
+    }
+
+    private void startCluster() {
+        int size = 4 + world.random.nextInt(6);
+        boolean dedicatedGateways = size > 6 && world.random.nextBoolean();
+        boolean sharedMachines = size > 4 && world.random.nextInt(4) == 0;
+        for (int index = 0; index < size; index++) {
+            world.add("machine-" + (sharedMachines ? index / 2 : index), index < 3, index >= 3 || !dedicatedGateways)
+                    .start();
+        }
+        world.within(RECOVERY_MAX, () -> world.servers.stream().allMatch(Server::isReady));
+        insist("insert", Statements::rewriteSource);
+        insist("replace", clients::create);
+    }
+
+    private void recover() {
+        if (referee.isAnyDestroyed(referee.filesOf(world.consensus.truth(), "job/", "recipe/", "model/", "table/"))) {
+            // More disks were lost than a table has copies. Only the user can go on from there.
+            world.count("lost source");
+            insist("stop", Statements::stop);
+            awaitIdle();
+            insist("insert", Statements::rewriteSource);
+            insist("replace", clients::create);
+        }
+        awaitIdle();
+        if (Models.find(world.consensus.truth(), Statements.MODEL).isEmpty()) {
+            insist("replace", clients::create);
+        }
+        long target = clients.latestVersion() + 3;
+        insist("train", statements -> statements.train(new TrainRequest.ToVersion(target), 0, 0));
+        awaitIdle();
+        if (Jobs.all(world.consensus.truth())
+                .getLast()
+                .ending()
+                .orElseThrow()
+                .error()
+                .isEmpty()) {
+            insist("read", clients::read);
+        }
+        world.check(
+                world.within(RECOVERY_MAX, () -> garbage().isEmpty()),
+                "These files are never collected: %s",
+                garbage());
+    }
+
+    private void awaitIdle() {
+        boolean idle = world.within(
+                RECOVERY_MAX, () -> Jobs.all(world.consensus.truth()).stream().noneMatch(Job::isActive));
+        world.check(idle, "A job does not end after the faults have");
+    }
+
+    private void insist(String name, Consumer<Statements> statement) {
+        world.check(
+                world.within(RECOVERY_MAX, () -> clients.send(name, statement)), "'%s' fails without a fault", name);
+    }
+
+    /** While a live manifest is lost, nobody can know what it listed, so nothing as old as it may be collected. */
+    private List<String> garbage() {
+        Set<String> alive = referee.filesOf(world.consensus.truth(), "");
+        if (referee.isAnyDestroyed(alive)) {
+            return List.of();
+        }
+        return world.servers.stream()
+                .flatMap(server -> server.disk.names().stream())
+                .filter(file -> !alive.contains(file))
+                .toList();
+    }
+}

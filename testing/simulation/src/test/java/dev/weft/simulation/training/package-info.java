@@ -1,0 +1,2 @@
+/** Tests the five promises of training, on the real membership, store and jobs. */
+package dev.weft.simulation.training;

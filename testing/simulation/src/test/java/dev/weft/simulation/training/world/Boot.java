@@ -1,0 +1,157 @@
+package dev.weft.simulation.training.world;
+
+import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.catalog.Catalog;
+import dev.weft.cluster.catalog.RemoteCatalog;
+import dev.weft.cluster.catalog.Transaction;
+import dev.weft.cluster.membership.CatalogMembership;
+import dev.weft.cluster.membership.HeartbeatMonitor;
+import dev.weft.cluster.membership.HeartbeatSender;
+import dev.weft.cluster.membership.Liveness;
+import dev.weft.cluster.membership.LocalReports;
+import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.membership.Membership;
+import dev.weft.cluster.membership.MembershipRules;
+import dev.weft.cluster.membership.WorkerLiveness;
+import dev.weft.cluster.rpc.Address;
+import dev.weft.cluster.rpc.Rpc;
+import dev.weft.simulation.machine.SimulatedDisk;
+import dev.weft.simulation.machine.SimulatedProcess;
+import dev.weft.store.node.StoreNode;
+import dev.weft.training.job.TrainingService;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+
+/** One run of a node's process: the real membership, store and training, wired as a server wires them. */
+public final class Boot extends SimulatedProcess {
+    private static final long TRAINING_BYTES = 2_000_000_000L;
+
+    public final Server server;
+    public StoreNode store;
+    public TrainingService training;
+
+    final SimulatedRpc rpc;
+
+    private final World world;
+    private final Member self;
+    private final Executor threads;
+    private Catalog catalog;
+    private Membership membership;
+    private HeartbeatMonitor monitor;
+
+    Boot(World world, Server server) {
+        super(world.scheduler, server.toString(), world.newId());
+        this.world = world;
+        this.server = server;
+        this.rpc = new SimulatedRpc(world, server);
+        this.self = new Member(
+                server.id,
+                server.address,
+                server.machine,
+                "default",
+                server.gateway,
+                server.computes,
+                1,
+                4L << 30,
+                Member.State.ACTIVE);
+        this.threads = task -> world.scheduler.spawn(life, task);
+        life.monotonicOffsetNanos = world.upTo(Duration.ofDays(1));
+    }
+
+    void start() {
+        joinCluster();
+        store = new StoreNode(this, server.disk.mount(new DiskObserver()), threads, world.random);
+        startPeriodicTasks(store);
+        training = new TrainingService(
+                this,
+                store,
+                new ToyFeeds(world, store),
+                new ToyValidator(store),
+                () -> new ToyEngine(world, this),
+                1,
+                TRAINING_BYTES);
+    }
+
+    private void joinCluster() {
+        Liveness liveness;
+        Optional<WorkerLiveness> workerLiveness = Optional.empty();
+        if (server.gateway) {
+            Consensus.Replica replica = world.consensus.newReplica(this, threads);
+            catalog = replica;
+            join();
+            monitor = new HeartbeatMonitor(clusterId(), replica, rpc, replica::leader, clock(), threads);
+            liveness = monitor;
+        } else {
+            List<Address> gateways =
+                    world.gateways().stream().map(gateway -> gateway.address).toList();
+            var remote = new RemoteCatalog(rpc, () -> gateways, bootId().hashCode(), threads);
+            catalog = remote;
+            join();
+            workerLiveness = Optional.of(new WorkerLiveness(remote, clock(), threads));
+            liveness = workerLiveness.get();
+        }
+        LocalReports reports = new LocalReports(self.id(), bootId());
+        membership = new CatalogMembership(self, catalog, rpc, liveness, reports, threads);
+        new HeartbeatSender(clusterId(), reports, catalog, rpc, workerLiveness);
+    }
+
+    private void join() {
+        while (true) {
+            try {
+                Transaction joining = MembershipRules.join(
+                        catalog.snapshot(Member.key(self.id()), MembershipRules.addressKey(self.address())), self);
+                if (joining.writesNothing() || catalog.commit(joining).committed()) {
+                    catalog.follow(Member.PREFIX);
+                    return;
+                }
+            } catch (ClusterException _) {
+                world.scheduler.pass(Duration.ofMillis(100));
+            }
+        }
+    }
+
+    void noticeDisconnection(String id) {
+        if (monitor != null) {
+            threads.execute(() -> monitor.suspect(id));
+        }
+    }
+
+    @Override
+    public Rpc rpc() {
+        return rpc;
+    }
+
+    @Override
+    public Catalog catalog() {
+        return catalog;
+    }
+
+    @Override
+    public Membership membership() {
+        return membership;
+    }
+
+    @Override
+    public void close() {
+        server.kill();
+    }
+
+    private final class DiskObserver implements SimulatedDisk.Observer {
+        @Override
+        public void duringSync() {
+            world.scheduler.pass(world.upTo(Duration.ofMillis(world.hollow ? 1_000 : 40)));
+        }
+
+        @Override
+        public void synced(String name) {
+            world.witness.synced(server, name);
+        }
+
+        @Override
+        public void deleted(String name) {
+            world.witness.deleted(server, name);
+        }
+    }
+}

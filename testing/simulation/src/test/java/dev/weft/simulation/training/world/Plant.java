@@ -1,0 +1,61 @@
+package dev.weft.simulation.training.world;
+
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.catalog.Transaction;
+import dev.weft.cluster.membership.Membership;
+import dev.weft.store.CopyPlacement;
+import dev.weft.store.Lease;
+import dev.weft.store.StoredFile;
+import dev.weft.store.lease.NodeClaims;
+import dev.weft.training.job.protocol.RunId;
+import dev.weft.training.job.records.Jobs;
+import dev.weft.training.version.Version;
+import java.util.List;
+
+/** Bugs that the simulation must catch. Most are planted in the real code, by the stand-ins below. */
+public enum Plant {
+    COMMIT_AFTER_ONE_COPY("Promise 1"),
+    STALE_READ("Promise 2"),
+    PIN_IGNORED("Promise 2"),
+    DOUBLED_UPDATE("Promise 3"),
+    NO_FENCING("Promise 3"),
+    NO_MAJORITY_PROBE("Promise 4"),
+    CHANGED_SOURCE("Promise 5");
+
+    public final String breaks;
+
+    Plant(String breaks) {
+        this.breaks = breaks;
+    }
+
+    boolean isIn(World world) {
+        return world.plant.orElse(null) == this;
+    }
+
+    public static CopyPlacement modelVersion() {
+        return COMMIT_AFTER_ONE_COPY.isIn(World.current()) ? CopyPlacement.scratch() : CopyPlacement.modelVersion();
+    }
+
+    /** Hides the missing copy from the committer's own check. */
+    public static List<String> machines(StoredFile file) {
+        return COMMIT_AFTER_ONE_COPY.isIn(World.current()) ? List.of("here", "there") : file.machines();
+    }
+
+    public static List<String> roots(NodeClaims claims) {
+        return PIN_IGNORED.isIn(World.current()) ? List.of() : claims.roots();
+    }
+
+    public static void probeMajority(Membership membership, Snapshot snapshot) {
+        if (!NO_MAJORITY_PROBE.isIn(World.current())) {
+            membership.probeMajority(snapshot);
+        }
+    }
+
+    public static Transaction commit(Snapshot snapshot, RunId run, long parent, Version version, Lease lease) {
+        Transaction guarded = Jobs.commit(snapshot, run, parent, version, lease);
+        return NO_FENCING.isIn(World.current())
+                ? new Transaction(
+                        guarded.requestId(), guarded.baseRevision(), List.of(), guarded.puts(), guarded.deletes())
+                : guarded;
+    }
+}

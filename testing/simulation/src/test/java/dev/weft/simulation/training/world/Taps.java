@@ -1,0 +1,67 @@
+package dev.weft.simulation.training.world;
+
+import dev.weft.store.CopyPlacement;
+import dev.weft.store.Lease;
+import dev.weft.store.Manifest;
+import dev.weft.store.Store;
+import dev.weft.store.StoredFile;
+import dev.weft.tensor.Rect;
+import dev.weft.tensor.Span;
+import dev.weft.training.version.BlockShape;
+import io.airlift.log.Logger;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Stand-ins through which the simulation watches the real code, and spares it what is slow. */
+public final class Taps {
+    private Taps() {}
+
+    public static void warmUp() {}
+
+    /**
+     * Planning runs without its watchdog, which guards the real clock and heap. The watchdog is a scoped value, and so belongs to
+     * the one real thread: a strand that was switched out or killed while it planned would leave its own to all the others.
+     */
+    public static <T> T during(Runnable unused, Supplier<T> work) {
+        return work.get();
+    }
+
+    public static double measureFlops() {
+        return 100e9;
+    }
+
+    public static List<Span> bands(BlockShape block, Rect tile, Rect wanted) {
+        return World.current().hollow ? List.of() : block.bands(tile, wanted);
+    }
+
+    public static StoredFile writeManifest(Store store, Lease lease, CopyPlacement placement, Manifest manifest) {
+        StoredFile stored = store.writeManifest(lease, placement, manifest);
+        World.current().witness.wroteManifest(stored.ref(), manifest);
+        return stored;
+    }
+
+    public static void info(Logger unused, String format, Object... arguments) {
+        World.current().log(format, arguments);
+    }
+
+    public static void warn(Logger unused, String format, Object... arguments) {
+        World.current().log(format, arguments);
+    }
+
+    /** The code logs a stack trace only for what it did not foresee. */
+    public static void warn(Logger unused, Throwable cause, String format, Object... arguments) {
+        World.current().scheduler.fail(format.formatted(arguments) + ": " + cause, cause);
+    }
+
+    public static void warn(Logger logger, Throwable cause, String message) {
+        warn(logger, cause, "%s", message);
+    }
+
+    public static void error(Logger logger, Throwable cause, String format, Object... arguments) {
+        warn(logger, cause, format, arguments);
+    }
+
+    public static void error(Logger logger, Throwable cause, String message) {
+        warn(logger, cause, message);
+    }
+}

@@ -1,0 +1,63 @@
+package dev.weft.simulation.training.world;
+
+import dev.weft.store.CopyPlacement;
+import dev.weft.store.FileRef;
+import dev.weft.store.Lease;
+import dev.weft.store.Manifest;
+import dev.weft.store.Store;
+import dev.weft.store.UnreadableFileException;
+import dev.weft.tensor.SplitMix;
+import dev.weft.training.model.Model;
+import dev.weft.training.scoring.Validator;
+import dev.weft.training.version.TrainingRecipe;
+import dev.weft.training.version.Version;
+import dev.weft.training.version.VersionManifest;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+
+/** Stands in for the held-out rows. They are a copy of the source's one number, and a loss is a hash of that and of the weights. */
+public record ToyValidator(Store store) implements Validator {
+    /** From 1 to 1.1, so that a version is as often better than another as worse. */
+    public static float loss(Version version, long source) {
+        return 1 + Math.floorMod(SplitMix.mix(version.fingerprint().hashCode() * 31L + source), 100) / 1000f;
+    }
+
+    @Override
+    public FileRef heldOutRows(TrainingRecipe recipe, Optional<Version.HeldOut> drawn, Lease lease) {
+        return drawn.map(Version.HeldOut::rows).filter(this::isReadable).orElseGet(() -> {
+            ByteBuffer rows = ToyFeeds.encode(sourceOf(recipe));
+            FileRef file = store.write(lease, CopyPlacement.table(), rows).ref();
+            return Taps.writeManifest(store, lease, CopyPlacement.table(), new Manifest(List.of(file), new byte[0]))
+                    .ref();
+        });
+    }
+
+    @Override
+    public float loss(Model model, Version version, FileRef rows) {
+        VersionManifest.read(store, version.manifest()).tileFiles().forEach(store::readAll);
+        return loss(version, read(rows));
+    }
+
+    @Override
+    public float lossOfAllHeldOutRows(TrainingRecipe recipe, Version version) {
+        return loss(version, sourceOf(recipe));
+    }
+
+    private boolean isReadable(FileRef rows) {
+        try {
+            read(rows);
+            return true;
+        } catch (UnreadableFileException _) {
+            return false;
+        }
+    }
+
+    private long read(FileRef rows) {
+        return ToyFeeds.read(store, store.readManifest(rows).children().getFirst());
+    }
+
+    private long sourceOf(TrainingRecipe recipe) {
+        return ToyFeeds.read(store, FileRef.parse(recipe.source().files().getFirst()));
+    }
+}

@@ -1,0 +1,2 @@
+/** The machines, network, disks, consensus, executor and source on which the real nodes run. */
+package dev.weft.simulation.training.world;

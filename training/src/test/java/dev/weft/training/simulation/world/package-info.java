@@ -1,2 +1,0 @@
-/** The machines, network, disks, consensus, executor and source on which the real nodes run. */
-package dev.weft.training.simulation.world;
