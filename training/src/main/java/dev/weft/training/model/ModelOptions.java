@@ -52,37 +52,6 @@ public record ModelOptions(
         String geometry,
         Precision precision,
         Optional<String> sampleWeight) {
-    private static final List<String> NAMES = concat(
-            OptimizerOptions.NAMES,
-            DesignOptions.NAMES,
-            InputOptionValues.NAMES,
-            List.of(
-                    "label",
-                    "id",
-                    "task",
-                    "hidden",
-                    "activation",
-                    "learning_rate",
-                    "batch_size",
-                    "seed",
-                    "dropout",
-                    "class_weights",
-                    "sample_weight",
-                    "standardize",
-                    "standardize_label",
-                    "extrapolate_dates",
-                    "holdout",
-                    "holdout_rows",
-                    "validate_every",
-                    "patience",
-                    "min_delta",
-                    "restore_best",
-                    "keep_versions",
-                    "keep_jobs",
-                    "publish_margin",
-                    "geometry",
-                    "precision"));
-
     private static final List<String> OF_THE_NETWORK =
             concat(List.of("hidden", "activation", "dropout"), DesignOptions.NAMES);
 
@@ -105,6 +74,27 @@ public record ModelOptions(
                     "publish_margin",
                     "geometry",
                     "precision"));
+
+    private static final List<String> NAMES = concat(
+                    List.of(
+                            "label",
+                            "id",
+                            "task",
+                            "batch_size",
+                            "seed",
+                            "class_weights",
+                            "sample_weight",
+                            "standardize",
+                            "standardize_label",
+                            "extrapolate_dates",
+                            "holdout"),
+                    OF_THE_NETWORK,
+                    InputOptionValues.NAMES,
+                    OptimizerOptions.NAMES,
+                    ALTERABLE)
+            .stream()
+            .distinct()
+            .toList();
 
     private static final int BATCH_SIZE_MAX = 1 << 20;
     private static final int KEEP_VERSIONS_MAX = 10_000;

@@ -107,6 +107,11 @@ public record Version(
                 .or(() -> heldOut.flatMap(HeldOut::loss));
     }
 
+    /** The loss of the last check on held-out rows, whether it scored this version or an earlier one. */
+    public Optional<Float> lastHeldOutLoss() {
+        return heldOutLoss().or(() -> trend.map(HoldoutTrend::loss));
+    }
+
     /** Whether the version outlives the loss of any two disks. */
     @JsonIgnore
     public boolean isSafe() {
@@ -138,55 +143,33 @@ public record Version(
     }
 
     public Version asOf(Instant commitTime) {
-        return new Version(
-                number,
-                commitTime,
-                fingerprint,
-                minCopies,
-                bytes,
-                loss,
-                job,
-                manifest,
-                trend,
-                smoothedLoss,
-                heldOut,
-                origin,
-                endsJob);
+        return recordedAs(commitTime, manifest, minCopies, endsJob);
     }
 
     public Version endingJob() {
-        return new Version(
-                number,
-                committedAt,
-                fingerprint,
-                minCopies,
-                bytes,
-                loss,
-                job,
-                manifest,
-                trend,
-                smoothedLoss,
-                heldOut,
-                origin,
-                true);
+        return recordedAs(committedAt, manifest, minCopies, true);
     }
 
     /** The same bits, in other files. */
     public Version withFiles(FileRef otherManifest, int copies) {
+        return recordedAs(committedAt, otherManifest, copies, endsJob);
+    }
+
+    private Version recordedAs(Instant time, FileRef files, int copies, boolean lastOfJob) {
         return new Version(
                 number,
-                committedAt,
+                time,
                 fingerprint,
                 copies,
                 bytes,
                 loss,
                 job,
-                otherManifest,
+                files,
                 trend,
                 smoothedLoss,
                 heldOut,
                 origin,
-                endsJob);
+                lastOfJob);
     }
 
     /** A new version with this one's content. It has made no checks of its own, so it has no trend. */

@@ -27,7 +27,7 @@ public interface Extension {
         return List.of();
     }
 
-    default List<TableFunction> tableFunctions() {
+    default List<TableFunction<?>> tableFunctions() {
         return List.of();
     }
 

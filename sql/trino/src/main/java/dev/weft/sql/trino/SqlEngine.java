@@ -103,7 +103,7 @@ public final class SqlEngine implements AutoCloseable {
         List<TableProvider> providers = extensions.stream()
                 .flatMap(extension -> extension.tableProviders().stream())
                 .toList();
-        List<TableFunction> functions = Stream.concat(
+        List<TableFunction<?>> functions = Stream.concat(
                         extensions.stream().flatMap(extension -> extension.tableFunctions().stream()),
                         Stream.of(new CommandFunction(commands)))
                 .toList();

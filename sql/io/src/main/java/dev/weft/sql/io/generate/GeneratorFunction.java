@@ -9,10 +9,8 @@ import dev.weft.sql.spi.statement.WorkUnit;
 import io.trino.spi.connector.ConnectorAccessControl;
 import io.trino.spi.connector.ConnectorSession;
 import io.trino.spi.connector.ConnectorTransactionHandle;
-import io.trino.spi.function.table.AbstractConnectorTableFunction;
 import io.trino.spi.function.table.Argument;
 import io.trino.spi.function.table.ArgumentSpecification;
-import io.trino.spi.function.table.ConnectorTableFunctionHandle;
 import io.trino.spi.function.table.Descriptor;
 import io.trino.spi.function.table.ReturnTypeSpecification.GenericTable;
 import io.trino.spi.function.table.ScalarArgument;
@@ -29,22 +27,20 @@ import java.util.function.Function;
 import java.util.stream.LongStream;
 
 /** Offers a {@link Dataset} as a table function, in ranges of rows that any node can make. */
-final class GeneratorFunction<D extends Dataset> extends AbstractConnectorTableFunction implements TableFunction {
+final class GeneratorFunction<D extends Dataset> extends TableFunction<D> {
     private static final long PART_BYTES = 16 << 20;
     private static final long PARTS_MAX = 100_000;
 
-    private final Class<D> type;
     private final Function<Map<String, Number>, D> fromArguments;
 
     GeneratorFunction(
             Class<D> type, List<ArgumentSpecification> arguments, Function<Map<String, Number>, D> fromArguments) {
         super(
-                SCHEMA,
                 "generate_" + type.getSimpleName().toLowerCase(ROOT),
+                type,
                 arguments,
                 GenericTable.GENERIC_TABLE,
                 "Makes up " + type.getSimpleName().toLowerCase(ROOT) + " from a seed");
-        this.type = type;
         this.fromArguments = fromArguments;
     }
 
@@ -68,13 +64,7 @@ final class GeneratorFunction<D extends Dataset> extends AbstractConnectorTableF
     }
 
     @Override
-    public Class<D> handleType() {
-        return type;
-    }
-
-    @Override
-    public List<WorkUnit> parts(StatementScope scope, ConnectorTableFunctionHandle handle) {
-        Dataset dataset = type.cast(handle);
+    protected List<WorkUnit> parts(StatementScope scope, D dataset) {
         long step = rowsPerPart(dataset);
         return LongStream.iterate(0, first -> first < dataset.rowCount(), first -> first + step)
                 .mapToObj(first -> WorkUnit.anywhere(Long.toString(first)))
@@ -82,8 +72,8 @@ final class GeneratorFunction<D extends Dataset> extends AbstractConnectorTableF
     }
 
     @Override
-    public TableFunctionProcessorProvider processors(ConnectorTableFunctionHandle handle) {
-        return Processors.ofParts(part -> new Range(type.cast(handle), Long.parseLong(part.payload())));
+    protected TableFunctionProcessorProvider processors(D dataset) {
+        return Processors.ofParts(part -> new Range(dataset, Long.parseLong(part.payload())));
     }
 
     private static long rowsPerPart(Dataset dataset) {

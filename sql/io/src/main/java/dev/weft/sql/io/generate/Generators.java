@@ -16,7 +16,7 @@ public final class Generators implements Extension {
     private static final ArgumentSpecification SEED = optional("SEED", BIGINT, 1L);
 
     @Override
-    public List<TableFunction> tableFunctions() {
+    public List<TableFunction<?>> tableFunctions() {
         return List.of(
                 freight(Shipments.class, Shipments::new),
                 freight(Lanes.class, Lanes::new),
@@ -25,7 +25,7 @@ public final class Generators implements Extension {
                 examples());
     }
 
-    private static <D extends Dataset> TableFunction freight(Class<D> type, Function<Freight, D> table) {
+    private static <D extends Dataset> TableFunction<D> freight(Class<D> type, Function<Freight, D> table) {
         return new GeneratorFunction<>(
                 type,
                 List.of(
@@ -42,7 +42,7 @@ public final class Generators implements Extension {
                         given.get("KEY_RISK").doubleValue())));
     }
 
-    private static TableFunction examples() {
+    private static TableFunction<?> examples() {
         return new GeneratorFunction<>(
                 Examples.class,
                 List.of(

@@ -21,7 +21,7 @@ public final class LoadExtension implements Extension, AutoCloseable {
     }
 
     @Override
-    public List<TableFunction> tableFunctions() {
+    public List<TableFunction<?>> tableFunctions() {
         return List.of(new ReadText(store, uploads), new ReadParquet(store, uploads));
     }
 

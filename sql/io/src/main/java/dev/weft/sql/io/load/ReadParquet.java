@@ -27,13 +27,13 @@ import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 
 /** {@code read_parquet_upload(upload)}: the rows of files that share one schema, a row group to each part. */
-final class ReadParquet extends UploadFunction {
+final class ReadParquet extends UploadFunction<ReadParquet.Handle> {
     public record Handle(String upload, String user) implements ConnectorTableFunctionHandle {}
 
     private record RowGroup(StagedFile file, int index) {}
 
     ReadParquet(Store store, Uploads uploads) {
-        super("read_parquet_upload", List.of(textArgument("UPLOAD")), store, uploads);
+        super("read_parquet_upload", Handle.class, List.of(textArgument("UPLOAD")), store, uploads);
     }
 
     @Override
@@ -54,13 +54,8 @@ final class ReadParquet extends UploadFunction {
     }
 
     @Override
-    public Class<Handle> handleType() {
-        return Handle.class;
-    }
-
-    @Override
-    public List<WorkUnit> parts(StatementScope scope, ConnectorTableFunctionHandle handle) {
-        List<StagedFile> files = uploads.files(((Handle) handle).upload(), ((Handle) handle).user());
+    protected List<WorkUnit> parts(StatementScope scope, Handle handle) {
+        List<StagedFile> files = uploads.files(handle.upload(), handle.user());
         List<ColumnMetadata> columns = columns(files.getFirst());
         List<WorkUnit> parts = new ArrayList<>();
         for (StagedFile file : files) {
@@ -83,7 +78,7 @@ final class ReadParquet extends UploadFunction {
     }
 
     @Override
-    PartReader.Reading read(ConnectorTableFunctionHandle handle, String payload) {
+    PartReader.Reading read(Handle handle, String payload) {
         RowGroup part = Json.read(payload, RowGroup.class);
         ForeignParquet.Inspected group =
                 blaming(part.file(), () -> part.file().openParquet(store).inspect(part.index()));

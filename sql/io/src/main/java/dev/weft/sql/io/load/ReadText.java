@@ -36,7 +36,7 @@ import java.util.function.Supplier;
  * {@code read_text_upload(upload, pass, columns => DESCRIPTOR(...))} reads CSV or JSON Lines. The pass is a {@link TextPass}
  * as JSON. While the types of JSON are guessed, no columns are given.
  */
-final class ReadText extends UploadFunction {
+final class ReadText extends UploadFunction<ReadText.Handle> {
     public record Handle(String upload, String user, String pass, List<String> names, List<Type> types)
             implements ConnectorTableFunctionHandle {}
 
@@ -46,6 +46,7 @@ final class ReadText extends UploadFunction {
     ReadText(Store store, Uploads uploads) {
         super(
                 "read_text_upload",
+                Handle.class,
                 List.of(
                         textArgument("UPLOAD"),
                         textArgument("PASS"),
@@ -87,14 +88,8 @@ final class ReadText extends UploadFunction {
     }
 
     @Override
-    public Class<Handle> handleType() {
-        return Handle.class;
-    }
-
-    @Override
-    public List<WorkUnit> parts(StatementScope scope, ConnectorTableFunctionHandle handle) {
-        Handle text = (Handle) handle;
-        return uploads.files(text.upload(), text.user()).stream()
+    protected List<WorkUnit> parts(StatementScope scope, Handle handle) {
+        return uploads.files(handle.upload(), handle.user()).stream()
                 .flatMap(file -> file.pieces().stream()
                         .map(piece ->
                                 partNear(piece.ref(), new StagedFile(file.name(), file.partition(), List.of(piece)))))
@@ -102,10 +97,10 @@ final class ReadText extends UploadFunction {
     }
 
     @Override
-    PartReader.Reading read(ConnectorTableFunctionHandle handle, String payload) {
+    PartReader.Reading read(Handle handle, String payload) {
         StagedFile file = Json.read(payload, StagedFile.class);
         // Reading holds the piece, and a page made of it.
-        return new PartReader.Reading(2 * file.pieces().getFirst().ref().size(), () -> open((Handle) handle, file));
+        return new PartReader.Reading(2 * file.pieces().getFirst().ref().size(), () -> open(handle, file));
     }
 
     private Supplier<Page> open(Handle handle, StagedFile file) {

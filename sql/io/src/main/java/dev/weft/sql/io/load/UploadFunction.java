@@ -16,7 +16,6 @@ import io.trino.spi.Page;
 import io.trino.spi.TrinoException;
 import io.trino.spi.block.Block;
 import io.trino.spi.block.RunLengthEncodedBlock;
-import io.trino.spi.function.table.AbstractConnectorTableFunction;
 import io.trino.spi.function.table.Argument;
 import io.trino.spi.function.table.ArgumentSpecification;
 import io.trino.spi.function.table.ConnectorTableFunctionHandle;
@@ -31,22 +30,23 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** A table function over the pieces of an upload. */
-abstract class UploadFunction extends AbstractConnectorTableFunction implements TableFunction {
+abstract class UploadFunction<H extends ConnectorTableFunctionHandle> extends TableFunction<H> {
     private static final Type PARTITION = new ArrayType(VARCHAR);
 
     protected final Store store;
     protected final Uploads uploads;
 
-    UploadFunction(String name, List<ArgumentSpecification> arguments, Store store, Uploads uploads) {
-        super(SCHEMA, name, arguments, GenericTable.GENERIC_TABLE, "Used by weft load");
+    UploadFunction(
+            String name, Class<H> handleType, List<ArgumentSpecification> arguments, Store store, Uploads uploads) {
+        super(name, handleType, arguments, GenericTable.GENERIC_TABLE, "Used by weft load");
         this.store = store;
         this.uploads = uploads;
     }
 
-    abstract PartReader.Reading read(ConnectorTableFunctionHandle handle, String payload);
+    abstract PartReader.Reading read(H handle, String payload);
 
     @Override
-    public final TableFunctionProcessorProvider processors(ConnectorTableFunctionHandle handle) {
+    protected final TableFunctionProcessorProvider processors(H handle) {
         return Processors.ofParts(part -> new PartReader(read(handle, part.payload())));
     }
 

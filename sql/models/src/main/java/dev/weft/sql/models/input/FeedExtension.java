@@ -24,7 +24,7 @@ public final class FeedExtension implements Extension {
     private final SourceDatabase database = new SourceDatabase();
     private final ClusterFeeds feeds;
     private final Validator validator;
-    private final List<TableFunction> functions;
+    private final List<TableFunction<?>> functions;
 
     public FeedExtension(ClusterNode node, Store store, Scorers scorers, Path nodeDirectory) {
         feeds = new ClusterFeeds(node, store, scorers, nodeDirectory.resolve("feed"), database);
@@ -44,7 +44,7 @@ public final class FeedExtension implements Extension {
     }
 
     @Override
-    public List<TableFunction> tableFunctions() {
+    public List<TableFunction<?>> tableFunctions() {
         return functions;
     }
 

@@ -24,9 +24,7 @@ import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ConnectorAccessControl;
 import io.trino.spi.connector.ConnectorSession;
 import io.trino.spi.connector.ConnectorTransactionHandle;
-import io.trino.spi.function.table.AbstractConnectorTableFunction;
 import io.trino.spi.function.table.Argument;
-import io.trino.spi.function.table.ConnectorTableFunctionHandle;
 import io.trino.spi.function.table.Descriptor;
 import io.trino.spi.function.table.ReturnTypeSpecification.DescribedTable;
 import io.trino.spi.function.table.TableArgument;
@@ -47,7 +45,7 @@ import java.util.function.Function;
  * Hands its input to the scanner of whichever node produced it, and returns only the node's id and a count. Its input
  * has row semantics, so Trino runs it in the stage that makes the rows, with no exchange in between.
  */
-public final class ScanFunction extends AbstractConnectorTableFunction implements TableFunction {
+public final class ScanFunction extends TableFunction<ScanFunction.Handle> {
     static final String NAME = "feed_scan";
 
     private static final String SCAN = "SCAN";
@@ -74,8 +72,8 @@ public final class ScanFunction extends AbstractConnectorTableFunction implement
     ScanFunction(
             String nodeId, Store store, SourceScanner scanner, Function<String, Optional<SourceScan>> runningScans) {
         super(
-                SCHEMA,
                 NAME,
+                Handle.class,
                 List.of(
                         Arguments.required(SCAN, VARCHAR),
                         TableArgumentSpecification.builder()
@@ -108,16 +106,11 @@ public final class ScanFunction extends AbstractConnectorTableFunction implement
     }
 
     @Override
-    public Class<Handle> handleType() {
-        return Handle.class;
-    }
-
-    @Override
-    public TableFunctionProcessorProvider processors(ConnectorTableFunctionHandle handle) {
-        InputColumns input = ((Handle) handle).input();
-        SourceScan scan = Json.read(((Handle) handle).scan(), SourceScan.class);
-        return Processors.streaming(() -> new Processor(
-                input, ((Handle) handle).stubs(), UserErrors.reported(() -> scanner.open(scan, input.columns()))));
+    protected TableFunctionProcessorProvider processors(Handle handle) {
+        InputColumns input = handle.input();
+        SourceScan scan = Json.read(handle.scan(), SourceScan.class);
+        return Processors.streaming(() ->
+                new Processor(input, handle.stubs(), UserErrors.reported(() -> scanner.open(scan, input.columns()))));
     }
 
     private final class Processor implements TableFunctionDataProcessor {

@@ -25,7 +25,6 @@ import io.trino.spi.block.BlockBuilder;
 import io.trino.spi.connector.ConnectorAccessControl;
 import io.trino.spi.connector.ConnectorSession;
 import io.trino.spi.connector.ConnectorTransactionHandle;
-import io.trino.spi.function.table.AbstractConnectorTableFunction;
 import io.trino.spi.function.table.Argument;
 import io.trino.spi.function.table.ConnectorTableFunctionHandle;
 import io.trino.spi.function.table.Descriptor;
@@ -40,7 +39,7 @@ import java.util.Optional;
 import java.util.function.Function;
 
 /** {@code training_batch(model, iteration)}: the position and id of each example of a committed iteration. */
-public final class TrainingBatchFunction extends AbstractConnectorTableFunction implements TableFunction {
+public final class TrainingBatchFunction extends TableFunction<TrainingBatchFunction.Handle> {
     private static final String ITERATION = "ITERATION";
 
     /** @param recipe as JSON */
@@ -52,8 +51,8 @@ public final class TrainingBatchFunction extends AbstractConnectorTableFunction 
 
     TrainingBatchFunction(Store store, ClusterFeeds feeds, Function<String, Type> types) {
         super(
-                SCHEMA,
                 "training_batch",
+                Handle.class,
                 List.of(ModelArgument.SPECIFICATION, Arguments.required(ITERATION, BIGINT)),
                 GENERIC_TABLE,
                 "Lists the examples that one iteration was trained on");
@@ -91,13 +90,8 @@ public final class TrainingBatchFunction extends AbstractConnectorTableFunction 
     }
 
     @Override
-    public Class<Handle> handleType() {
-        return Handle.class;
-    }
-
-    @Override
-    public TableFunctionProcessorProvider processors(ConnectorTableFunctionHandle handle) {
-        return Processors.ofParts(_ -> new Processor((Handle) handle));
+    protected TableFunctionProcessorProvider processors(Handle handle) {
+        return Processors.ofParts(_ -> new Processor(handle));
     }
 
     private Page list(Handle handle) {

@@ -38,7 +38,6 @@ import io.trino.spi.block.BlockBuilder;
 import io.trino.spi.connector.ConnectorAccessControl;
 import io.trino.spi.connector.ConnectorSession;
 import io.trino.spi.connector.ConnectorTransactionHandle;
-import io.trino.spi.function.table.AbstractConnectorTableFunction;
 import io.trino.spi.function.table.Argument;
 import io.trino.spi.function.table.ConnectorTableFunctionHandle;
 import io.trino.spi.function.table.Descriptor;
@@ -61,7 +60,7 @@ import java.util.stream.Stream;
  * {@code embeddings(model, feature, input)}: each row of the input, with the vector that a version of the model has for the
  * row's value of an embedded column. Vectors are weights, so it takes the right to read the model.
  */
-public final class EmbeddingsFunction extends AbstractConnectorTableFunction implements TableFunction {
+public final class EmbeddingsFunction extends TableFunction<EmbeddingsFunction.Handle> {
     private static final String FEATURE = "FEATURE";
     private static final String INPUT = "INPUT";
     private static final ArrayType VECTOR = new ArrayType(REAL);
@@ -81,8 +80,8 @@ public final class EmbeddingsFunction extends AbstractConnectorTableFunction imp
 
     EmbeddingsFunction(Scorers scorers) {
         super(
-                SCHEMA,
                 "embeddings",
+                Handle.class,
                 ScoringFunction.withVersion(
                         ModelArgument.SPECIFICATION,
                         Arguments.required(FEATURE, VARCHAR),
@@ -125,14 +124,9 @@ public final class EmbeddingsFunction extends AbstractConnectorTableFunction imp
     }
 
     @Override
-    public Class<Handle> handleType() {
-        return Handle.class;
-    }
-
-    @Override
-    public TableFunctionProcessorProvider processors(ConnectorTableFunctionHandle handle) {
-        Request request = Json.read(((Handle) handle).request(), Request.class);
-        return Processors.streaming(() -> new Processor(request, ((Handle) handle).input()));
+    protected TableFunctionProcessorProvider processors(Handle handle) {
+        Request request = Json.read(handle.request(), Request.class);
+        return Processors.streaming(() -> new Processor(request, handle.input()));
     }
 
     private Feature.Embedded featureOf(Subject subject, String column) {

@@ -9,7 +9,7 @@ import java.util.List;
 
 /** Adds {@code predict}, {@code evaluate}, {@code feature_importance} and {@code embeddings}. */
 public final class ScoreExtension implements Extension {
-    private final List<TableFunction> functions;
+    private final List<TableFunction<?>> functions;
     private final EngineServices engine = new EngineServices();
 
     public ScoreExtension(Scorers scorers) {
@@ -21,7 +21,7 @@ public final class ScoreExtension implements Extension {
     }
 
     @Override
-    public List<TableFunction> tableFunctions() {
+    public List<TableFunction<?>> tableFunctions() {
         return functions;
     }
 

@@ -28,7 +28,6 @@ import io.trino.spi.Page;
 import io.trino.spi.connector.ConnectorAccessControl;
 import io.trino.spi.connector.ConnectorSession;
 import io.trino.spi.connector.ConnectorTransactionHandle;
-import io.trino.spi.function.table.AbstractConnectorTableFunction;
 import io.trino.spi.function.table.Argument;
 import io.trino.spi.function.table.ArgumentSpecification;
 import io.trino.spi.function.table.ConnectorTableFunctionHandle;
@@ -44,8 +43,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** A table function of {@code (model, input, version, tag)}. The version is fixed here, from the statement's one snapshot. */
-abstract class ScoringFunction<H extends ScoringFunction.ScoringHandle> extends AbstractConnectorTableFunction
-        implements TableFunction {
+abstract class ScoringFunction<H extends ScoringFunction.ScoringHandle> extends TableFunction<H> {
     static final String INPUT = "INPUT";
     private static final String VERSION = "VERSION";
     private static final String TAG = "TAG";
@@ -64,7 +62,6 @@ abstract class ScoringFunction<H extends ScoringFunction.ScoringHandle> extends 
 
     final Scorers scorers;
     final EngineServices engine;
-    private final Class<H> handleType;
 
     ScoringFunction(
             String name,
@@ -74,12 +71,11 @@ abstract class ScoringFunction<H extends ScoringFunction.ScoringHandle> extends 
             Scorers scorers,
             EngineServices engine) {
         super(
-                SCHEMA,
                 name,
+                handleType,
                 withVersion(ModelArgument.SPECIFICATION, input.name(INPUT).build()),
                 GENERIC_TABLE,
                 description);
-        this.handleType = handleType;
         this.scorers = scorers;
         this.engine = engine;
     }
@@ -111,15 +107,9 @@ abstract class ScoringFunction<H extends ScoringFunction.ScoringHandle> extends 
     }
 
     @Override
-    public final Class<H> handleType() {
-        return handleType;
-    }
-
-    @Override
-    public final TableFunctionProcessorProvider processors(ConnectorTableFunctionHandle handle) {
-        H ours = handleType.cast(handle);
-        Subject subject = Json.read(ours.subject(), Subject.class);
-        return Processors.streaming(() -> processor(subject, ours));
+    protected final TableFunctionProcessorProvider processors(H handle) {
+        Subject subject = Json.read(handle.subject(), Subject.class);
+        return Processors.streaming(() -> processor(subject, handle));
     }
 
     @Override

@@ -9,7 +9,6 @@ import static io.trino.spi.type.VarcharType.VARCHAR;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.training.job.control.JobStatus;
 import dev.weft.training.job.records.Job;
-import dev.weft.training.version.HoldoutTrend;
 import dev.weft.training.version.Version;
 import dev.weft.training.version.Versions;
 import io.trino.spi.connector.ColumnMetadata;
@@ -73,11 +72,7 @@ final class JobRow {
             values.put("iteration", version.number());
             version.loss().ifPresent(loss -> values.put("loss", loss.doubleValue()));
             values.put("smoothed_loss", version.smoothedLoss().orElse(null));
-            values.put(
-                    "holdout_loss",
-                    version.heldOutLoss()
-                            .or(() -> version.trend().map(HoldoutTrend::loss))
-                            .orElse(null));
+            values.put("holdout_loss", version.lastHeldOutLoss().orElse(null));
         });
     }
 

@@ -10,7 +10,7 @@ import dev.weft.cluster.membership.Member;
 import dev.weft.language.Slot;
 import dev.weft.sql.spi.statement.StatementScope;
 import dev.weft.sql.spi.table.ProvidedTable;
-import dev.weft.sql.spi.table.TableProvider;
+import dev.weft.sql.spi.table.SystemTables;
 import dev.weft.sql.tables.access.Access;
 import dev.weft.sql.tables.access.Permissions;
 import dev.weft.store.FileRef;
@@ -30,20 +30,18 @@ import dev.weft.training.version.Versions;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ColumnMetadata;
 import io.trino.spi.connector.ConnectorPageSource;
-import io.trino.spi.connector.SchemaTableName;
 import io.trino.spi.predicate.TupleDomain;
 import io.trino.spi.type.ArrayType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 
 /** The tables about training in the schema {@code system}: {@code models}, {@code jobs}, {@code placement}, {@code iterations}, {@code traffic} and {@code trace}. */
-public final class JobTables implements TableProvider {
+public final class JobTables implements SystemTables {
     private static final List<ColumnMetadata> PLACEMENT = List.of(
             new ColumnMetadata("model", VARCHAR),
             new ColumnMetadata("version", BIGINT),
@@ -76,34 +74,22 @@ public final class JobTables implements TableProvider {
     }
 
     @Override
-    public List<String> schemas(StatementScope scope) {
-        return List.of("system");
-    }
-
-    @Override
-    public List<String> tables(StatementScope scope, String schema) {
-        return List.of("models", "jobs", "placement", "iterations", "traffic", "trace");
-    }
-
-    @Override
-    public Optional<ProvidedTable> table(StatementScope scope, SchemaTableName name, OptionalLong version) {
-        return switch (name.getTableName()) {
-            case "models" ->
-                Optional.of(new ProvidedTable.Computed(
-                        ModelRow.COLUMNS, _ -> ModelRow.rows(access.permissions(scope), ModelRow.COLUMNS)));
-            case "jobs" -> Optional.of(new ProvidedTable.Computed(JobRow.COLUMNS, _ -> jobs(scope)));
-            case "placement" ->
-                Optional.of(new ProvidedTable.Computed(
-                        PLACEMENT, predicate -> placement(access.permissions(scope), predicate)));
-            case "trace" ->
-                Optional.of(TraceTable.of(
-                        access.permissions(scope.user()).isAdministrator()
-                                ? trainingService.tracedNodes()
-                                : List.of()));
-            case "iterations" -> Optional.of(IterationsTable.of(trainingService, () -> access.permissions(scope)));
-            case "traffic" -> Optional.of(TrafficTable.of(trainingService, () -> access.permissions(scope)));
-            default -> Optional.empty();
-        };
+    public Map<String, Function<StatementScope, ProvidedTable>> byName() {
+        return Map.of(
+                "models",
+                        scope -> new ProvidedTable.Computed(
+                                ModelRow.COLUMNS, _ -> ModelRow.rows(access.permissions(scope), ModelRow.COLUMNS)),
+                "jobs", scope -> new ProvidedTable.Computed(JobRow.COLUMNS, _ -> jobs(scope)),
+                "placement",
+                        scope -> new ProvidedTable.Computed(
+                                PLACEMENT, predicate -> placement(access.permissions(scope), predicate)),
+                "trace",
+                        scope -> TraceTable.of(
+                                access.permissions(scope.user()).isAdministrator()
+                                        ? trainingService.tracedNodes()
+                                        : List.of()),
+                "iterations", scope -> IterationsTable.of(trainingService, () -> access.permissions(scope)),
+                "traffic", scope -> TrafficTable.of(trainingService, () -> access.permissions(scope)));
     }
 
     @Override

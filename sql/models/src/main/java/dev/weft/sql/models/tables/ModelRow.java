@@ -12,7 +12,6 @@ import dev.weft.sql.tables.access.Permissions;
 import dev.weft.training.job.records.Jobs;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.Models;
-import dev.weft.training.version.HoldoutTrend;
 import dev.weft.training.version.Version;
 import dev.weft.training.version.Versions;
 import io.trino.spi.connector.ColumnMetadata;
@@ -83,11 +82,7 @@ public final class ModelRow {
             values.put("version", version.number());
             values.put("loss", version.loss().orElse(null));
             values.put("smoothed_loss", version.smoothedLoss().orElse(null));
-            values.put(
-                    "holdout_loss",
-                    version.heldOutLoss()
-                            .or(() -> version.trend().map(HoldoutTrend::loss))
-                            .orElse(null));
+            values.put("holdout_loss", version.lastHeldOutLoss().orElse(null));
             values.put("trained_at", version.committedAt());
             values.put("bytes", version.bytes());
         });

@@ -8,7 +8,7 @@ import dev.weft.sql.spi.statement.StatementScope;
 import dev.weft.sql.spi.statement.WorkUnit;
 import dev.weft.sql.spi.table.ProvidedTable;
 import dev.weft.sql.spi.table.RowSource;
-import dev.weft.sql.spi.table.TableProvider;
+import dev.weft.sql.spi.table.SystemTables;
 import io.airlift.slice.Slices;
 import io.trino.spi.connector.ColumnMetadata;
 import io.trino.spi.connector.ConnectorPageSource;
@@ -19,13 +19,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.OptionalLong;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** {@code system.audit}, read from the files of the statement's gateway. Only administrators have a right to it. */
-public final class AuditTable implements TableProvider {
-    public static final SchemaTableName NAME = new SchemaTableName("system", "audit");
+public final class AuditTable implements SystemTables {
+    public static final SchemaTableName NAME = new SchemaTableName(SCHEMA, "audit");
 
     private static final List<ColumnMetadata> COLUMNS = List.of(
             new ColumnMetadata("recorded_at", TIMESTAMP_TZ_MILLIS),
@@ -55,22 +54,13 @@ public final class AuditTable implements TableProvider {
     }
 
     @Override
-    public List<String> schemas(StatementScope scope) {
-        return List.of(NAME.getSchemaName());
+    public Map<String, Function<StatementScope, ProvidedTable>> byName() {
+        return Map.of(name(), _ -> table());
     }
 
-    @Override
-    public List<String> tables(StatementScope scope, String schema) {
-        return List.of(NAME.getTableName());
-    }
-
-    @Override
-    public Optional<ProvidedTable> table(StatementScope scope, SchemaTableName name, OptionalLong version) {
-        if (!name.equals(NAME)) {
-            return Optional.empty();
-        }
+    private ProvidedTable table() {
         long bytes = folder.list().stream().mapToLong(AuditFile::bytes).sum();
-        return Optional.of(new ProvidedTable.Distributed(COLUMNS, 1 + bytes / USUAL_LINE_BYTES, bytes, this::parts));
+        return new ProvidedTable.Distributed(COLUMNS, 1 + bytes / USUAL_LINE_BYTES, bytes, this::parts);
     }
 
     private List<WorkUnit> parts(TupleDomain<String> predicate) {

@@ -72,7 +72,7 @@ public final class WeftConnector implements Connector {
             OpenScopes scopes,
             TypeManager types,
             List<TableProvider> providers,
-            List<TableFunction> functions,
+            List<TableFunction<?>> functions,
             Set<Procedure> procedures,
             Access access,
             Function<Member, HostAddress> hosts) {
@@ -154,7 +154,7 @@ public final class WeftConnector implements Connector {
             @Override
             public TableFunctionProcessorProvider getTableFunctionProcessorProvider(
                     ConnectorTableFunctionHandle handle) {
-                return handleResolver.function(handle).processors(handle);
+                return handleResolver.function(handle).processorsFor(handle);
             }
         });
     }
@@ -189,7 +189,7 @@ public final class WeftConnector implements Connector {
      * Wraps a table function so that the statement's scope is set up before the function is analysed, since it may be
      * the first to look at the catalog.
      */
-    private record ScopedFunction(TableFunction function, OpenScopes scopes) implements ConnectorTableFunction {
+    private record ScopedFunction(TableFunction<?> function, OpenScopes scopes) implements ConnectorTableFunction {
         @Override
         public String getSchema() {
             return function.getSchema();

@@ -13,22 +13,20 @@ import dev.weft.cluster.membership.Membership;
 import dev.weft.cluster.membership.NodeTrouble;
 import dev.weft.sql.spi.statement.StatementScope;
 import dev.weft.sql.spi.table.ProvidedTable;
-import dev.weft.sql.spi.table.TableProvider;
+import dev.weft.sql.spi.table.SystemTables;
 import dev.weft.store.Store;
 import dev.weft.store.StoreStatus;
 import io.trino.spi.connector.ColumnMetadata;
-import io.trino.spi.connector.SchemaTableName;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** {@code system.nodes}: the members, with this gateway's view of their health. */
-record NodesTable(Membership membership, Store store, Predicate<String> isServing) implements TableProvider {
-    private static final SchemaTableName NAME = new SchemaTableName("system", "nodes");
+record NodesTable(Membership membership, Store store, Predicate<String> isServing) implements SystemTables {
     private static final List<ColumnMetadata> COLUMNS = List.of(
             new ColumnMetadata("node_id", VARCHAR),
             new ColumnMetadata("address", VARCHAR),
@@ -54,20 +52,8 @@ record NodesTable(Membership membership, Store store, Predicate<String> isServin
     }
 
     @Override
-    public List<String> schemas(StatementScope scope) {
-        return List.of(NAME.getSchemaName());
-    }
-
-    @Override
-    public List<String> tables(StatementScope scope, String schema) {
-        return List.of(NAME.getTableName());
-    }
-
-    @Override
-    public Optional<ProvidedTable> table(StatementScope scope, SchemaTableName name, OptionalLong version) {
-        return name.equals(NAME)
-                ? Optional.of(new ProvidedTable.Computed(COLUMNS, _ -> rows(scope)))
-                : Optional.empty();
+    public Map<String, Function<StatementScope, ProvidedTable>> byName() {
+        return Map.of("nodes", scope -> new ProvidedTable.Computed(COLUMNS, _ -> rows(scope)));
     }
 
     private List<List<Object>> rows(StatementScope scope) {

@@ -12,7 +12,6 @@ import io.trino.spi.connector.ConnectorSession;
 import io.trino.spi.connector.ConnectorSplit;
 import io.trino.spi.connector.ConnectorTableCredentials;
 import io.trino.spi.connector.ConnectorTransactionHandle;
-import io.trino.spi.function.table.AbstractConnectorTableFunction;
 import io.trino.spi.function.table.Argument;
 import io.trino.spi.function.table.ConnectorTableFunctionHandle;
 import io.trino.spi.function.table.Descriptor;
@@ -28,16 +27,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Shows the rows of a command as the result of a table function, without holding one of Trino's threads meanwhile. */
-public final class CommandFunction extends AbstractConnectorTableFunction
-        implements TableFunction, TableFunctionProcessorProvider {
+public final class CommandFunction extends TableFunction<Commands.Call> implements TableFunctionProcessorProvider {
     static final List<String> ARGUMENTS = List.of("STATEMENT", "CATALOG_NAME", "SCHEMA_NAME");
 
     private final Commands commands;
 
     public CommandFunction(Commands commands) {
         super(
-                SCHEMA,
                 Command.ROUTINE,
+                Commands.Call.class,
                 ARGUMENTS.stream()
                         .map(name -> Arguments.required(name, VARCHAR))
                         .toList(),
@@ -66,12 +64,7 @@ public final class CommandFunction extends AbstractConnectorTableFunction
     }
 
     @Override
-    public Class<Commands.Call> handleType() {
-        return Commands.Call.class;
-    }
-
-    @Override
-    public TableFunctionProcessorProvider processors(ConnectorTableFunctionHandle handle) {
+    protected TableFunctionProcessorProvider processors(Commands.Call handle) {
         return this;
     }
 

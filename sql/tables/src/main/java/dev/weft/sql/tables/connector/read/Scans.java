@@ -104,7 +104,7 @@ public final class Scans implements ConnectorSplitManager, ConnectorPageSourcePr
     @Override
     public ConnectorSplitSource getSplits(
             ConnectorTransactionHandle transaction, ConnectorSession session, ConnectorTableFunctionHandle handle) {
-        return splits(handleResolver.function(handle).parts(handleResolver.scope(transaction, session), handle));
+        return splits(handleResolver.function(handle).partsFor(handleResolver.scope(transaction, session), handle));
     }
 
     @Override

@@ -9,7 +9,7 @@ import java.util.List;
 
 /** Finds what Trino's handles stand for. */
 public record HandleResolver(
-        OpenScopes scopes, List<TableProvider> providers, List<TableFunction> functions, TableListings listings) {
+        OpenScopes scopes, List<TableProvider> providers, List<TableFunction<?>> functions, TableListings listings) {
     public ConnectorScope scope(ConnectorTransactionHandle transaction, ConnectorSession session) {
         return scopes.of(transaction, session);
     }
@@ -25,9 +25,9 @@ public record HandleResolver(
                 .orElseThrow();
     }
 
-    public TableFunction function(ConnectorTableFunctionHandle handle) {
+    public TableFunction<?> function(ConnectorTableFunctionHandle handle) {
         return functions.stream()
-                .filter(function -> function.handleType().isInstance(handle))
+                .filter(function -> function.owns(handle))
                 .findFirst()
                 .orElseThrow();
     }
