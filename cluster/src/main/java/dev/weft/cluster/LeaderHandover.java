@@ -35,7 +35,10 @@ final class LeaderHandover implements AutoCloseable {
         loop = BackgroundLoop.start("leader-handover", () -> PERIOD, this::handOverIfNeeded);
     }
 
-    /** Stuck queries are no reason: a new leader costs every job an attempt, and a client must not be able to cause that. */
+    /**
+     * The trouble for which a gateway should give up the lead. Only its disk counts: a new leader costs every job an
+     * attempt, and a client must not be able to cause that with stuck queries.
+     */
     private Optional<NodeTrouble> troubleOf(Member gateway) {
         return NodeTrouble.Part.DISK.troubleOf(membership, gateway.id());
     }

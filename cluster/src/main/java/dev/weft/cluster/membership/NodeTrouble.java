@@ -24,7 +24,7 @@ public enum NodeTrouble {
             membership.publish(report, trouble);
         }
 
-        /** Only gateways know. */
+        /** What this part of a node last reported, if it is in trouble. Only gateways receive such reports. */
         public Optional<NodeTrouble> troubleOf(Membership membership, String node) {
             return membership.lastReport(node).flatMap(last -> last.report(report, NodeTrouble.class));
         }
@@ -36,7 +36,7 @@ public enum NodeTrouble {
         this.description = description;
     }
 
-    /** Only gateways know. */
+    /** What any part of a node last reported, if it is in trouble. Only gateways receive such reports. */
     public static Optional<NodeTrouble> of(Membership membership, String node) {
         return Part.QUERIES.troubleOf(membership, node).or(() -> Part.DISK.troubleOf(membership, node));
     }

@@ -75,8 +75,8 @@ public final class ClusterCertificate {
                     .addSanDnsName("weft.invalid")
                     .buildSelfSigned();
 
-            // That builder gives the key's identifier that clients' copies have. Strict clients also want the key's
-            // use.
+            // The plain certificate has the key identifier that clients' copies have. Strict clients also require a
+            // statement of the key's use, which is added here.
             authority = sign(new JcaX509v3CertificateBuilder(plain)
                     .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign)));
         } catch (GeneralSecurityException | OperatorCreationException | IOException e) {
@@ -149,7 +149,7 @@ public final class ClusterCertificate {
                         certificate.build(new JcaContentSignerBuilder("SHA256withECDSA").build(keys.getPrivate())));
     }
 
-    /** It names the key alone, since each copy of the authority's certificate has a serial number of its own. */
+    /** Identifies the authority by its key alone, since each copy of its certificate has a serial number of its own. */
     private AuthorityKeyIdentifier authorityKeyIdentifier() throws IOException {
         byte[] extension = authority.getExtensionValue(Extension.subjectKeyIdentifier.getId());
         return new AuthorityKeyIdentifier(

@@ -22,7 +22,7 @@ public final class Handshake {
     private static final int VERSION = 4;
     private static final byte CLEAR = 0;
 
-    /** 1 stood for records of our own. */
+    /** The greeting's code for an encrypted link. The code 1 stood for the first release's own encryption. */
     private static final byte TLS = 2;
 
     private static final int NONCE_BYTES = 16;

@@ -61,7 +61,10 @@ final class LinkTls {
         return channel;
     }
 
-    /** The default type would spend a tenth of a second on hiding the key behind the empty password. */
+    /**
+     * Makes a key store of the type JKS. The default type would spend a tenth of a second on encrypting the key with
+     * the empty password.
+     */
     private static KeyStore emptyStore() throws GeneralSecurityException, IOException {
         KeyStore store = KeyStore.getInstance("JKS");
         store.load(null, null);

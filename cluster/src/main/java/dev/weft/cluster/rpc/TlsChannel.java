@@ -120,7 +120,7 @@ final class TlsChannel {
         }
     }
 
-    /** Returns false if the link has ended. */
+    /** Decrypts the next TLS record into the buffer. Returns false if the link has ended. */
     private boolean openRecord(ByteBuffer into) throws IOException {
         while (true) {
             SSLEngineResult.Status status = engine.unwrap(received, into).getStatus();

@@ -8,7 +8,7 @@ import dev.weft.tensor.Span;
 public interface FrozenRows {
     KeyedTable table();
 
-    /** See {@link dev.weft.language.KeyBuckets}. */
+    /** The {@linkplain dev.weft.language.KeyBuckets buckets} of keys that this share holds. */
     Span buckets();
 
     /** How many rows the share has in all. */

@@ -23,7 +23,7 @@ public record Interpreter(
         Function<BatchPart, Matrix> batch,
         KeyedState keyed,
         IntFunction<SparseRows> keys) {
-    /** For a program without sparse inputs. */
+    /** Makes an interpreter for a program without sparse inputs. */
     public Interpreter(Function<Slot, Matrix> slots, Function<BatchPart, Matrix> batch) {
         this(slots, batch, new KeyedState(List.of()), _ -> null);
     }
@@ -39,7 +39,7 @@ public record Interpreter(
         return new Interpreter(slots, batch).run(step, iteration);
     }
 
-    /** The keyed tables are not in the outcome, but are updated where they are. */
+    /** Computes one step. The keyed tables are not in the outcome, but are updated where they are. */
     public Outcome run(Step step, long iteration) {
         List<Operator> operators = step.operators();
         int[] lastUses = lastUses(step);

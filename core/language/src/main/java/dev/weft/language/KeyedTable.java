@@ -31,7 +31,7 @@ public record KeyedTable(Step initial, long expectedKeys) {
         return initial.operators().get(initial.state().get(slot)).shape().cols();
     }
 
-    /** Of all slots, side by side in their order. */
+    /** The number of floats in a stored row, which holds all slots side by side in their order. */
     public int width() {
         return slots().stream().mapToInt(this::widthOf).sum();
     }
@@ -45,7 +45,7 @@ public record KeyedTable(Step initial, long expectedKeys) {
         return new Span(first, first + widthOf(slot));
     }
 
-    /** In memory, once it has met all the keys that are expected. */
+    /** The memory that the table takes once it has met all the keys that are expected. */
     public long expectedBytes() {
         return expectedKeys * (OVERHEAD_BYTES + (long) width() * Float.BYTES);
     }

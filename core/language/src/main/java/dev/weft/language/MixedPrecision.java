@@ -93,7 +93,7 @@ final class MixedPrecision implements Program {
         return operands;
     }
 
-    /** Each node works these out for itself from the examples, so they never travel. */
+    /** Finds the operators that are made from the batch alone. Each node computes those for itself, so they never travel. */
     private static BitSet partsOfTheBatch(List<Operator> operators) {
         BitSet parts = new BitSet();
         for (int id = 0; id < operators.size(); id++) {

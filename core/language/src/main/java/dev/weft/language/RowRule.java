@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** A step over the rows of a {@link KeyedTable}, compiled to run on many keys at once. For one thread. */
+/** A step over the rows of a {@link KeyedTable}, compiled to run on many keys at once. It is not thread-safe. */
 public final class RowRule {
     /** So many elements of each operator stay in the cache together. */
     private static final int ELEMENTS_AT_ONCE = 4096;
@@ -61,7 +61,7 @@ public final class RowRule {
         return step.state().keySet();
     }
 
-    /** Its first rows are those of the latest run's keys. */
+    /** A slot's new values. Its first rows belong to the keys of the latest {@link #run}. */
     public Matrix output(Slot slot) {
         return values[step.state().get(slot)];
     }

@@ -123,7 +123,8 @@ record LayoutCandidates(
         for (int nodes = 1; nodes < all; nodes *= 2) {
             counts.add(nodes);
         }
-        // Keyed tables that outgrow the nodes' memory go to their disks, which any number of idle nodes is better than.
+        // Leave out the node counts at which keyed tables would overflow to disk, which is slower than any number of
+        // idle nodes.
         counts.removeIf(nodes -> KeyedMemory.bytesMax(budgetOf(fastestFirst.subList(0, nodes)), workload.stateBytes())
                 < workload.keyedBytes());
         counts.add(all);

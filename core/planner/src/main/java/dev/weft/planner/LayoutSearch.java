@@ -248,11 +248,14 @@ final class LayoutSearch {
         return best;
     }
 
-    /** Wide pieces take fewer messages, and narrow ones let the next node of a chain begin sooner. */
+    /**
+     * Tries wider pieces of work. Wide pieces take fewer messages, and narrow ones let the next node of a chain begin
+     * sooner.
+     */
     private Plan withBestPieces(Trial trial) {
         Plan narrow = withBestMicroBatch(trial);
         Layout layout = narrow.layout();
-        // Where the round trip is not hidden, a longer one cannot pay.
+        // Wider pieces lengthen the round trip, so they can pay only where other work already hides it.
         boolean hidden = narrow.seconds() < GAIN_MIN * narrow.estimate().busiestSeconds();
         if (!hidden || layout.nodeCount() == 1 || !trial.memoryOptions().equals(MemoryOptions.NONE)) {
             return narrow;
@@ -317,7 +320,7 @@ final class LayoutSearch {
                 break;
             }
             best = new Trial(best.arrangement(), best.shares(), best.memoryOptions(), pricer, plan);
-            // The first round gains the most.
+            // Stop after one round if rounds are costly, since the first gains the most.
             if (pricer.taskCount() > COSTLY_ROUND) {
                 break;
             }

@@ -83,7 +83,7 @@ record InputFile(String name, Path path, SequencedMap<String, String> partition)
         return Streams.stream(relative).anyMatch(name -> name.toString().matches("\\..*|_[^=]*"));
     }
 
-    /** From the outermost inwards. */
+    /** The folders that contain a file, from the outermost inwards. */
     private static List<Path> foldersAbove(Path file) {
         return Stream.iterate(
                         file.toAbsolutePath().normalize().getParent(),
@@ -108,7 +108,10 @@ record InputFile(String name, Path path, SequencedMap<String, String> partition)
         return columns;
     }
 
-    /** Writers escape some bytes as %2F. Unlike in a URL, a plus sign and a lone percent sign stand for themselves. */
+    /**
+     * Decodes a folder's name, in which writers escape some bytes as in %2F. Unlike in a URL, a plus sign and a lone
+     * percent sign stand for themselves.
+     */
     private static String unescaped(String text) {
         return URLDecoder.decode(text.replaceAll("%(?!\\p{XDigit}{2})", "%25").replace("+", "%2B"), UTF_8);
     }

@@ -81,7 +81,10 @@ record TargetTable(String schema, String table, Map<String, String> types) {
                                 query);
     }
 
-    /** Only the types that a cast reads in the same way as a CSV field is read. */
+    /**
+     * Guesses the type of a column that folders name. It chooses only types that a cast reads in the same way as a CSV
+     * field is read.
+     */
     private static String partitionType(String key, List<InputFile> files) {
         List<String> values = files.stream()
                 .map(file -> file.partition().get(key))

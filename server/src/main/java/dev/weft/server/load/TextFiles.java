@@ -45,7 +45,7 @@ final class TextFiles implements InputFiles {
     private final TextOptions options;
     private final TextInput first;
 
-    /** Empty for JSON. */
+    /** How the CSV files are written. It is empty if the files are JSON. */
     private final Optional<CsvDialect> dialect;
 
     private final RecordCutter firstCutter;
@@ -189,7 +189,7 @@ final class TextFiles implements InputFiles {
                 .formatted(literal(upload.id()), literal(Json.write(pass)), types.isEmpty() ? "" : fields);
     }
 
-    /** Values of any other type are read as text, and converted in SQL. */
+    /** Whether the reader parses values of this type itself. Any other type is read as text, and converted in SQL. */
     private static boolean isParsed(String type) {
         return FieldParser.TYPE_NAMES.matcher(type).matches();
     }

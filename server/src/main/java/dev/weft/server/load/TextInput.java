@@ -110,14 +110,20 @@ record TextInput(InputFile file, CountingInputStream raw, InputStream text, byte
         return new CommandException(file.name() + ": " + problem, cause);
     }
 
-    /** No table in text has a zero byte, nor these other control characters in its first line. */
+    /**
+     * Whether the file is no text. A table in text has no zero byte, nor these other control characters in its first
+     * line.
+     */
     private boolean isBinary() {
         String bytes = new String(start, ISO_8859_1);
         return bytes.indexOf(0) >= 0
                 || bytes.lines().limit(1).flatMapToInt(String::chars).anyMatch(c -> c > 1 && c < '\t');
     }
 
-    /** The JDK's reader of gzip is not used, because it takes damage between the parts of a file for its end. */
+    /**
+     * Undoes any compression. The JDK's reader of gzip is not used, because it takes damage between the parts of a file
+     * for its end.
+     */
     private static InputStream decompressed(BufferedInputStream input) throws IOException {
         String signature = new String(peek(input, SIGNATURE_BYTES), ISO_8859_1);
         if (signature.startsWith("\u001f\u008b")) {
@@ -132,7 +138,10 @@ record TextInput(InputFile file, CountingInputStream raw, InputStream text, byte
         return signature.matches("(?s)BZh[1-9]1AY&SY.*") ? new BZip2CompressorInputStream(input, true) : input;
     }
 
-    /** A byte order mark overrules the user, since it cannot be there by chance. The decoder reports what it cannot read. */
+    /**
+     * Converts the text to UTF-8, and reports what cannot be decoded. A byte order mark overrules the user, since it
+     * cannot be there by chance.
+     */
     private static InputStream decoded(BufferedInputStream input, Charset named) throws IOException {
         Charset encoding = Objects.requireNonNullElse(named, UTF_8);
         for (Charset marked : List.of(UTF_8, UTF_16LE, UTF_16BE, UTF_32LE, UTF_32BE)) {

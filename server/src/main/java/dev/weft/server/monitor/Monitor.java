@@ -72,7 +72,10 @@ public final class Monitor implements Extension {
         }
     }
 
-    /** A node with a full disk still answers queries, and must, so that someone can drop a table. */
+    /**
+     * Why the node should not be sent queries, if it should not. A full disk is no reason, since someone must be able
+     * to drop a table.
+     */
     private Optional<String> troubleWithQueries() {
         return troubles.get().stream()
                 .filter(trouble -> trouble != NodeTrouble.DISK_FULL)

@@ -24,7 +24,10 @@ final class PrivateFolder {
 
     private PrivateFolder() {}
 
-    /** A folder that also holds others' folders, such as a home, stays as it is. The node's own in it are closed. */
+    /**
+     * Closes a node's folder. One that also holds others' folders, such as a home, stays open, and only the node's own
+     * folders in it are closed.
+     */
     static void claim(Path directory) throws IOException {
         List<Path> folders;
         try (Stream<Path> entries = Files.list(Files.createDirectories(directory))) {

@@ -48,7 +48,7 @@ final class ResultTypes {
                     UuidType.UUID),
             Type::getBaseName);
 
-    /** The server sends these as the text that a cast reads back. */
+    /** The types whose values the server sends as the text that a cast reads back. */
     private static final Set<String> AS_TEXT = Set.of(
             "varchar",
             "char",
@@ -96,7 +96,10 @@ final class ResultTypes {
         };
     }
 
-    /** The server writes an instant as the time on its zone's clocks, which show one hour twice each year. */
+    /**
+     * Refuses a time that stands for two instants. The server writes an instant as the time on its zone's clocks, which
+     * show one hour twice each year.
+     */
     static void checkIsOneInstant(String text) {
         String[] parts = text.split(" ");
         if (ZoneId.of(parts[2])

@@ -80,7 +80,7 @@ final class TextSink implements RowSink {
         return fields;
     }
 
-    /** Numbers keep the server's digits. JSON has no NaN or infinity, so those stay strings. */
+    /** Converts a value to JSON. Numbers keep the server's digits. JSON has no NaN or infinity, so those stay strings. */
     private static Object json(Type type, Object value) {
         if (value == null) {
             return null;

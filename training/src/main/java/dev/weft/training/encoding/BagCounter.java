@@ -5,7 +5,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 
-/** Finds the inputs of a bag that are not zero, in a time that does not depend on how many inputs it has. For one thread. */
+/**
+ * Finds the inputs of a bag that are not zero, in a time that does not depend on how many inputs it has. It is not
+ * thread-safe.
+ */
 public final class BagCounter {
     private final Map<String, Integer> known;
     private final List<Double> others = new ArrayList<>();

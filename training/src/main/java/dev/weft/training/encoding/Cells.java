@@ -13,7 +13,7 @@ public interface Cells {
     /** Reads a number, or a date or time as days since 1970. */
     double number(int row);
 
-    /** The same, for any row: a NULL is NaN. */
+    /** Reads as {@link #number} does, but also from a NULL, which gives NaN. */
     default double numberOrNaN(int row) {
         return isNull(row) ? Double.NaN : number(row);
     }
@@ -68,7 +68,7 @@ public interface Cells {
         }
     }
 
-    /** False only if no row is NULL. */
+    /** Whether some row may be NULL. It is false only if none is. */
     default boolean mayHaveNull() {
         return true;
     }

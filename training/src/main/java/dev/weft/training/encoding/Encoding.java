@@ -65,7 +65,10 @@ public record Encoding(
         return Math.round(rows * (1 - holdout.map(Holdout::share).orElse(0.0)));
     }
 
-    /** Unlike {@link #exampleBytes}, this is known for every encoding, and decides nothing but how much is sampled at once. */
+    /**
+     * The usual size of a spooled example. Unlike {@link #exampleBytes}, this is known for every encoding, and decides
+     * nothing but how much is sampled at once.
+     */
     public int typicalExampleBytes() {
         return exampleBytes > 0
                 ? exampleBytes
@@ -75,7 +78,7 @@ public record Encoding(
                                 .sum();
     }
 
-    /** In the order of the sparse inputs. */
+    /** The embedded features, in the order of the sparse inputs. */
     public List<Feature.Embedded> embedded() {
         return features.stream()
                 .flatMap(feature -> feature instanceof Feature.Embedded embedded ? Stream.of(embedded) : Stream.empty())

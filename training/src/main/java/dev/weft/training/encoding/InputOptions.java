@@ -25,7 +25,7 @@ public record InputOptions(
     public static final int CATEGORIES_DEFAULT = 256;
     public static final int TERMS_DEFAULT = 2048;
 
-    /** For a program that states the length of its vectors itself. */
+    /** These options without the length of a vector, for a program that states that length itself. */
     public InputOptions withoutEmbeddingSize() {
         return new InputOptions(embed, Optional.empty(), groups, maxCategories, maxTerms);
     }

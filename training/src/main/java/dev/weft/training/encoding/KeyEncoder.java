@@ -49,7 +49,7 @@ public final class KeyEncoder {
         }
         terms.clear();
         cells.termIds(row, (id, weight) -> terms.add(new Term(keyOf(id), weight)));
-        // A map's entries come in any order, and a sum must not show it.
+        // A map's entries come in any order, so they are sorted before the weights of equal keys are added up.
         terms.sort(Comparator.comparingLong(Term::key).thenComparingDouble(Term::weight));
         if (keys.length < terms.size()) {
             keys = new long[terms.size()];

@@ -20,7 +20,10 @@ public enum KeyType {
         this.description = description;
     }
 
-    /** Of a column's values or, if it is an array or a map, of its terms. Empty if it cannot be embedded. */
+    /**
+     * The kind of a column's values or, if it is an array or a map, of its terms. It is empty if the column cannot be
+     * embedded.
+     */
     public static Optional<KeyType> of(SourceColumn column) {
         return Arrays.stream(values())
                 .filter(type -> column.kind() != SourceColumn.Kind.UNSUPPORTED)

@@ -63,7 +63,10 @@ final class ThirdCopyPolicy {
                 .toList();
     }
 
-    /** A job's last version, or one with a tag, is due after the delay if it is kept that long. Newer ones come first. */
+    /**
+     * Finds the jobs' last versions and the tagged ones that are due, newest first. Such a version is due once it has
+     * been kept for the whole delay.
+     */
     private List<Due> dueAmongTheLasting(Snapshot snapshot) {
         Map<Due, Deadline> seen = new LinkedHashMap<>();
         for (Model model : Models.all(snapshot)) {

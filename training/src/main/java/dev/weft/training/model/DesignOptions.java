@@ -41,7 +41,7 @@ final class DesignOptions {
         return design;
     }
 
-    /** What a plain network has is left out. */
+    /** Adds the design's options, except those that a plain network has too. */
     static void addTo(Map<String, Object> values, NetworkDesign design) {
         if (design.blockLayers() > 0) {
             values.put("residual", true);

@@ -17,7 +17,7 @@ final class InputOptionValues {
     private static final int EMBEDDING_SIZE_MAX = 4096;
     private static final int VALUES_MAX = 1 << 16;
 
-    /** The tables of the batch, and the stems of the names of their widths. */
+    /** The names that a group of inputs cannot have: the tables of the batch, and the stems of the names of their widths. */
     private static final Set<String> TAKEN = Set.of("features", "feature", "labels", "label", "class_weights", "keys");
 
     private InputOptionValues() {}
@@ -47,7 +47,7 @@ final class InputOptionValues {
                 values.count("max_terms", VALUES_MAX));
     }
 
-    /** What is not set is left out. */
+    /** Adds the options that are set. */
     static void addTo(Map<String, Object> values, InputOptions options) {
         if (!options.embed().isEmpty()) {
             values.put("embed", options.embed());

@@ -34,7 +34,10 @@ public record ModelDefinition(ModelOptions options, SourceQuery source, String p
         return new ModelDefinition(options, source, program, selectList);
     }
 
-    /** With the columns that the encoding has embedded by itself among the options, and so in the program. */
+    /**
+     * This definition with the columns that the encoding has embedded by itself added to the options, and so to the
+     * program.
+     */
     public ModelDefinition fittedTo(Encoding encoding) {
         List<String> embedded =
                 encoding.embedded().stream().map(Feature::column).toList();

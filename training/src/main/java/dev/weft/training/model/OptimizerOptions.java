@@ -16,9 +16,9 @@ final class OptimizerOptions {
             List.of("weight_decay", "clip_norm", "warmup_iterations", "decay_iterations", "decay_shape", "decay_to");
     static final List<String> NAMES = OptionValues.concat(List.of("optimizer"), ALTERABLE);
 
-    /** PyTorch's. Without a decay, AdamW would be Adam. */
+    /** AdamW's default decay, which is PyTorch's. Without a decay, AdamW would be Adam. */
     private static final double ADAMW_DECAY = 0.01;
-    /** Not 0, since a model that is trained every night would then stop learning without a word. */
+    /** The default of {@code decay_to}. With 0, a model that is trained every night would stop learning without a word. */
     private static final double DECAY_TO = 0.1;
 
     private OptimizerOptions() {}
@@ -54,7 +54,7 @@ final class OptimizerOptions {
                 .intValue();
     }
 
-    /** What is switched off is left out. */
+    /** Adds the optimizer's options, except those that are switched off. */
     static void addTo(Map<String, Object> values, Optimization options) {
         values.put("optimizer", nameOf(options.optimizer()));
         values.put("weight_decay", options.weightDecay());

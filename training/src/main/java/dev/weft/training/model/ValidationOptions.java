@@ -77,7 +77,10 @@ public record ValidationOptions(
         return rows == 0;
     }
 
-    /** A model that scans for each check still draws rows, to compare its last version with the published one. */
+    /**
+     * How many held-out rows a job draws. A model that scans for each check still draws some, to compare its last
+     * version with the published one.
+     */
     public int rowsToDraw(int batchSize) {
         return scansForEachCheck() ? defaultRows(batchSize) : rows;
     }

@@ -32,7 +32,7 @@ final class ForwardPass {
 
     private final List<Operator> operators;
     private final int result;
-    /** Null for the operators that read the state or the examples. */
+    /** For each operator, how to compute it. It is null for those that read the state or the examples. */
     private final WholeOperator[] computed;
 
     /** The last operator that needs each value in memory, or -1 if none does. */

@@ -80,7 +80,7 @@ public final class Scorers implements AutoCloseable {
         return scoringThreads.paced;
     }
 
-    /** It reads the version's manifest, which the store caches, but no vectors. */
+    /** The keyed tables of a version. This reads the version's manifest, which the store caches, but no vectors. */
     public VersionVectors vectorsOf(Subject subject) {
         FileRef manifest = subject.version().manifest();
         return new VersionVectors(

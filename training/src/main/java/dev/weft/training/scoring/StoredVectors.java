@@ -155,7 +155,10 @@ final class StoredVectors {
         return found;
     }
 
-    /** Of the oldest run, which is the largest. Empty if this node has a copy itself, or if no node that is up has. */
+    /**
+     * A node that holds the shard's oldest run, which is the largest. It is empty if this node has a copy itself, or if
+     * no node that is up has.
+     */
     private Optional<Member> holderOf(StoredShard shard) {
         List<Member> holders = shard.runs().isEmpty()
                 ? List.of()
@@ -166,7 +169,10 @@ final class StoredVectors {
                 : Optional.of(holders.get(ThreadLocalRandom.current().nextInt(holders.size())));
     }
 
-    /** One call takes the place of several reads for each key. If it fails, the store may still find a copy, or will say why not. */
+    /**
+     * Asks a holder for some keys' rows, which takes one call in place of several reads for each key. If that fails,
+     * the store may still find a copy, or will say why not.
+     */
     private float[][] askHolder(Search search) {
         AtomicReference<float[][]> answer = new AtomicReference<>();
         try {
@@ -189,7 +195,7 @@ final class StoredVectors {
         return answer.get() == null ? find(search) : answer.get();
     }
 
-    /** For each key a byte that says whether it is stored, and if so its floats. */
+    /** Answers another node's request. For each key there is a byte that says whether it is stored, and if so its floats. */
     private ByteBuffer serve(Search search) {
         ByteBuffer bytes = ByteBuffer.allocate(search.keys().length * (1 + search.width() * Float.BYTES));
         for (float[] row : find(search)) {

@@ -18,9 +18,13 @@ public interface Validator {
      */
     FileRef heldOutRows(TrainingRecipe recipe, Optional<Version.HeldOut> drawn, Lease lease);
 
-    /** @param rows from {@link #heldOutRows}, of any job of this model */
+    /**
+     * The loss of a version on drawn rows.
+     *
+     * @param rows from {@link #heldOutRows}, of any job of this model
+     */
     float loss(Model model, Version version, FileRef rows);
 
-    /** Reads the whole source. */
+    /** The loss of a version on all held-out rows, which takes a scan of the whole source. */
     float lossOfAllHeldOutRows(TrainingRecipe recipe, Version version);
 }

@@ -6,14 +6,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 
-/** See {@link RowCursor#latestOf}. */
+/** Merges several cursors into one, in which the latest row of each key counts. */
 final class MergedCursor implements RowCursor {
     private record Source(RowCursor cursor, int age) {}
 
     private final PriorityQueue<Source> waiting = new PriorityQueue<>(
             Comparator.<Source>comparingLong(source -> source.cursor.key()).thenComparingInt(Source::age));
 
-    /** Those that are at the present key, the latest first. */
+    /** The cursors that are at the present key, the latest first. */
     private final List<Source> current = new ArrayList<>();
 
     MergedCursor(List<RowCursor> latestFirst) {

@@ -112,7 +112,10 @@ public final class ShardWriter {
                 runs.stream().mapToInt(run -> copies.get(run.file())).min().orElse(Integer.MAX_VALUE));
     }
 
-    /** A version counts only if all of it is on two machines, so a run that no longer is must be written again too. */
+    /**
+     * How many of the latest runs to merge into the new one. A version counts only if all of it is on two machines, so
+     * a run that no longer is must be written again too.
+     */
     private int mergedRuns(long changedRows, Map<FileRef, Integer> copies) {
         int needed = 0;
         for (int index = 0; index < runs.size(); index++) {
@@ -127,7 +130,7 @@ public final class ShardWriter {
         return merged;
     }
 
-    /** The cursor is at its first row. Returns how many there were. */
+    /** Writes all of a cursor's rows as pages, and returns how many there were. The cursor must be at its first row. */
     private long writePages(RowCursor rows, FileWriter file) {
         long rowBytes = (long) table.width() * Float.BYTES;
         LongStream.Builder firstKeys = LongStream.builder();

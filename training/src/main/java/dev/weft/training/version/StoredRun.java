@@ -76,7 +76,7 @@ public record StoredRun(FileRef file, long rows, int width, Span written, Span b
         return (int) Math.min(PAGE_ROWS, rows - (long) page * PAGE_ROWS);
     }
 
-    /** For the page after the last, where the last ends. */
+    /** Where a page begins in the file. For the page after the last, that is where the last ends. */
     long positionOf(int page) {
         return Math.min(rows, (long) page * PAGE_ROWS) * rowBytes();
     }

@@ -33,7 +33,7 @@ public record StoredShard(List<Slot> slots, List<Integer> widths, Span buckets, 
         return new Span(first, first + widths.get(index));
     }
 
-    /** Of the rows that count. */
+    /** The size of the latest row of each key, without the older rows that those have replaced. */
     public long bytes() {
         return keys
                 * (Long.BYTES

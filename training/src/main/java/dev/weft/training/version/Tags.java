@@ -23,8 +23,8 @@ public record Tags(SortedMap<String, Long> versions) {
     }
 
     /**
-     * The record is written with a model's first version. So a model that has versions and no record is older than tags,
-     * and its latest version counts as published. The next change to its versions writes that down.
+     * Reads a model's tags. Their record is written with its first version. So a model that has versions and no record
+     * is older than tags, and its latest version counts as published. The next change to its versions writes that down.
      */
     public static Tags of(Snapshot snapshot, Model model) {
         return snapshot.get(key(model), Tags.class).orElseGet(() -> {

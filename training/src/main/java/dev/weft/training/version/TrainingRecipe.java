@@ -21,7 +21,7 @@ public record TrainingRecipe(long after, Model model, FrozenQuery source) {
                 model.options().batchSize());
     }
 
-    /** The same recipe, for a version that has the content of one that it made. */
+    /** The same recipe, for a restored or cloned version whose content this recipe made. */
     public TrainingRecipe following(long version) {
         return new TrainingRecipe(version, model, source);
     }

@@ -36,7 +36,7 @@ public record Version(
         Optional<HeldOut> heldOut,
         Optional<Origin> origin,
         boolean endsJob) {
-    /** In place of a job, for a version that a statement has imported, restored or cloned. */
+    /** Stands in for the job of a version that a statement has imported, restored or cloned. */
     public static final long NO_JOB = 0;
 
     public static final int SAFE_COPIES = 3;

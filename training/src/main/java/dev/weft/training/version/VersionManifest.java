@@ -24,7 +24,10 @@ public record VersionManifest(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<StoredShard> shards) {
     private static final int FORMAT = 2;
 
-    /** That of a version with keyed tables, which a release that does not know them must not take for whole. */
+    /**
+     * The format of a version with keyed tables. It differs so that a release which does not know them cannot take the
+     * version for whole.
+     */
     private static final int KEYED_FORMAT = 3;
 
     public VersionManifest {
@@ -78,7 +81,7 @@ public record VersionManifest(
         return Stream.concat(tileFiles().stream(), runFiles().stream()).toList();
     }
 
-    /** In ascending order of their buckets. */
+    /** The stored shards of a keyed table, in ascending order of their buckets. */
     public List<StoredShard> shardsOf(KeyedTable table) {
         return shards.stream()
                 .filter(shard -> shard.isOf(table))

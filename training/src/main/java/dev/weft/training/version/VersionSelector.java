@@ -13,7 +13,7 @@ public sealed interface VersionSelector {
 
     record Tagged(String tag) implements VersionSelector {}
 
-    /** For a request that has an argument for each way. */
+    /** Makes a selector from a request's two arguments, of which at most one may be given. */
     static VersionSelector of(Optional<Long> number, Optional<String> tag) {
         if (number.isPresent() && tag.isPresent()) {
             throw ModelException.invalid("Give either a version or a tag, not both");

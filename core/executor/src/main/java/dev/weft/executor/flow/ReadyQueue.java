@@ -349,7 +349,7 @@ public final class ReadyQueue {
             return;
         }
         if (inputPacer.holds(readyOperation)) {
-            // A sleeping thread must set its timer.
+            // Wake a thread, so that it goes back to sleep only until this operation is due.
             computable.signal();
         } else {
             enqueue(readyOperation);

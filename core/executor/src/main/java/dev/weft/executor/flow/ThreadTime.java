@@ -15,7 +15,7 @@ final class ThreadTime {
         }
     }
 
-    /** As of the last change. */
+    /** The total time, up to the last change in the number of threads. */
     long nanos() {
         return nanos;
     }

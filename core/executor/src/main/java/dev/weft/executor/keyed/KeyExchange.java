@@ -121,7 +121,11 @@ public final class KeyExchange {
         return new FrozenTables(List.copyOf(frozen), () -> frozen.forEach(Shard.Frozen::release));
     }
 
-    /** @param answered is called, perhaps at once and by any thread, when {@link #lookUp} need not wait */
+    /**
+     * Asks the owners of some examples' keys for their vectors.
+     *
+     * @param answered is called, perhaps at once and by any thread, when {@link #lookUp} need not wait
+     */
     public void request(long iteration, Operator.Lookup lookup, Span examples, Runnable answered) {
         LookupId id = idOf(iteration, lookup, examples);
         SparseRows input = callbacks.readKeys(iteration, lookup.input(), examples);
@@ -137,7 +141,10 @@ public final class KeyExchange {
         }
     }
 
-    /** It changes nothing unless it gets all the memory that it needs, so it can be tried again. */
+    /**
+     * Fills a matrix from the answers to a {@link #request}. It changes nothing unless it gets all the memory that it
+     * needs, so it can be tried again.
+     */
     public void lookUp(long iteration, Operator.Lookup lookup, Span examples, Matrix into) {
         LookupId id = idOf(iteration, lookup, examples);
         Pending asked = pending.get(id);
@@ -160,7 +167,10 @@ public final class KeyExchange {
         pending.remove(id).answers().forEach(answer -> answer.block().release());
     }
 
-    /** Like {@link #lookUp}, it can be tried again. */
+    /**
+     * Sums some examples' rows by key, and sends the sums to the keys' owners. Like {@link #lookUp}, it can be tried
+     * again.
+     */
     public void scatter(long iteration, Work.Scatter scatter, Span examples, Matrix values) {
         KeyedUpdate.Operand operand = scatter.update().operands().get(scatter.operand());
         int table = tables.indexOf(scatter.update().table());

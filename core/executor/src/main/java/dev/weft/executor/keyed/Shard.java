@@ -75,7 +75,11 @@ final class Shard {
         forEachAbsent(keys, found, (index, initialRow) -> copyRow(initial.output(slot), initialRow, into, index));
     }
 
-    /** @param operands for each of the update's, a row for each key, or one row for all */
+    /**
+     * Applies an iteration's update to the rows of some keys.
+     *
+     * @param operands a matrix for each operand of the update, with a row for each key or one row for all
+     */
     void update(long iteration, KeyedUpdate update, long[] keys, List<Matrix> operands) {
         if (compiled != update) {
             compiled = update;
@@ -106,7 +110,10 @@ final class Shard {
         }
     }
 
-    /** The caller sees to it that the version's update has been made, and no later one. */
+    /**
+     * Keeps a version's rows readable while it is saved. The caller must have made that version's update, and no later
+     * one.
+     */
     Frozen freeze(long version) {
         lock.lock();
         try {
@@ -121,7 +128,10 @@ final class Shard {
         }
     }
 
-    /** A loop of its own lets the processor wait for several cache misses at once. */
+    /**
+     * Finds the row of each key. In a loop that does nothing else, the processor can wait for several cache misses at
+     * once.
+     */
     private int[] find(long[] keys) {
         int[] found = new int[keys.length];
         for (int index = 0; index < keys.length; index++) {

@@ -127,7 +127,8 @@ public final class MemoryPool {
 
         public void release() {
             if (holders.decrementAndGet() == 0) {
-                // Otherwise each frame's execution would be kept from the garbage collector by the next.
+                // Drop the callback, which refers to a frame's execution. Otherwise each execution would keep the one
+                // before it from the garbage collector.
                 nextUse = NEVER;
                 discardCopy();
                 if (offset != ON_DISK) {

@@ -8,7 +8,10 @@ import java.util.concurrent.atomic.AtomicLong;
  * are never spilled. What they need beyond that is paged to disk, so a table that outgrows its plan is only slower.
  */
 public final class RowMemory {
-    /** It stays in place until it is released, or until the pool is gone. Its first contents are arbitrary. */
+    /**
+     * A piece of memory, which stays in place until it is released or the pool is gone. Its first contents are
+     * arbitrary.
+     */
     public record Region(MemorySegment memory, Runnable release) {}
 
     private final MemoryPool pool;

@@ -66,7 +66,7 @@ final class ComputeThread {
             finished = null;
             stopwatch.begin(readyOperation);
             if (readyOperation.work() instanceof Work.RequestVectors(var lookup)) {
-                // The thread goes on, and whoever brings the last answer ends the operation.
+                // This thread does not wait. The thread that receives the last answer ends the operation.
                 keys.request(
                         readyOperation.iteration(),
                         lookup,

@@ -21,7 +21,10 @@ final class BatchTables {
 
     private BatchTables() {}
 
-    /** How many indices each has. A model without a label knows the label's tables too, to say why it lacks them. */
+    /**
+     * How many indices each table of the batch has. The label's tables are listed even for a model without a label, so
+     * that an error can say why it lacks them.
+     */
     static Map<String, Integer> arities(Signature signature) {
         Map<String, Integer> arities = new HashMap<>(Map.of("features", 1, "labels", 1, "class_weights", 1));
         templates(signature)

@@ -50,7 +50,7 @@ final class ExpressionBinder {
     private final ColumnScope scope;
     private final BlockFunctions blockFunctions;
     private final CallBinder calls;
-    /** Present in an expression over whole tables. */
+    /** The binder for references to tables. It is present only in an expression over whole tables. */
     private Optional<TableExpressionBinder> tables = Optional.empty();
 
     private int depth;

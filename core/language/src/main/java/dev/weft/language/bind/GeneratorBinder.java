@@ -36,7 +36,7 @@ final class GeneratorBinder {
         return PARAMETERS.containsKey(function);
     }
 
-    /** In a query: {@code TABLE(zero_blocks(3, 4))}. */
+    /** Binds a generator that a query reads, as in {@code TABLE(zero_blocks(3, 4))}. */
     static FromItem.Generated bind(TableFunctionInvocation call, DefinitionContext context) {
         String function = call.getName().toString().toLowerCase(Locale.ROOT);
         if (!knows(function)) {
@@ -51,7 +51,7 @@ final class GeneratorBinder {
         return generator.source(ExpressionBinder.ofNumbers(context::position, context.names()));
     }
 
-    /** In an expression over whole tables, which was parsed from the text that starts at {@code start}. */
+    /** Binds a generator in an expression over whole tables, which was parsed from the text that starts at {@code start}. */
     static FromItem.Generated bind(FunctionCall call, TextPosition start, VisibleNames names) {
         GeneratorBinder generator = new GeneratorBinder(start.of(call), CallBinder.lowerCaseName(call));
         call.getArguments()

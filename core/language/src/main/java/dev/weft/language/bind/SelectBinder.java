@@ -33,7 +33,10 @@ final class SelectBinder {
 
     record Bound(BlockQuery query, List<OutputColumn> outputs) {}
 
-    /** One item of the select list. If it is a key, its id is its class here, or {@link BlockQuery#ZERO}. */
+    /**
+     * One item of the select list. If it is a block index, its id is its class in {@link JoinKeys}, or {@link
+     * BlockQuery#ZERO}.
+     */
     private record Item(TextPosition position, String name, BoundExpression meaning) {}
 
     private final DefinitionContext context;

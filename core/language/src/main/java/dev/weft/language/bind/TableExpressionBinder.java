@@ -42,7 +42,7 @@ final class TableExpressionBinder {
         return new FromItem.TableExpression(BlockQuery.of(start.of(expression), binder.sources, term));
     }
 
-    /** Empty if the name is not that of a table. */
+    /** Binds a name as a table, or returns nothing if no table has that name. */
     Optional<BoundExpression> table(Identifier identifier) {
         if (!namesTable(identifier)) {
             return Optional.empty();
@@ -54,7 +54,7 @@ final class TableExpressionBinder {
         return Optional.of(read(start.of(identifier), bound.source()));
     }
 
-    /** Empty if the function is one of blocks or of numbers. */
+    /** Binds a call of a function of whole tables, or returns nothing if the function is one of blocks or of numbers. */
     Optional<BoundExpression> call(FunctionCall call) {
         String name = CallBinder.lowerCaseName(call);
         TextPosition position = start.of(call);

@@ -16,7 +16,7 @@ public final class ProgramCompiler {
 
     private ProgramCompiler() {}
 
-    /** For a program without a MINIMIZE clause, or one whose optimizer is plain gradient descent. */
+    /** Binds a program that has no MINIMIZE clause, or whose optimizer is plain gradient descent. */
     public static Program bind(String recursiveText, Signature signature) {
         return bind(recursiveText, signature, PLAIN_DESCENT);
     }

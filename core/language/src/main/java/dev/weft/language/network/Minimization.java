@@ -199,10 +199,10 @@ public final class Minimization {
         return new Trained(position, head.family(), patterns.toString(), indices.toString());
     }
 
-    /** As PyTorch's {@code clip_grad_norm_}. */
+    /** Defines the gradients' norm and their clipping, as PyTorch's {@code clip_grad_norm_} does. */
     private void clipping(List<Trained> trained) {
-        // The norm of a table of vectors would need a sum over all its owners before any of them could update. It is
-        // left out.
+        // Keyed tables are left out of the norm. Theirs would need a sum over all their owners before any owner could
+        // update.
         String squares = trained.stream()
                 .filter(tables -> !isKeyed(tables.family()))
                 .map(tables -> fill(tables, "        SELECT sum(total(m * m)) AS m FROM $W_gradient[$I]$P"))

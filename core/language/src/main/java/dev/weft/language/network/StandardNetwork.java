@@ -67,7 +67,7 @@ public final class StandardNetwork {
             hidden = List.copyOf(hidden);
         }
 
-        /** Without sparse inputs. */
+        /** The options of a network without sparse inputs. */
         public Options(
                 Task task,
                 List<Integer> hidden,
@@ -116,7 +116,7 @@ public final class StandardNetwork {
         return new StandardNetwork(options).write();
     }
 
-    /** The same with the optimizer written out, so that it needs no options beside it. */
+    /** The forward pass with the optimizer written out, so that it needs no options beside it. */
     public static String text(Options options) {
         return Minimization.expand(
                 ProgramParser.parse(forwardPass(options)),
@@ -157,7 +157,10 @@ public final class StandardNetwork {
         }
     }
 
-    /** Vectors start at zero, so a key that training has not met adds nothing, and a rare one adds little noise. */
+    /**
+     * Defines the embeddings' initial state. Vectors start at zero, so a key that training has not met adds nothing,
+     * and a rare one adds little noise.
+     */
     private void embeddingState() {
         Embedding embedding = options.embedding();
         if (embedding.inputs() > 0) {
@@ -183,7 +186,10 @@ public final class StandardNetwork {
         define("from_keys[i:1...] AS (matmul(%s, embedding_weights[i-1]))", sideBySide(1, inputs));
     }
 
-    /** Halving the list copies each vector a few times only, however many there are. */
+    /**
+     * Concatenates the vectors of a range of inputs. It halves the range, so that each vector is copied only a few
+     * times, however many there are.
+     */
     private static String sideBySide(int first, int last) {
         int middle = (first + last) / 2;
         return first == last
@@ -286,7 +292,10 @@ public final class StandardNetwork {
         return "z[i][" + layers + "]";
     }
 
-    /** A batch whose weights are all 0 has a loss of 0. The floor is below every sum of weights that is not 0. */
+    /**
+     * Defines the loss. Its divisor has a tiny floor, below every sum of weights that is not 0, so a batch whose
+     * weights are all 0 has a loss of 0.
+     */
     private void cost(String losses) {
         if (options.weighted()) {
             define("share[i:1...] AS (class_weights[i] / maximum(total(class_weights[i]), 1e-37))");
@@ -296,7 +305,7 @@ public final class StandardNetwork {
         }
     }
 
-    /** Layers that follow each other and have the same body share a definition. A layer without a body has no table. */
+    /** Defines a table for each layer that has a body. Neighbouring layers with the same body share one definition. */
     private void defineByLayer(String head, int last, IntFunction<Optional<String>> bodies) {
         int first = 1;
         for (int layer = 1; layer <= last; layer++) {
@@ -314,7 +323,7 @@ public final class StandardNetwork {
         return widths.collect(Collectors.joining(", ", "ARRAY[", "][l]"));
     }
 
-    /** {@code $L} stands for the last layer. */
+    /** Adds a definition, in which {@code $L} stands for the number of the last layer. */
     private void define(String format, Object... arguments) {
         definitions.add(format.formatted(arguments).replace("$L", String.valueOf(layers)));
     }

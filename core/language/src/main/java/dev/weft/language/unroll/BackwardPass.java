@@ -49,7 +49,7 @@ final class BackwardPass {
         return uses.size();
     }
 
-    /** Empty if no gradient reaches the node. */
+    /** The gradient of the loss by a node, or nothing if no gradient reaches the node. */
     Optional<MatrixNode> gradientOf(MatrixNode target) {
         if (!uses.containsKey(target)) {
             return Optional.empty();

@@ -52,7 +52,10 @@ record DerivativeRules(MatrixAlgebra algebra) {
         };
     }
 
-    /** Where it can, a slope is read from the result, which the next product keeps anyway, so that x can be freed. */
+    /**
+     * The rules for a function of one operand x. Where possible, the slope is computed from the result, which the next
+     * product keeps anyway, so that x can be freed.
+     */
     private List<Rule> unary(UnaryFunction function, MatrixNode x, MatrixNode result) {
         UnaryOperator<MatrixNode> backward = switch (function) {
             case SIGN, STEP -> null;
@@ -105,7 +108,10 @@ record DerivativeRules(MatrixAlgebra algebra) {
         });
     }
 
-    /** After relu, the result is above zero exactly where both let the gradient through, so nothing else need be kept. */
+    /**
+     * The rule for dropout. After relu, the result is above zero exactly where both relu and dropout let the gradient
+     * through, so nothing else need be kept.
+     */
     private Rule dropout(MatrixOperation.Dropout dropout, MatrixNode result) {
         if (dropout.operand().operation() instanceof MatrixOperation.Unary(var function, var x)
                 && function == UnaryFunction.RELU) {
@@ -114,7 +120,7 @@ record DerivativeRules(MatrixAlgebra algebra) {
         return new Rule(dropout.operand(), g -> algebra.dropout(spread(g, result), dropout.rate(), dropout.stream()));
     }
 
-    /** Elements that tie for the maximum get equal shares. */
+    /** The gradient of a maximum. Elements that tie for it get equal shares. */
     private MatrixNode shareAmongMaxima(MatrixNode g, Axis over, MatrixNode x, MatrixNode maxima) {
         MatrixNode isMaximum = algebra.lowered(complement(algebra.unary(UnaryFunction.STEP, algebra.minus(maxima, x))));
         return algebra.gate(algebra.over(g, algebra.reduce(Fold.SUM, over, isMaximum)), isMaximum);

@@ -61,7 +61,8 @@ final class DerivedProgram {
                         .addAll(definitions);
             }
         }
-        // Being read is what makes a table a part of the state, and the gradient of a table need not read it.
+        // A table is a part of the state only if a later iteration reads it, and the printed gradients may no longer do
+        // so. Add a definition that reads each such table.
         unread.removeAll(indexed.pastReads());
         if (!replacements.isEmpty()) {
             unread.forEach(target -> additions.add(

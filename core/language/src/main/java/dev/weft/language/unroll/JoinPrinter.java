@@ -244,7 +244,10 @@ final class JoinPrinter {
         return reference(skipComposites(node));
     }
 
-    /** The table that an operand of a product reads, since its transposition is written inside {@code matmul}. */
+    /**
+     * The table that an operand of a product reads. A transposition is skipped, since it is printed inside {@code
+     * matmul}.
+     */
     private static MatrixNode factor(MatrixNode operand) {
         return skipComposites(operand.operation() instanceof MatrixOperation.Transposed(var inner) ? inner : operand);
     }
@@ -268,7 +271,10 @@ final class JoinPrinter {
                         cols);
     }
 
-    /** Each table is joined on the axes along which it is not repeated, to the first table that has that axis. */
+    /**
+     * Prints an element-wise node. Each table is joined on the axes along which it is not repeated, to the first table
+     * that has that axis.
+     */
     private String elementwise(MatrixNode node) {
         SequencedMap<MatrixNode, String> aliases = new LinkedHashMap<>();
         String formula = formula(node, node, aliases);

@@ -189,7 +189,7 @@ final class KeyedLowering {
         return new KeyedUpdate(update.table(), operands, update.rule());
     }
 
-    /** Empty if the step scatters nothing into the table, as in iteration 0. */
+    /** What a step does to a keyed table. It is empty if the step scatters nothing into the table, as in iteration 0. */
     private Optional<KeyedUpdate> update(KeyedTable table, Step step) {
         SequencedMap<Slot, Integer> changed = changedState(step);
         changed.keySet().retainAll(table.slots());

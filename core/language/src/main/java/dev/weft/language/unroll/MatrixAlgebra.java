@@ -64,7 +64,10 @@ final class MatrixAlgebra {
         return node(new MatrixOperation.Generated(scale, draw), operators.add(operator));
     }
 
-    /** Only what is computed from the batch has a row for each example, so zeros of such a shape read their model. */
+    /**
+     * Zeros in the shape of another node. Only what is computed from the batch can have a row for each example, so
+     * zeros of such a shape are computed from that node.
+     */
     MatrixNode zerosLike(MatrixNode model) {
         return model.rows().batched() || model.cols().batched()
                 ? composite(gate(model, number(0)))
@@ -166,7 +169,7 @@ final class MatrixAlgebra {
         return reduce(Fold.SUM, Axis.COLS, operand);
     }
 
-    /** Adds along the rows as they are stored, and then adds those sums. */
+    /** The sum of all elements. It adds along the rows as they are stored, and then adds those sums. */
     MatrixNode total(MatrixNode operand) {
         return reduce(Fold.SUM, Axis.ROWS, rowSums(valueOf(operand).transposed() ? transposed(operand) : operand));
     }
@@ -176,7 +179,7 @@ final class MatrixAlgebra {
         return node.isPending() ? pending(node.operation()) : node;
     }
 
-    /** The node, which is no longer pending. */
+    /** Lowers a node if it is still pending, and returns it. */
     MatrixNode lowered(MatrixNode node) {
         valueOf(node);
         return node;

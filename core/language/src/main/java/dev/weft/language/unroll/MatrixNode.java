@@ -59,7 +59,7 @@ final class MatrixNode {
         return loweredAt < reader.loweredAt;
     }
 
-    /** Null while it is pending. */
+    /** What this node has been lowered to, or null while it is pending. */
     MatrixValue value() {
         return value;
     }

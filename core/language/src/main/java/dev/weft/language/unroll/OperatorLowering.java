@@ -73,7 +73,7 @@ final class OperatorLowering {
         return mode.training();
     }
 
-    /** Null if the iteration has no such table. */
+    /** The value of a table, or null if the iteration has no such table. */
     MatrixValue valueOf(Slot member) {
         return values.get(member);
     }

@@ -89,7 +89,10 @@ final class RowFunctions {
         return algebra.over(x, algebra.lowered(algebra.unary(UnaryFunction.SQRT, squared)));
     }
 
-    /** Taking each row's peak away keeps exp from overflowing. No result depends on it, so no gradient passes through it. */
+    /**
+     * Subtracts each row's maximum, which keeps exp from overflowing. No result depends on the maximum, so no gradient
+     * passes through it.
+     */
     private MatrixNode shifted(MatrixNode logits) {
         MatrixNode peak = algebra.composite(algebra.reduce(Fold.MAX, Axis.COLS, logits));
         return algebra.lowered(algebra.minus(logits, peak));

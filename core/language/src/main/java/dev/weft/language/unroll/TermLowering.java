@@ -129,7 +129,7 @@ record TermLowering(
         };
     }
 
-    /** The sum of the tables, each padded to its place. */
+    /** Puts tables side by side, by padding each with zeros to its place and adding them up. */
     private MatrixNode concat(TextPosition position, List<MatrixNode> tables) {
         MatrixAlgebra algebra = iteration.algebra();
         int width = tables.stream().mapToInt(table -> table.cols().length()).reduce(0, Math::addExact);
@@ -144,7 +144,7 @@ record TermLowering(
         return sum;
     }
 
-    /** The labels of a regression have one column, so any others are one-hot classes. */
+    /** Whether a node is the table of labels and holds one-hot classes. A regression's labels have only one column. */
     private static boolean isClasses(MatrixNode labels) {
         return labels.operation() instanceof MatrixOperation.Named(var member, var _)
                 && member.family().equals("labels")

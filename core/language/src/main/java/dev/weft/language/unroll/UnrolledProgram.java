@@ -184,7 +184,7 @@ public final class UnrolledProgram implements Program {
 
     private Step scoring(IterationRange iterationRange, int rows) {
         UnrollBudget budget = new UnrollBudget();
-        // Lowering the whole range could fail on shapes that only a full batch gives.
+        // Lower only what PREDICT reads. The rest could fail on shapes that only a full batch gives.
         Set<Slot> needed = new HashSet<>(Set.of(PREDICT));
         List<TemplateInstance> instances = new ArrayList<>();
         iterationRange.instances().forEach(instances::add);

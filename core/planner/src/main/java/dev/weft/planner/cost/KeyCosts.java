@@ -13,7 +13,7 @@ import java.util.stream.Stream;
  * Times are given as the floating-point operations that a core could have done instead.
  */
 final class KeyCosts {
-    /** Sorting it among the others, or missing the cache twice to find its row. */
+    /** The cost of one key: sorting it among the others, or missing the cache twice to find its row. */
     private static final double FLOPS_PER_KEY = 10_000;
 
     private static final double FLOPS_PER_ELEMENT = 70;
@@ -24,7 +24,7 @@ final class KeyCosts {
         return keys(task) * FLOPS_PER_KEY + keys(task) * rect(task).cols().length() * FLOPS_PER_ELEMENT;
     }
 
-    /** Of all owners together. An update reads and writes all slots of its table. */
+    /** The work that a task causes at all the keys' owners together. An update reads and writes all slots of its table. */
     static double flopsAtTheOwners(Task task) {
         int width = task.work() instanceof Work.Scatter scatter
                 ? 2 * scatter.update().table().width()
@@ -37,12 +37,15 @@ final class KeyCosts {
                 * (Long.BYTES + (double) Float.BYTES * rect(task).cols().length());
     }
 
-    /** With each owner. */
+    /** How many messages a task exchanges with each owner. */
     static int messages(Task task) {
         return task.work() instanceof Work.LookUp ? 2 : 1;
     }
 
-    /** Of the messages that a node holds for its examples: once as they travel, and once gathered. */
+    /**
+     * The memory for the messages about a node's examples. Each counts twice: as it travels, and when it has been
+     * gathered.
+     */
     static long messageBytes(List<Task> tasksOfOneNode) {
         return (long) (2
                 * tasksOfOneNode.stream()

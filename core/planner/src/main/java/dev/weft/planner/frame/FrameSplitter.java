@@ -67,7 +67,8 @@ final class FrameSplitter {
                 parts.get(lastUses[id]).drops.add(carriers.get(id));
             }
         }
-        // These go first, because they have no iteration of their own, and a frame's iterations must not decrease.
+        // Exports that a later part passes on go first, because they have no iteration of their own, and a frame's
+        // iterations must not decrease.
         whole.exports().forEach((slot, id) -> {
             if (exportParts.get(slot) > partOf[id]) {
                 parts.get(exportParts.get(slot)).exportLate(slot, id);

@@ -75,7 +75,10 @@ public record ArithmeticProfile(List<Load> heavy, double flops, long stateBytes,
         return heavy.stream().mapToLong(load -> load.shape().bytes()).sum();
     }
 
-    /** Of weights whose results meet, the largest stands for all. The others will follow its columns. */
+    /**
+     * Treats the weights of {@link FirstProducts} whose results meet as one matrix. The largest stands for all, and the
+     * others will follow its columns.
+     */
     private static void mergeFirstProducts(
             List<Operator> operators, TilingGroups tilingGroups, Set<Integer> state, Map<Integer, Double> anchored) {
         FirstProducts firstProducts = new FirstProducts(operators);

@@ -58,7 +58,7 @@ public final class FirstProducts {
         return lookedUp.get(operator);
     }
 
-    /** The products whose results meet this one's, itself among them. Empty unless it is a first product. */
+    /** The products whose results meet this one's, itself among them. It is empty unless this is a first product. */
     public List<Operator.Product> partnersOf(int product) {
         return partners.getOrDefault(product, List.of());
     }

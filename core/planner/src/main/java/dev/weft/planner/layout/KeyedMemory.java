@@ -10,7 +10,11 @@ public final class KeyedMemory {
 
     private KeyedMemory() {}
 
-    /** @param stateBytes the part of all other state that falls to this budget */
+    /**
+     * The most that keyed rows may take of one budget.
+     *
+     * @param stateBytes the part of all other state that falls to this budget
+     */
     public static long bytesMax(long budgetBytes, long stateBytes) {
         return Math.clamp(budgetBytes - BYTES_PER_STATE_BYTE * stateBytes, budgetBytes / 16, budgetBytes / 3 * 2);
     }

@@ -23,7 +23,10 @@ public final class KeyPlacement {
                 .toList();
     }
 
-    /** A scattered sum is defined by blocks of examples, so no tile may cut through one. */
+    /**
+     * The tiles on which an operand of a keyed update is summed by key. Such a sum is defined by blocks of examples, so
+     * no tile may cut through one.
+     */
     public static List<Tile> scatters(Shape shape, KeyedUpdate.Operand operand, Layout layout) {
         return operand.isScattered()
                 ? tiles(shape, operand.input(), layout, KeyedUpdate.BLOCK_ROWS)

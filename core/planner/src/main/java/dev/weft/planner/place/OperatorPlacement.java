@@ -186,7 +186,10 @@ public final class OperatorPlacement {
         }
     }
 
-    /** What it takes to bring matrices of one shape to some tiles, counted in halves of one. Zeros do not travel. */
+    /**
+     * The cost of bringing matrices of one shape to some tiles. A dense matrix counts 2 and a sparse one 1, since zeros
+     * do not travel.
+     */
     private int traffic(List<Integer> operands, List<Tile> destination) {
         return operands.stream()
                 .filter(operand -> !tiles(operand).equals(destination)
@@ -303,7 +306,10 @@ public final class OperatorPlacement {
                 .toList();
     }
 
-    /** Columns stay where they are, and zeros are made beside the first and the last. */
+    /**
+     * Places a slice or a padding of columns. The input's columns stay on their nodes, and zeros are made beside the
+     * first and the last.
+     */
     private List<WorkBox> shiftedBoxes(Operator.Columns columns) {
         int inputCols = shape(columns.input()).cols();
         int cols = columns.shape().cols();

@@ -5,10 +5,13 @@ import java.util.List;
 
 /** Decides which parts of a batch are fetched without their zeros, as the inputs of categories and bags mostly are. */
 final class SparseBatches {
-    /** A term of a sparse product costs several times as much as one of a dense product. */
+    /**
+     * The largest share of non-zeros for a sparse batch. A term of a sparse product costs several times as much as one
+     * of a dense product.
+     */
     private static final double DENSITY_MAX = 0.1;
 
-    /** The entries are on the heap, outside the run's budget, and take 12 bytes each. */
+    /** The most entries in a sparse batch. They are on the heap, outside the run's budget, and take 12 bytes each. */
     private static final long ENTRIES_MAX = 1 << 20;
 
     private SparseBatches() {}

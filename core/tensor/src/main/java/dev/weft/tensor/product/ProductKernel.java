@@ -33,9 +33,9 @@ interface ProductKernel {
     /** When a kernel rounds its sums. */
     enum Rounds {
         NEVER,
-        /** Once, before it stores them. */
+        /** The kernel rounds once, before it stores the sums. */
         AT_THE_END,
-        /** After each {@link Summation#SEGMENT}, of which the slab must hold a whole number. */
+        /** The kernel rounds after each {@link Summation#SEGMENT}, of which the slab must hold a whole number. */
         EACH_SEGMENT
     }
 

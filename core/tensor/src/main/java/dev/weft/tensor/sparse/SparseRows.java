@@ -53,7 +53,7 @@ public record SparseRows(int[] starts, long[] keys, float[] weights) {
             weights = new float[keys.length];
         }
 
-        /** A row's keys must come in ascending order. */
+        /** Adds an entry. A row's keys must come in ascending order. */
         public void add(long key, float weight) {
             if (entries == keys.length) {
                 keys = Arrays.copyOf(keys, 2 * entries);
@@ -67,7 +67,7 @@ public record SparseRows(int[] starts, long[] keys, float[] weights) {
             starts[++rows] = entries;
         }
 
-        /** Rows that were never begun are empty. */
+        /** Returns the matrix. Rows that were never begun are empty. */
         public SparseRows build() {
             Arrays.fill(starts, rows + 1, starts.length, entries);
             return new SparseRows(starts, keys, weights);

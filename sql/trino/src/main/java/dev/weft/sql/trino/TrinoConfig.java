@@ -109,7 +109,7 @@ final class TrinoConfig {
 
     private void gateway(int cores, long heapBytes) {
         set("catalog.store", "memory");
-        // Catalogs are rarely dropped, so one stays on the workers until they restart, and nobody asks them about it.
+        // Catalogs are rarely dropped, so a dropped one is left on the workers until they restart.
         set("catalog.prune.enabled", false);
         set("query.max-history", 100);
         set("query.min-expire-age", "10s");

@@ -12,7 +12,7 @@ final class ColumnCoverage {
     @JsonProperty
     private long nulls;
 
-    /** One bit for each twelfth. */
+    /** Which twelfths of the year occur, with one bit for each. */
     @JsonProperty
     private int partsOfYear;
 

@@ -31,7 +31,7 @@ record ColumnReporter(SourceProfile profile, Map<Integer, Long> knownCounts) {
     private static final Pattern NAME_OF_A_KEY = Pattern.compile("(?i)(.*_)?(id|code|zip)|.*key");
     private static final Set<String> WHOLE_NUMBERS = Set.of("tinyint", "smallint", "integer", "bigint");
 
-    /** In the order of the source's columns. */
+    /** A report for each of the source's columns, in their order. */
     List<ColumnReport> reports(List<Feature> features, Optional<PredictionTarget> target) {
         ColumnRoles roles = profile.roles();
         int[] featurePositions = roles.features();

@@ -10,7 +10,7 @@ final class DistinctCount {
     private static final int INDEX_BITS = 10;
     private static final int REGISTERS = 1 << INDEX_BITS;
 
-    /** Empty until the first key. */
+    /** HyperLogLog's registers. There are none until the first key. */
     @JsonProperty
     private byte[] registers = {};
 

@@ -151,7 +151,10 @@ public final class EncodingFitter {
         };
     }
 
-    /** The time line, and the wave of a year that the source has only a part of, would put later dates where nothing was learned. */
+    /**
+     * Encodes a date. The time line, and the wave of a year that the source has only a part of, are left out by
+     * default, since they would put later dates where nothing was learned.
+     */
     private Feature date(int position, Scaling scaling, List<CalendarCycle> shortCycles) {
         List<CalendarCycle> cycles = new ArrayList<>(shortCycles);
         if (options.extrapolateDates() || profile.summary(position).coverage().spansTheYear()) {

@@ -59,7 +59,7 @@ public final class ClusterValidator implements Validator {
 
     record Scoring(Scorers.Subject subject, List<SourceColumn> columns, FileRef file) {}
 
-    /** Each loss is multiplied by its row's weight. */
+    /** The sum of some rows' losses, each multiplied by its row's weight, and the sum of those weights. */
     record Total(ExactSum losses, ExactSum weights) {}
 
     private final ClusterNode node;

@@ -33,7 +33,10 @@ public record ExampleFormat(boolean classified, boolean weighted, List<Field> fi
         KEYS
     }
 
-    /** The last two are present for their own forms alone. */
+    /**
+     * A part of a spooled example. Its {@code moment} and {@code embedded} are present only for the forms MOMENT and
+     * KEYS.
+     */
     public record Field(Form form, int width, Optional<Feature.Moment> moment, Optional<Feature.Embedded> embedded) {}
 
     public interface InputConsumer {
@@ -73,7 +76,7 @@ public record ExampleFormat(boolean classified, boolean weighted, List<Field> fi
         return fields.stream().mapToInt(Field::width).sum();
     }
 
-    /** Moves on to the features. */
+    /** Reads the label, and leaves the cursor at the features. */
     public float readLabel(ByteCursor example) {
         float label = classified ? example.getVarint() : example.getFloat();
         example.skip(weighted ? Float.BYTES : 0);

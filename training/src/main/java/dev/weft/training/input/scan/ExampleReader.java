@@ -31,7 +31,10 @@ public final class ExampleReader {
         return Double.isFinite(label(rowPage, row)) && !fallsInHoldout(rowPage, row);
     }
 
-    /** A holdout that is given as a condition is a part of the query, which then returns no other rows. */
+    /**
+     * Whether a row is one to validate on. A holdout that is given as a condition is a part of the query, which then
+     * returns no other rows.
+     */
     boolean isHeldOut(RowPage rowPage, int row) {
         return Double.isFinite(label(rowPage, row)) && (holdout.isEmpty() || fallsInHoldout(rowPage, row));
     }

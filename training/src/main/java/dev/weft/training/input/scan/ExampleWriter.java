@@ -13,7 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
-/** Writes rows in the {@link ExampleFormat} of an encoding. For one thread. */
+/** Writes rows in the {@link ExampleFormat} of an encoding. It is not thread-safe. */
 final class ExampleWriter {
     private interface FieldWriter {
         void write(Cells cells, int row, ByteSink out);

@@ -95,7 +95,7 @@ final class HoldoutCollector implements ScanCollector {
         }
     }
 
-    /** The ranks are asked for afterwards, when it is known which can still matter. */
+    /** Reports nothing. The gateway asks for the ranks afterwards, when it knows which can still matter. */
     @Override
     public byte[] report() {
         return Json.toBytes(true);

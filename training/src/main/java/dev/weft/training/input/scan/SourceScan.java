@@ -104,7 +104,7 @@ public record SourceScan(String id, Task task) {
 
     /** What is spooled of a row. */
     public enum Payload {
-        /** Its label and features, in their {@link ExampleFormat}. */
+        /** The row's label and features, in their {@link ExampleFormat}. */
         EXAMPLE,
         /** A byte that is 1 unless the id is NULL, and then the id's text. */
         ID

@@ -66,7 +66,10 @@ record SpoolIndex(
         return Math.ceilDiv(starts[0], shape.batchSize()) + 1;
     }
 
-    /** For a spool that serves every pass, half the range leaves callers room to add to it. */
+    /**
+     * The last iteration that the spool covers. One that serves every pass has no end, and gives a huge number to which
+     * callers can still add.
+     */
     long lastIteration() {
         return window.servesEveryPass(shuffle) ? Long.MAX_VALUE / 2 : starts[window.size()] / shape.batchSize();
     }

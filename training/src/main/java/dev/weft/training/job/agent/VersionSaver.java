@@ -67,7 +67,7 @@ final class VersionSaver implements AutoCloseable {
         }
     }
 
-    /** The one that writes this node's share of a keyed table in all versions of the run. */
+    /** The writer of this node's share of a keyed table, which is the same for all versions of the run. */
     ShardWriter writerOf(KeyedTable table, Span buckets) {
         return shardWriters.computeIfAbsent(table, _ -> new ShardWriter(store, table, buckets));
     }

@@ -30,7 +30,10 @@ final class Attempt {
     private static final long INQUEST_MILLIS = 300;
 
     private static final long GRACE_MILLIS_MAX = 12_000;
-    /** Most nodes that stay away for long do not come back soon, so the job risks only a fifth of what it could save. */
+    /**
+     * A job waits for a silent node for at most its unsaved time over this number, since a node that stays away for
+     * long seldom comes back soon.
+     */
     private static final long UNSAVED_PER_GRACE = 5;
     /** With less unsaved work than this, a new attempt is cheaper than any wait. */
     private static final long WORTH_WAITING_MILLIS = 4_000;
@@ -206,8 +209,9 @@ final class Attempt {
     }
 
     /**
-     * Among hundreds of machines one now and then stands still for a few seconds. Giving up on it costs all the work that was unsaved
-     * when it stopped, so the job waits longer the more of it there is. A node that has died breaks its links, and gets no grace.
+     * How long to wait for a silent node. Among hundreds of machines one now and then stands still for a few seconds.
+     * Giving up on it costs all the work that was unsaved when it stopped, so the job waits longer the more of it there
+     * is. A node that has died breaks its links, and gets no grace.
      */
     private long graceMillis(long stoppedAt) {
         long unsaved = Math.max(stoppedAt - grantPolicy.committedAt(), openedAttempt.iterationMillis());

@@ -12,7 +12,10 @@ import java.util.TreeSet;
 
 /** The nodes that a job does without for a while, because an attempt failed through their fault. */
 final class BannedNodes {
-    /** Without forgiveness, a switch that fails now and then would, by the end of a night, bar all its nodes for twenty minutes. */
+    /**
+     * The bans, which are forgiven in time. Otherwise a switch that fails now and then would, by the end of a night,
+     * bar all its nodes for twenty minutes.
+     */
     private final BanList<String> bans = new BanList<>(Duration.ofSeconds(20), 6, Duration.ofMinutes(30));
 
     /** For each node that has only one strike against it, the process that earned it. */
@@ -20,7 +23,7 @@ final class BannedNodes {
 
     private Set<NodeProcessId> troubled = Set.of();
 
-    /** These are banned for as long as they themselves say that they could not save their shares. */
+    /** Sets the nodes that say that their disks cannot save a version. They are banned for as long as they say so. */
     void setTroubled(Set<NodeProcessId> troubled) {
         this.troubled = troubled;
     }

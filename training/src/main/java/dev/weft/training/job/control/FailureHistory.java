@@ -23,7 +23,7 @@ final class FailureHistory {
         }
     }
 
-    /** It is infinite until the first failure, and grows again for as long as no other comes. */
+    /** The mean time between failures. It is infinite until the first, and grows again for as long as no other comes. */
     double meanMillisBetween(long now) {
         return moments.size() < 2 ? Double.POSITIVE_INFINITY : (now - moments.getFirst()) / (moments.size() - 1.0);
     }

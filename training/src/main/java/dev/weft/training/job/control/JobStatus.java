@@ -26,7 +26,7 @@ public record JobStatus(
         return idle(Optional.of(activity), Optional.empty());
     }
 
-    /** A job that is stalled has no speed, whatever it had before. */
+    /** The job's speed. A job that is stalled has none, whatever it had before. */
     public OptionalDouble samplesPerSecond(long batchSize) {
         return iterationMillis.stream()
                 .map(millis -> stalledBecause.isPresent() ? 0 : batchSize * 1e3 / millis)
@@ -38,7 +38,7 @@ public record JobStatus(
         return stalledBecause.map(_ -> activity.orElse(nodes == 0 ? "opening an attempt" : "computing or saving"));
     }
 
-    /** With this reason in place of any other. */
+    /** This status, but stalled for the given reason in place of any other. */
     public JobStatus withStall(String reason) {
         return new JobStatus(iteration, loss, iterationMillis, millisLeft, nodes, activity, Optional.of(reason));
     }

@@ -15,7 +15,7 @@ import java.util.function.Supplier;
 final class ActivityWatch {
     static final Duration STANDSTILL_MAX = Duration.ofSeconds(20);
 
-    /** Reading a query's statistics is not free. */
+    /** The time between two looks at a query, since reading its statistics is not free. */
     static final Duration LOOK_GAP = Duration.ofSeconds(2);
 
     private final Clock clock;
@@ -34,7 +34,7 @@ final class ActivityWatch {
         return progress.during(work);
     }
 
-    /** For one thread, which calls it several times a second. */
+    /** Looks at what the job is busy with. One thread calls this, several times a second. */
     void observe(JobStatus status) {
         if (status.activity().isEmpty() || !status.activity().equals(activity)) {
             stall = Optional.empty();

@@ -123,7 +123,10 @@ final class Driver implements AutoCloseable {
         noteEarlierStall();
     }
 
-    /** A job that chooses its own commits makes one at least every minute. The wall clock affects only what is shown. */
+    /**
+     * Tells the state machine if earlier drivers committed nothing for long. A job that chooses its own commits makes
+     * one at least every minute. The wall clock affects only what is shown.
+     */
     private void noteEarlierStall() {
         Instant lastProgress = job.recipe()
                 .flatMap(recipe -> Versions.latest(cluster.catalog().latest(), recipe.model()))
@@ -157,7 +160,10 @@ final class Driver implements AutoCloseable {
         return activityWatch.amend(statusOfAttempts());
     }
 
-    /** It asks the SQL engine, and so runs outside this object's lock. */
+    /**
+     * Looks whether sampling or scoring has come to a standstill. This asks the SQL engine, and so runs outside this
+     * object's lock.
+     */
     void watchActivity() {
         activityWatch.observe(statusOfAttempts());
     }
@@ -277,8 +283,9 @@ final class Driver implements AutoCloseable {
     }
 
     /**
-     * The nodes would stand idle while a job is planned. The attempt's own request then finds the spool, or waits for it.
-     * Only a job that has a time to run, on nodes that were not measured, needs its plan to tell how much to sample.
+     * Starts to sample the source while the job is planned, since the nodes would otherwise stand idle. The attempt's
+     * own request then finds the spool, or waits for it. This is skipped for a job that has a time to run, on nodes
+     * that were not measured, since only its plan can tell how much to sample.
      */
     private void sampleWhilePlanning(ResumePoint resumePoint, Model model) {
         OptionalDouble millis = layoutController.shortestIterationMillis(model);
@@ -293,7 +300,7 @@ final class Driver implements AutoCloseable {
             try {
                 activityWatch.during(() -> jobFeeds.spool(resumePoint.recipe(), from, until));
             } catch (RuntimeException _) {
-                // The attempt's request will meet the same failure, and has someone to tell.
+                // The attempt's own request will meet the same failure, and report it.
             }
         });
     }

@@ -45,7 +45,10 @@ public final class ClusterPlanner {
 
     private static final double LAGGARD = 0.3;
 
-    /** Stored rows take more in memory, and a job adds to them. */
+    /**
+     * The factor from the keyed tables' stored size to the memory to plan for. Rows take more in memory, and a job adds
+     * to them.
+     */
     private static final double ROOM_FOR_KEYS = 1.5;
 
     private record Candidate(NodeProcessId worker, Member member, Capacity capacity) {}
@@ -147,7 +150,7 @@ public final class ClusterPlanner {
                                 .formatted(up.size())));
     }
 
-    /** A assignment with more nodes than the present one, if it is worth a new attempt. */
+    /** An assignment with more nodes than the present one, if it is worth a new attempt. */
     Optional<NodeAssignment> larger(
             Job job,
             Model model,
@@ -242,7 +245,10 @@ public final class ClusterPlanner {
         return Optional.of(new NodeAssignment(plan, machines, costs, workers, seats, stateBytes));
     }
 
-    /** The planner expects the keys that the source had when the model was created. Its tables may have outgrown that since. */
+    /**
+     * Plans with room for the keys that the model stores now. The planner by itself expects only those that the source
+     * had when the model was created.
+     */
     private Plan planWithRoomForKeys(Model model, Geometry geometry, List<Machine> machines, LinkCosts costs) {
         Plan plan = Planner.plan(model.program(), geometry, machines, costs);
         if (geometry.nodes() > 0 || model.program().keyedTables().isEmpty()) {

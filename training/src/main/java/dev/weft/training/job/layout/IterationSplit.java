@@ -20,7 +20,7 @@ public record IterationSplit(long iteration, double arithmetic, double links, do
         return arithmetic + links + slowestNode + roundTrip;
     }
 
-    /** One for each iteration that every node has reported on, in order. */
+    /** Splits each iteration that every node has reported on, in order. */
     public static List<IterationSplit> of(List<IterationTime> times) {
         long nodes = times.stream().mapToInt(IterationTime::place).distinct().count();
         // Nodes report on short iterations at different moments, so each report counts for all iterations that it

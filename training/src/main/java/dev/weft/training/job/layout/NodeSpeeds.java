@@ -45,7 +45,7 @@ final class NodeSpeeds {
         return byNode;
     }
 
-    /** The speed of all the cores of the nodes that have a reading, which is for one core. */
+    /** The speed of all cores of the measured nodes together. Each reading is the speed of one core. */
     double total(Map<String, Double> readings) {
         return cluster.membership().members().stream()
                 .mapToDouble(member -> readings.getOrDefault(member.id(), 0.0) * member.cores())

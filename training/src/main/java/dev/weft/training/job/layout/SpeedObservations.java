@@ -84,8 +84,9 @@ public final class SpeedObservations {
     }
 
     /**
-     * About half of a change in a node's speed is gone an iteration later, so the forecast lies midway between its recent and its usual
-     * time. Following the recent one in full foretells no better, and moves twice as many tiles.
+     * The speed to expect of a node. About half of a change in its speed is gone an iteration later, so the forecast
+     * lies midway between its recent and its usual time. Following the recent one in full foretells no better, and
+     * moves twice as many tiles.
      */
     private OptionalDouble expectedFlops(int place) {
         SpeedEstimate estimate = estimates.get(place);

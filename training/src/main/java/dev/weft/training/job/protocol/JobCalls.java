@@ -23,7 +23,7 @@ public final class JobCalls {
      */
     public static final Endpoint<Void, Double> MEASURE = new Endpoint<>("job.measure", Void.class, Double.class);
 
-    /** From any node that reads {@code system.trace} to an agent. */
+    /** A node that reads {@code system.trace} asks an agent for its part. */
     public static final Endpoint<Void, NodeTrace> TRACE = new Endpoint<>("job.trace", Void.class, NodeTrace.class);
 
     /** An agent reports to the driver. The answer is false if the run is over. */

@@ -144,7 +144,10 @@ public record JobFinisher(ClusterNode cluster, Store store, Validator validator)
             }
         }
 
-        /** The restored version keeps the trend, which says that training has stopped, so sending TRAIN again does nothing. */
+        /**
+         * Restores the best version, if the job stopped early. The restored version keeps the trend, which says that
+         * training has stopped, so sending TRAIN again does nothing.
+         */
         private Optional<Version> restoredBest() {
             boolean allowed = model.options().validation().orElseThrow().restoreBest()
                     && latest.number() < job.terms().target().orElse(Long.MAX_VALUE)
@@ -175,7 +178,8 @@ public record JobFinisher(ClusterNode cluster, Store store, Validator validator)
                 return Optional.of("The published version, %d, is lost, so there is nothing to compare with"
                         .formatted(published.number()));
             }
-            // Tonight's rows may be as corrupt as those that it was trained on, and then it would look the better one.
+            // Compare on the published version's own held-out rows too. Tonight's may be as corrupt as those that the
+            // result was trained on, and would then make it look better.
             return compare(result, loss, published, loss(published, tonight), "tonight's held-out rows")
                     .or(() -> {
                         FileRef earlier = validator.heldOutRows(

@@ -48,7 +48,10 @@ record SharedContent(Store store) {
         return original.copiedAs(number, job, model.name()).withFiles(manifest.ref(), copies);
     }
 
-    /** A new version must be on two machines when it is committed, and a disk may have been lost since the old one was. */
+    /**
+     * Refuses unless each file is on two machines, as a new version's must be. A disk may have been lost since the old
+     * version was committed.
+     */
     void requireTwoCopies(Version original) {
         DamageProbe.whatIsLost(original, store).ifPresent(loss -> {
             throw new ModelException(ModelException.Reason.LOST, loss);
@@ -65,7 +68,10 @@ record SharedContent(Store store) {
         }
     }
 
-    /** Restoring is also the way out when the latest versions are lost, and their histories with them. */
+    /**
+     * The latest history that can be read. Restoring is also the way out when the latest versions are lost, and their
+     * histories with them.
+     */
     private LossHistory latestHistory(Snapshot snapshot, Model model) {
         for (Version version : Versions.all(snapshot, model).reversed()) {
             try {

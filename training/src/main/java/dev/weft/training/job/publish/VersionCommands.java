@@ -91,7 +91,10 @@ public record VersionCommands(ClusterNode cluster, Store store) {
         });
     }
 
-    /** While a job runs, the latest version is a checkpoint, which is published only if it is asked for by its number. */
+    /**
+     * Moves the tag {@code published}. While a job runs, the latest version is a checkpoint, which is published only if
+     * it is asked for by its number.
+     */
     public void publish(ModelRef wanted, VersionSelector selector) {
         cluster.catalog().update(snapshot -> {
             Model model = wanted.get(snapshot);

@@ -57,7 +57,10 @@ public record Job(
         return ending.isEmpty();
     }
 
-    /** Goes by the version's number, since one from a backup can carry an id that a job of this cluster has too. */
+    /**
+     * Whether this job made the version. That is told by the version's number, since a version from a backup can carry
+     * the id of one of this cluster's jobs.
+     */
     public boolean hasMade(Version version) {
         return version.number() > terms.startVersion;
     }

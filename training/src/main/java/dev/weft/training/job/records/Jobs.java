@@ -105,7 +105,7 @@ public final class Jobs {
         return put(Models.put(transaction, model).requireAbsent(key(job.id())), job);
     }
 
-    /** Each job costs every node some threads and memory. When many run, only a user who has none may add one. */
+    /** Refuses a job if too many run, unless its user has none. Each job costs every node some threads and memory. */
     private static void requireRoom(Snapshot snapshot, String user) {
         List<Job> active = all(snapshot).stream().filter(Job::isActive).toList();
         long own =

@@ -84,7 +84,7 @@ public final class ModelChanges {
                 .apply();
     }
 
-    /** Tags can be changed while the model trains. */
+    /** Changes a model's tags, which is allowed while it trains. */
     public static Transaction retag(Snapshot snapshot, Model model, UnaryOperator<VersionEdit> change) {
         return change.apply(new VersionEdit(Transaction.on(snapshot).requireUnchanged(Models.key(model.name())), model))
                 .apply()

@@ -35,7 +35,7 @@ public record TrainRequest(
 
     /** Passes over the source. When the job is submitted, the rows of its snapshot are counted to give its iterations. */
     public record Epochs(BigDecimal count) implements Extent {
-        /** Every batch is full, so the last one may reach into the next pass. */
+        /** The iterations that cover these epochs. Every batch is full, so the last one may reach into the next pass. */
         public Iterations over(long rows, int batchSize) {
             return new Iterations(count.multiply(BigDecimal.valueOf(rows))
                     .divide(BigDecimal.valueOf(batchSize), 0, RoundingMode.CEILING)

@@ -90,7 +90,8 @@ public final class PermutationImportance {
     }
 
     /**
-     * The most important first. Without a labelled row there is nothing to measure, and no result.
+     * Measures each feature, and lists the most important first. Without a labelled row there is nothing to measure,
+     * and no result.
      *
      * @param score hands each row's number and prediction to the consumer
      */

@@ -49,7 +49,7 @@ public abstract class FolderMetastore implements HiveMetastore {
                         .build());
     }
 
-    /** It lists the folder only so that attaching one that cannot be reached fails. */
+    /** Returns the one schema. It also lists the folder, so that attaching one that cannot be reached fails. */
     @Override
     public List<String> getAllDatabases() {
         folder.tables();

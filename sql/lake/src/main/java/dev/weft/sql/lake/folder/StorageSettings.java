@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 public final class StorageSettings {
     public static final String LOCATION = "location";
 
-    /** Some of Trino's settings name a file or a class on the node, or leave files out of a table. No statement may do either. */
+    /** The settings that no statement may give. They name a file or a class on the node, or leave files out of a table. */
     private static final Pattern FORBIDDEN =
             Pattern.compile("file|keystore|truststore|keytab|security-mapping|provider|-class$|filter");
 

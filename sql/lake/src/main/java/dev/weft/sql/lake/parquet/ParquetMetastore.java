@@ -45,7 +45,7 @@ import java.util.stream.Stream;
 
 /** Describes a folder of Parquet files as a Hive table: columns from the files' footers, and partitions from folders named {@code column=value}. */
 final class ParquetMetastore extends FolderMetastore {
-    /** Reading every footer of a large table would take minutes for each statement. */
+    /** The most files whose footers are read. Reading all those of a large table would take minutes for each statement. */
     private static final int FOOTERS_MAX = 16;
 
     private static final Pattern WHOLE_NUMBER = Pattern.compile("0|-?[1-9]\\d{0,17}");

@@ -63,7 +63,7 @@ final class ImportedRows implements FrozenRows {
         return tensor.name().equals(parameter.keysName()) || slotOf(tensor).isPresent();
     }
 
-    /** Reads one of its tensors, at whose first element the stream is. */
+    /** Reads one of the table's tensors. The stream must be at the tensor's first element. */
     void read(Safetensors.Tensor tensor, InputStream file) throws IOException {
         Optional<Slot> slot = slotOf(tensor);
         if (slot.isPresent()) {

@@ -36,7 +36,7 @@ record KeyedParameter(KeyedTable table, List<Slot> slots) {
                 .toList();
     }
 
-    /** As in {@code embeddings.1.keys}. */
+    /** The name of the tensor of ids, such as {@code embeddings.1.keys}. */
     String keysName() {
         return Parameter.nameOf(slots.getFirst()) + ".keys";
     }
@@ -45,7 +45,7 @@ record KeyedParameter(KeyedTable table, List<Slot> slots) {
         return version.shardsOf(table).stream().mapToLong(StoredShard::keys).sum();
     }
 
-    /** Little-endian, in ascending order of their keys. */
+    /** The ids of the stored keys, little-endian, in ascending order of their keys. */
     Body ids(Store store, VersionManifest version) {
         ByteBuffer id = ByteBuffer.allocate(Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
         return body(
@@ -55,7 +55,7 @@ record KeyedParameter(KeyedTable table, List<Slot> slots) {
                 rows -> id.putLong(0, KeyEncoder.idOf(rows.key())).array());
     }
 
-    /** Little-endian floats, in the order of the ids. */
+    /** A slot's rows as little-endian floats, in the order of the ids. */
     Body vectors(Store store, VersionManifest version, Slot slot) {
         long from = (long) table.columnsOf(slot).from() * Float.BYTES;
         int bytes = table.widthOf(slot) * Float.BYTES;

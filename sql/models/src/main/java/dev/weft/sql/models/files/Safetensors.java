@@ -24,7 +24,7 @@ record Safetensors(List<Tensor> tensors, Map<String, String> metadata) {
     private static final int HEADER_BYTES_MAX = 16 << 20;
 
     enum Element {
-        /** Only for the ids of keys. */
+        /** This type is used only for the ids of keys. */
         I64(8, ByteBuffer::getLong),
         F64(8, ByteBuffer::getDouble),
         F32(4, ByteBuffer::getFloat),

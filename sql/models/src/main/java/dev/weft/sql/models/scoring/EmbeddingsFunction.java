@@ -143,7 +143,7 @@ public final class EmbeddingsFunction extends TableFunction<EmbeddingsFunction.H
                                 : embedded.stream().map(Feature::column).collect(Collectors.joining(", "))));
     }
 
-    /** A program may look a column up in several tables. The first is then the one that counts. */
+    /** Finds the lookup of an embedded column. If the program looks it up in several tables, the first counts. */
     private static Operator.Lookup lookupOf(Model model, Feature.Embedded feature) {
         Program program = model.program();
         return Stream.concat(

@@ -17,7 +17,7 @@ final class EngineServices {
         this.expressions = expressions;
     }
 
-    /** On a gateway only. */
+    /** Resolves the name of a type. This works only on a gateway. */
     Type type(String name) {
         return queries.type(name);
     }

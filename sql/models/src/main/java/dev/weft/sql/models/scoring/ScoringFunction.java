@@ -48,7 +48,7 @@ abstract class ScoringFunction<H extends ScoringFunction.ScoringHandle> extends 
     private static final String VERSION = "VERSION";
     private static final String TAG = "TAG";
 
-    /** Of a function that sums its input up: see {@link TwoStepHandle}. */
+    /** Which part of the work a handle stands for, in a function that sums its input up: see {@link TwoStepHandle}. */
     public enum Step {
         WHOLE,
         PARTIAL,
@@ -101,7 +101,10 @@ abstract class ScoringFunction<H extends ScoringFunction.ScoringHandle> extends 
 
     abstract PageProcessor processor(Subject subject, H handle);
 
-    /** The last of two steps gets the results of the first, and none of the input's columns. */
+    /**
+     * Computes the model's columns from a page of input. The last of two steps gets the results of the first instead,
+     * which need no such work.
+     */
     final UnaryOperator<Page> derivation(Subject subject, ScoringInput input, Step step) {
         return step == Step.FINAL ? UnaryOperator.identity() : input.derivation(subject.model(), engine.expressions());
     }

@@ -64,7 +64,10 @@ public record ScoringInput(InputColumns read, InputColumns derived, long startMi
                 start.toEpochMilli());
     }
 
-    /** From a page of the columns that are read to one of those that are derived. For one thread. */
+    /**
+     * Returns the function from a page of the columns that are read to a page of the model's columns. It is not
+     * thread-safe.
+     */
     UnaryOperator<Page> derivation(Model model, RowExpressions expressions) {
         List<ColumnMetadata> columns = Streams.zip(read.names().stream(), read.types().stream(), ColumnMetadata::new)
                 .toList();

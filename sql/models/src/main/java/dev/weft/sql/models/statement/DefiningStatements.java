@@ -127,7 +127,10 @@ final class DefiningStatements {
         return InputColumnRow.rows(encoding);
     }
 
-    /** A number with many values is far more often an amount than a class, so the user has to say which. */
+    /**
+     * Refuses a numeric label with many values, unless the task is given. Such a label is far more often an amount than
+     * a class.
+     */
     private static void requireFewNumericClasses(Encoding encoding) {
         for (ColumnReport report : encoding.reports()) {
             if (report.role().equals("label")
@@ -140,7 +143,7 @@ final class DefiningStatements {
         }
     }
 
-    /** How often a model can afford to score its held-out rows depends on how many there are. */
+    /** Sets {@code validate_every}, unless the user has, so that scoring the held-out rows costs little beside training. */
     private static ModelDefinition withAffordableChecks(
             ModelDefinition definition, ModelStatement.CreateModel create, Encoding encoding) {
         return definition
@@ -227,7 +230,10 @@ final class DefiningStatements {
         });
     }
 
-    /** A query may have aggregates, windows and subqueries in its select list, but scoring could not repeat those. */
+    /**
+     * Refuses a TRANSFORM with aggregates, windows or subqueries. A query may have those in its select list, but
+     * scoring could not repeat them.
+     */
     private void requireRowByRow(String selectList, ModelDefinition definition, Snapshot snapshot) {
         Function<SourceQuery, List<ColumnMetadata>> columnsOf =
                 query -> queries.describe(InternalQuery.of(query.sql(), query.user())

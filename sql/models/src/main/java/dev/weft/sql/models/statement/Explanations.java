@@ -108,7 +108,10 @@ final class Explanations {
                 + MeasuredRun.text(splits)));
     }
 
-    /** With {@code derived = false} the program is left as it is stored: a forward pass and MINIMIZE, if it has those. */
+    /**
+     * Prints the model for {@code EXPLAIN (TYPE LOGICAL)}. With {@code derived = false} its program is left as it is
+     * stored, with any MINIMIZE clause.
+     */
     private String logical(Model model, ModelStatement.Train train, Context context) {
         List<String> known = new ArrayList<>(TrainingStatements.OPTIONS);
         known.add("derived");

@@ -92,7 +92,7 @@ final class MeasuredRun {
                 split.roundTrip());
     }
 
-    /** Of the node that waited most, as a share of all its threads' time. */
+    /** The share of its threads' time that a node waited for batches, on the node that waited most. */
     static double inputWaitShare(List<NodeProfile> nodes) {
         return nodes.stream()
                 .map(NodeProfile::profile)

@@ -38,7 +38,8 @@ record ModelGuard(Access access) {
             case ModelStatement.CreateModel create -> checkCreator(permissions, create.model(), create.ifExists());
             case ModelStatement.CloneModel clone -> {
                 checkCreator(permissions, clone.model(), clone.ifExists());
-                // The clone's owner can read its weights, its encoding and its definition.
+                // A clone would show its owner the original's weights, encoding and definition, so they must be allowed
+                // to read all three.
                 check(
                         permissions,
                         clone.original(),

@@ -15,13 +15,13 @@ import java.util.function.LongFunction;
  */
 record RunForecast(
         long iterations, int batchSize, double iterationSeconds, SamplingForecast sampling, double startSeconds) {
-    /** Recording the job, starting the nodes, and the last commit's round trips. */
+    /** The fixed cost of a job: recording it, starting the nodes, and the last commit's round trips. */
     private static final double SECONDS_PER_JOB = 0.35;
 
     /** How fast a node makes, loads or saves its share of the state. */
     private static final double STATE_BYTES_PER_SECOND = 150e6;
 
-    /** The share of the time that a job gives to its commits. */
+    /** The factor by which commits lengthen a job. */
     private static final double COMMITS = 1.03;
 
     /** @param sampling predicts the input of a run of so many examples */

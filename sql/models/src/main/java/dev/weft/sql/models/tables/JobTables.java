@@ -174,7 +174,10 @@ public final class JobTables implements SystemTables {
                 holders.stream().map(Member::machine).toList());
     }
 
-    /** A run has some of the keys, scattered over the table, so it has no offset. */
+    /**
+     * The row of {@code system.placement} for a {@link StoredRun}. Its keys are scattered over the table, so it has no
+     * offset.
+     */
     private static List<Object> row(
             Model model, Version version, StoredShard shard, StoredRun run, Slot slot, List<Member> holders) {
         long cols = shard.columnsOf(slot).length();

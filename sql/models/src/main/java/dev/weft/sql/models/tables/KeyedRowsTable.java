@@ -90,7 +90,7 @@ final class KeyedRowsTable {
                 && (layer == null || admits(predicate, "layer", layer, layer));
     }
 
-    /** They run where the oldest run is, since that is the largest. */
+    /** Divides a scan into parts. They run where the shard's oldest {@code StoredRun} is, since that is the largest. */
     private static Stream<WorkUnit> parts(Store store, VersionScan.Rows scan) {
         List<String> holders = store.holders(scan.shard().runs().getLast().file()).stream()
                 .map(Member::id)

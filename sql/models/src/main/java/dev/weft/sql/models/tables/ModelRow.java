@@ -54,7 +54,7 @@ public final class ModelRow {
 
     private ModelRow() {}
 
-    /** One for each model that the user may know of. */
+    /** Makes a row for each model that the user may know of. */
     public static List<List<Object>> rows(Permissions permissions, List<ColumnMetadata> columns) {
         return Models.all(permissions.snapshot()).stream()
                 .filter(permissions::sees)

@@ -146,7 +146,10 @@ public final class ModelTables implements TableProvider {
                 .flatMap(step -> step.state().keySet().stream());
     }
 
-    /** A program without MINIMIZE names its state as it likes, so only the standard network's names count as moments there. */
+    /**
+     * The table that shows a family of the state. A program without MINIMIZE names its state as it likes, so there only
+     * the standard network's names count as moments.
+     */
     private static String tableOf(Model model, Slot slot) {
         return BlockTable.Moment.of(slot)
                         .filter(moment -> model.options().optimization().isPresent()

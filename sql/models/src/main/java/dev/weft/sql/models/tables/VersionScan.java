@@ -22,6 +22,6 @@ sealed interface VersionScan {
 
     record Losses(LossHistory history, int batchSize) implements VersionScan {}
 
-    /** One slot of some buckets of a keyed table. */
+    /** A scan of one slot of a keyed table, in some of its buckets of keys. */
     record Rows(long version, StoredShard shard, Slot slot, Span buckets) implements VersionScan {}
 }

@@ -88,7 +88,7 @@ public final class FairQueue {
         this.clock = nanoClock;
     }
 
-    /** If the line has no room, the ticket's turn is already false. */
+    /** Takes a ticket. If the line has no room, its {@link Ticket#turn} has already completed with false. */
     public synchronized Ticket join(String name) {
         User user = users.computeIfAbsent(name, User::new);
         Ticket ticket = new Ticket(user);

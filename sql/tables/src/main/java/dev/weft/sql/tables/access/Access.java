@@ -28,7 +28,7 @@ public final class Access {
         this.enforced = enforced;
     }
 
-    /** Without an audit log. */
+    /** Makes rules that keep no audit log. */
     public Access(Catalog catalog, boolean enforced) {
         this(catalog, enforced, Audit.NONE);
     }

@@ -66,7 +66,10 @@ public record AccessExtension(Catalog catalog, Access access) implements Extensi
         });
     }
 
-    /** The client is told of the change only once this is on the disk. */
+    /**
+     * Writes a change of users or grants to the audit log. The client is told of the change only once that is on the
+     * disk.
+     */
     private void recordChange(AccessStatement statement, String sql, Command.Context context) {
         String object = statement instanceof ChangePrivileges grant ? "On " + grant.object() : null;
         access.audit()

@@ -4,10 +4,10 @@ import java.util.Optional;
 
 /** Takes events for the audit log. No method throws, and the log bounds its own rate, so callers need not. */
 public interface Audit {
-    /** For a node that has no clients. */
+    /** Records nothing. It is for a node that has no clients. */
     Audit NONE = _ -> {};
 
-    /** Never blocks. The event reaches the disk within a fraction of a second. */
+    /** Records an event without blocking. It reaches the disk within a fraction of a second. */
     void record(AuditEvent event);
 
     /** Returns when all that was recorded before is on this gateway's disk, unless that disk is in trouble. */

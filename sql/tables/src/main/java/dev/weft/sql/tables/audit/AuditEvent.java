@@ -49,7 +49,10 @@ public record AuditEvent(
         return new AuditEvent(stream, Instant.now(), user, address, null, null, "skipped", null, count);
     }
 
-    /** Keeps both ends, so that a long comment at either does not hide the rest. No character is cut in half. */
+    /**
+     * Shortens a text by leaving out its middle, so that a long comment at either end does not hide the rest. No
+     * character is cut in half.
+     */
     public static String shorten(String text, int lengthMax) {
         if (text == null || text.length() <= lengthMax) {
             return text;

@@ -19,7 +19,7 @@ import java.util.regex.Pattern;
 record AuditFile(String name, long bytes, long writtenMillis) {
     private static final Pattern NAME = Pattern.compile("v1\\.([a-z_]+)\\.([\\w-]+)\\.[0-9a-f]+\\.jsonl");
 
-    /** Small files come from restarts. They count for this much, which bounds how many there are. */
+    /** The least that a file counts for. Each restart leaves small files, and this bounds how many are kept. */
     private static final long COUNTED_BYTES_MIN = 64 << 10;
 
     static String nameFor(AuditStream stream, String gateway, long random) {

@@ -30,12 +30,12 @@ record AuditFolder(Path directory) {
                 .toList();
     }
 
-    /** 0 if there is no such file. */
+    /** The size of a file, or 0 if there is no such file. */
     long sizeOf(String name) {
         return pathOf(name).toFile().length();
     }
 
-    /** Returns when the bytes are synced. */
+    /** Appends to a file, and returns when the bytes are synced. */
     void append(String name, long position, ByteBuffer bytes, long writtenMillis) throws IOException {
         DurableFiles.createDirectories(directory);
         try (FileChannel file = FileChannel.open(pathOf(name), CREATE, WRITE)) {
@@ -54,7 +54,7 @@ record AuditFolder(Path directory) {
         }
     }
 
-    /** Gives no bytes of a file that has been removed. */
+    /** Reads a part of a file. A file that has been removed gives no bytes. */
     ByteBuffer read(String name, long position, int lengthMax) throws IOException {
         try (FileChannel file = FileChannel.open(pathOf(name), READ)) {
             ByteBuffer bytes = ByteBuffer.allocate(Math.clamp(file.size() - position, 0, lengthMax));
@@ -67,7 +67,7 @@ record AuditFolder(Path directory) {
         }
     }
 
-    /** Leaves out a line that a crash has torn, or that has yet to be copied to its end. */
+    /** Reads a file's events. It leaves out a line that a crash has torn, or that has yet to be copied to its end. */
     Stream<AuditEvent> events(String name) throws IOException {
         return StandardCharsets.UTF_8
                 .decode(read(name, 0, Integer.MAX_VALUE))

@@ -20,7 +20,7 @@ public final class AuditLog implements Audit, Extension, AutoCloseable {
     private static final Duration WRITING_PERIOD = Duration.ofMillis(250);
     private static final Duration COPYING_PERIOD = Duration.ofSeconds(2);
 
-    /** A file is read into memory whole, and is the unit in which old events are removed. */
+    /** The size at which a file ends. A file is read into memory whole, and is the unit in which old events are removed. */
     private static final long FILE_BYTES = 1 << 20;
 
     private record OpenFile(String name, long bytes) {}
@@ -54,7 +54,7 @@ public final class AuditLog implements Audit, Extension, AutoCloseable {
         }
     }
 
-    /** While the disk is in trouble, events wait in their bounded queues. */
+    /** Writes the waiting events. While the disk is in trouble, they stay in their bounded queues. */
     @Override
     public void flush() {
         if (cluster.diskTrouble().isEmpty()) {

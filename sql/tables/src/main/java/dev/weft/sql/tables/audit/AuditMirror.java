@@ -46,7 +46,10 @@ final class AuditMirror {
                                         request.value().name(), request.value().position(), PIECE_BYTES)));
     }
 
-    /** A gateway that is far behind takes several rounds, and gets the newest files first. */
+    /**
+     * Copies from the other gateways for one round. A gateway that is far behind takes several, and gets the newest
+     * files first.
+     */
     synchronized void catchUp() {
         for (Member other : cluster.membership().alive()) {
             if (other.gateway()
@@ -67,7 +70,8 @@ final class AuditMirror {
     }
 
     private void copyFrom(Member other, Deadline deadline) throws IOException {
-        // Their list comes first, so that it cannot hold more of this gateway's own files than its own list does.
+        // Fetch the other gateway's list before making ours. Its copies of our own files can then never look longer
+        // than the originals.
         List<AuditFile> theirs =
                 cluster.rpc().call(other, LIST, null, CALL_TIMEOUT).files();
         Map<String, AuditFile> best = new HashMap<>();

@@ -42,7 +42,7 @@ final class AuditQueue {
     void add(AuditEvent event) {
         byte[] line = Json.toBytes(event);
 
-        // A stranger can give any name.
+        // Strangers are told apart by their addresses, since they can give any name.
         String sender = Objects.toString(stream == AuditStream.STRANGERS ? event.address() : event.user());
         synchronized (this) {
             RateBudget own =

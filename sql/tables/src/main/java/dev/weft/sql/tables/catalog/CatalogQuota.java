@@ -20,7 +20,10 @@ import java.util.stream.Stream;
  * catalog smaller always passes, and training's own commits are never asked.
  */
 public final class CatalogQuota {
-    /** A gateway holds each record as text and as objects, and copies them all to write a snapshot. */
+    /**
+     * The most that the catalog may hold. A gateway keeps each record as text and as objects, and copies them all to
+     * write a snapshot.
+     */
     private static final long BYTES_MAX = Heap.BYTES / 32;
 
     private static final long RECORD_BYTES_MAX = 1 << 20;
@@ -48,7 +51,8 @@ public final class CatalogQuota {
         if (total > BYTES_MAX) {
             throw refusal("The catalog is full, with %s of definitions".formatted(succinctBytes(total)));
         }
-        // One owner can take half, a second a quarter, and so on. So it takes very many to fill it.
+        // No owner may hold more than is left free. So one can take half, a second a quarter, and it takes very many to
+        // fill the catalog.
         if (total > BYTES_MAX / 2) {
             written.stream()
                     .flatMap(entry -> Rights.of(after, entry.key()).owner().stream())

@@ -46,7 +46,10 @@ import java.util.concurrent.atomic.LongAdder;
 public final class Admission {
     public static final int WAIT_MINUTES_MAX = 30;
 
-    /** Trino itself runs a thousand at most, and some of those must be left for {@code admin} and for training. */
+    /**
+     * The most open statements. Trino itself runs a thousand at most, and some of those must be left for {@code admin}
+     * and for training.
+     */
     private static final int OPEN_MAX = 700;
 
     private static final int OPEN_EACH_MAX = 100;
@@ -63,12 +66,15 @@ public final class Admission {
     private static final Duration ROUND = Duration.ofMillis(100);
     private static final int ROUNDS_A_SECOND = 10;
 
-    /** A client that is alive asks again at once, and each of its requests is answered within a second. */
+    /**
+     * After so many rounds a client counts as silent. One that is alive asks again at once, and each of its requests is
+     * answered within a second.
+     */
     private static final int SILENT_ROUNDS = 2 * ROUNDS_A_SECOND;
 
     private static final int ABANDONED_ROUNDS = 15 * ROUNDS_A_SECOND;
 
-    /** In the lane that its text chose, together with the time that it takes to parse. */
+    /** The longest wait in the lane that a statement's text chose, including the time that it takes to parse. */
     private static final int WAITING_ROUNDS_MAX = 120 * ROUNDS_A_SECOND;
 
     /** A statement that has ended is remembered for as long as Trino keeps it, for its client to ask about. */

@@ -10,7 +10,7 @@ import java.util.Optional;
 final class OpenStatement {
     final String user;
 
-    /** The rest is guarded by the lock of {@link Admission}, unless it is volatile. */
+    /** This field and those below are guarded by the lock of {@link Admission}, unless they are volatile. */
     long bytes;
 
     QueryId id;

@@ -62,7 +62,10 @@ final class QueryCost {
         };
     }
 
-    /** The tables that have no statistics are those that describe the system, and attached ones of any size. */
+    /**
+     * The rows that a scan is expected to read. Only system tables and attached ones, which may be of any size, have no
+     * statistics.
+     */
     private static double rowsScanned(TableScanNode scan, TableStatsProvider tables) {
         double rows = tables.getTableStatistics(scan.getTable()).getRowCount().getValue();
         if (Double.isNaN(rows)) {

@@ -54,8 +54,9 @@ public final class QuotaTaskExecutor implements TaskExecutor {
     private final TurnRunner clientTurns;
 
     /**
-     * The system's queries hold users' expressions too, in the sources of models. They are neither charged to the quota nor
-     * paused by it, and have a rotation of their own, since a client's turn keeps its core while it pauses.
+     * Runs the turns of the system's own queries. The system's queries hold users' expressions too, in the sources of
+     * models. They are neither charged to the quota nor paused by it, and have a rotation of their own, since a
+     * client's turn keeps its core while it pauses.
      */
     private final TurnRunner systemTurns;
 

@@ -105,7 +105,8 @@ public final class StatementGate implements ContainerRequestFilter, ContainerRes
             }
         } else if (response.getStatusInfo().getFamily() == Response.Status.Family.SUCCESSFUL
                 && request.getUriInfo().getPath().startsWith("v1/statement/")) {
-            // Success shows that the client knows the statement's secret.
+            // A successful answer shows that the client knew the statement's secret URL, so it is the one that sent the
+            // statement.
             String id = request.getUriInfo().getPathParameters().getFirst("queryId");
             if (id != null && request.getMethod().equals("DELETE")) {
                 admission.cancel(new QueryId(id));

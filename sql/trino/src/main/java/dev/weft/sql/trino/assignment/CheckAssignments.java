@@ -62,7 +62,10 @@ public record CheckAssignments(PlannerContext planner) implements PlanOptimizer 
         };
     }
 
-    /** Every cast here is the planner's, and it has guarded those to a type of text. */
+    /**
+     * Guards the casts of an INSERT. Every cast here is the planner's, which has already guarded those to a type of
+     * text.
+     */
     private static Expression checkInserted(Expression value, String column, CheckedCasts casts) {
         return ExpressionTreeRewriter.rewriteWith(
                 new ExpressionRewriter<Void>() {
@@ -75,7 +78,10 @@ public record CheckAssignments(PlannerContext planner) implements PlanOptimizer 
                 value);
     }
 
-    /** An UPDATE computes one row, and a MERGE chooses among one row for each branch. A row begins with the columns. */
+    /**
+     * Guards a row that is written, which begins with the table's columns. An UPDATE computes one such row, and a MERGE
+     * chooses among one for each branch.
+     */
     private static Expression checkRow(Expression expression, List<String> columns, CheckedCasts casts) {
         if (expression instanceof Case branches) {
             return new Case(
@@ -95,7 +101,10 @@ public record CheckAssignments(PlannerContext planner) implements PlanOptimizer 
         return new Row(values, row.type());
     }
 
-    /** {@link AssignmentAnalyzers} has enclosed what the user wrote, so a cast or a COALESCE here is the planner's. */
+    /**
+     * Guards one value of an UPDATE or a MERGE. {@link AssignmentAnalyzers} has enclosed what the user wrote, so a cast
+     * or a COALESCE here is the planner's.
+     */
     private static Expression checkUpdated(Expression value, String column, CheckedCasts casts) {
         return switch (value) {
             case Cast cast -> casts.checked(cast, column);

@@ -36,7 +36,10 @@ public final class AttachedCatalogManager extends CoordinatorDynamicCatalogManag
     private final CatalogStore versions;
     private final CatalogFactory factory;
 
-    /** A dropped catalog stays here, because statements that began earlier may still use it. */
+    /**
+     * The connectors that have been made. That of a dropped catalog stays, because statements that began earlier may
+     * still use it.
+     */
     private final Map<CatalogHandle, CatalogConnector> attached = new ConcurrentHashMap<>();
 
     @Inject
@@ -105,7 +108,10 @@ public final class AttachedCatalogManager extends CoordinatorDynamicCatalogManag
                 _ -> factory.createCatalog(properties));
     }
 
-    /** Without a majority, catalogs can still be listed. Nobody who needs a password can use one then. */
+    /**
+     * The cluster's records, or without a majority the last that are known. Catalogs can then still be listed, but
+     * nobody who needs a password can use one.
+     */
     private Snapshot snapshot() {
         try {
             return records.snapshot();

@@ -32,7 +32,7 @@ public final class Credentials {
     private static final int TAG_BITS = 128;
     private static final Pattern MENTIONS_CATALOG = Pattern.compile("catalog", Pattern.CASE_INSENSITIVE);
 
-    /** Every other property is taken for a credential, so that a misspelt name gives nothing away. */
+    /** The properties that are no credentials. Every other is taken for one, so that a misspelt name gives nothing away. */
     private static final Set<String> PUBLIC = Set.of(
             "location",
             "read_only",

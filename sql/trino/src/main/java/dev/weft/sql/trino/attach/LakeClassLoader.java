@@ -54,7 +54,7 @@ final class LakeClassLoader extends PluginClassLoader {
             }
             return jars;
         } catch (IOException _) {
-            // A node can do without them until somebody attaches a catalog.
+            // A node can do without the connectors' jars until somebody attaches a catalog.
             return List.of();
         }
     }

@@ -64,7 +64,10 @@ public final class LakeConnectors implements Plugin {
         this.outcomes = outcomes;
     }
 
-    /** A worker must find the connectors' classes as it reads its first task for one, before it makes the catalog. */
+    /**
+     * Registers the connectors' classes. A worker must find them as it reads its first task for a catalog, before it
+     * makes that catalog.
+     */
     public void engineStarted(Injector engine) {
         trino = engine;
         engine.getInstance(HandleResolver.class).registerClassLoader(loader);
@@ -96,7 +99,7 @@ public final class LakeConnectors implements Plugin {
         }
     }
 
-    /** No statement may reach a node's own files. */
+    /** Refuses a location that holds the node's folder, since no statement may reach a node's own files. */
     private void checkIsApartFromNode(String location) {
         if (!location.startsWith("/")) {
             return;
@@ -132,7 +135,7 @@ public final class LakeConnectors implements Plugin {
         }
     }
 
-    /** One line, with neither credentials nor a cause that could hold them. */
+    /** Makes an error of one line, with neither credentials nor a cause that could hold them. */
     private TrinoException refusal(RuntimeException failure, Map<String, String> properties) {
         String message = String.valueOf(failure.getMessage());
         String root = Throwables.getRootCause(failure).getMessage();

@@ -31,17 +31,20 @@ public final class AuditedRequests implements ContainerResponseFilter {
     private static final Set<Integer> REFUSALS = Set.of(UNAUTHORIZED, 403, 408, 413, 429, 503);
     private static final int REMEMBERED_MAX = 10_000;
 
-    /** The service, and the two segments that say what is transferred. */
+    /**
+     * How many segments of a request's path are recorded: those that name the service, and the two that say what is
+     * transferred.
+     */
     private static final int SEGMENTS_RECORDED = 4;
 
     private final Audit audit;
     private final Catalog catalog;
     private final boolean passwords;
 
-    /** Every request carries the password, so only the first in a while counts as signing in. */
+    /** Who has signed in lately. Every request carries the password, so only the first in a while counts as signing in. */
     private final Cache<HashCode, Boolean> signedIn = remembering(Duration.ofMinutes(15));
 
-    /** A backup or an upload is many requests. */
+    /** The transfers that were recorded lately. A backup or an upload is many requests, and gets only one line. */
     private final Cache<HashCode, Boolean> transferring = remembering(Duration.ofMinutes(1));
 
     public AuditedRequests(Audit audit, Catalog catalog, boolean passwords) {
@@ -85,7 +88,10 @@ public final class AuditedRequests implements ContainerResponseFilter {
         }
     }
 
-    /** A name that is nobody's is left out, since it is often a password in the wrong field. */
+    /**
+     * The user that a refused request named, if there is such a user. Any other name is left out, since it is often a
+     * password in the wrong field.
+     */
     private Optional<String> claimedAccount(ContainerRequestContext request) {
         try {
             return BasicAuthCredentials.extractBasicAuthCredentials(request)

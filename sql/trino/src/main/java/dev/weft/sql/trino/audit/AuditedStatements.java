@@ -47,7 +47,10 @@ public final class AuditedStatements extends QueryMonitor {
     private static final String PREPARED_AS = "\n-- prepared as: ";
     private static final Set<QueryType> READING = Set.of(QueryType.SELECT, QueryType.EXPLAIN, QueryType.DESCRIBE);
 
-    /** Their messages are the gateway's own. Any other may quote a row, or a password. */
+    /**
+     * The errors whose messages are recorded, because the gateway wrote them. Any other message may quote a row or a
+     * password.
+     */
     private static final Set<ErrorCode> REFUSALS = Set.of(
             StandardErrorCode.PERMISSION_DENIED.toErrorCode(),
             StandardErrorCode.QUERY_QUEUE_FULL.toErrorCode(),
@@ -146,7 +149,10 @@ public final class AuditedStatements extends QueryMonitor {
         });
     }
 
-    /** Of a text that is too long for the log, the beginning of what was executed must remain, whatever surrounds it. */
+    /**
+     * The text to record for a statement. If it is too long for the log, the beginning of what was executed is kept,
+     * whatever surrounds it.
+     */
     private static String textOf(String sent, Optional<String> prepared) {
         String whole = sent + prepared.map(PREPARED_AS::concat).orElse("");
         if (whole.length() <= AuditEvent.STATEMENT_LENGTH_MAX) {
@@ -159,7 +165,10 @@ public final class AuditedStatements extends QueryMonitor {
                 .orElse(bare);
     }
 
-    /** To Trino, a command that returns rows is a query. */
+    /**
+     * Whether the statement changes nothing. Trino's own type does not tell, since to Trino a command that returns rows
+     * is a query.
+     */
     private boolean onlyReads(BasicQueryInfo query, String text) {
         boolean command =
                 commands.recognises(text) || text.toLowerCase(Locale.ROOT).contains(Command.ROUTINE);

@@ -22,7 +22,7 @@ final class AuditedText {
 
     private AuditedText() {}
 
-    /** For a statement that was parsed, and may have run. */
+    /** The text to record for a statement that was parsed, and may have run. */
     static String ofParsed(String sql) {
         if (!ABOUT_ACCOUNTS.matcher(sql).find()) {
             return sql;
@@ -40,7 +40,10 @@ final class AuditedText {
         }
     }
 
-    /** For a statement that did nothing. If it was mistyped, its password may be anywhere after USER or CATALOG. */
+    /**
+     * The text to record for a statement that did nothing. If it was mistyped, its password may be anywhere after USER
+     * or CATALOG.
+     */
     static String ofInert(String sql) {
         Matcher word = BEFORE_A_SECRET.matcher(sql);
         int end = word.find() ? word.end() : sql.length();
@@ -122,7 +125,7 @@ final class AuditedText {
         return beginsWith(sql, "CREATE", "USER") || beginsWith(sql, "ALTER", "USER") || attachesCatalog(sql);
     }
 
-    /** A statement can stand in a string, as after EXECUTE IMMEDIATE. */
+    /** Cuts secrets out of a statement's strings. A whole statement can stand in one, as after EXECUTE IMMEDIATE. */
     private static String withoutQuotedSecrets(String sql) {
         StringBuilder kept = new StringBuilder();
         int copied = 0;

@@ -6,7 +6,10 @@ import io.trino.spi.TrinoException;
 
 /** Refuses text that is nested so deeply that the parser's look-ahead would take much of the heap. */
 final class Nesting {
-    /** The stored text of a view has a pair of parentheses for each operator in a chain such as {@code a + b + c}. */
+    /**
+     * The deepest nesting. The stored text of a view has a pair of parentheses for each operator in a chain such as
+     * {@code a + b + c}.
+     */
     private static final int DEPTH_MAX = 500;
 
     private Nesting() {}

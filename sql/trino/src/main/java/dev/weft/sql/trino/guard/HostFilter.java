@@ -66,7 +66,10 @@ public final class HostFilter extends HttpFilter {
         response.getWriter().println(reason);
     }
 
-    /** Nobody can register an address, a name without a dot, or one under {@code localhost}. */
+    /**
+     * Whether a request's host name is safe to answer. No web site can register an address, a name without a dot, or
+     * one under {@code localhost}.
+     */
     private boolean isOurs(String host) {
         return !host.contains(".")
                 || InetAddresses.isUriInetAddress(host)

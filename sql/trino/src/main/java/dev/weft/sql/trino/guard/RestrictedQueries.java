@@ -62,7 +62,8 @@ public final class RestrictedQueries implements ContainerResponseFilter {
 
     /** Called when a statement's plan turns out to hold such a view. */
     public void add(QueryId id, boolean explainsAnalysis, boolean viewCanFail) {
-        // EXPLAIN and SHOW STATS make their plans before this state.
+        // EXPLAIN and SHOW STATS make their plans before the query reaches the state PLANNING, which tells them from a
+        // query that runs.
         Optional<DispatchQuery> query = find(id).filter(found -> found.getState() == QueryState.PLANNING);
         Permissions.require(
                 query.isPresent() && !explainsAnalysis,

@@ -60,7 +60,7 @@ final class ClearedSlots {
                                 int.class));
     }
 
-    /** Returns any other aggregate as it is. */
+    /** Gives one of the four aggregates its new writers, and returns any other as it is. */
     AggregationImplementation mended(AggregationImplementation plain, List<Type> arguments) {
         if (plain.getAccumulatorStateDescriptors().size() != 1) {
             return plain;

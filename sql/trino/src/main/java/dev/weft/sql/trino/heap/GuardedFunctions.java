@@ -54,7 +54,10 @@ public final class GuardedFunctions extends FunctionManager {
     /** Whether a SQL routine is being compiled. Its loops and calls can make an endless computation of the cheapest steps. */
     private static final ScopedValue<Boolean> IN_ROUTINE = ScopedValue.newInstance();
 
-    /** A routine's state holds a copy of the state of each function that it calls, for each place that calls it. */
+    /**
+     * The most states that a routine may make. Its state holds a copy of the state of each function that it calls, for
+     * each place that calls it.
+     */
     private static final int STATES_MAX = 10_000;
 
     private static final int STATE_BYTES = 256;
@@ -129,7 +132,10 @@ public final class GuardedFunctions extends FunctionManager {
                 function.signature().getArgumentTypes());
     }
 
-    /** Forty routines that each call the one before them twice would fill any heap before they saw a row. */
+    /**
+     * Makes a function's state, within the limit. Forty routines that each call the one before them twice would
+     * otherwise fill any heap before they saw a row.
+     */
     private static Object newState(HeapGuard guard, MethodHandle factory) throws Throwable {
         AtomicInteger made = STATES_MADE.orElse(new AtomicInteger());
         if (made.incrementAndGet() > STATES_MAX) {
@@ -142,7 +148,10 @@ public final class GuardedFunctions extends FunctionManager {
         return ScopedValue.where(STATES_MADE, made).call(() -> factory.invoke());
     }
 
-    /** Those that take only numbers and times cannot, and neither can comparisons, which are too hot to burden. */
+    /**
+     * Whether a call may take long, and so needs a checkpoint. Functions of numbers and times alone cannot. Operators
+     * other than casts are too frequent to bear the cost.
+     */
     private static boolean canTakeLong(ResolvedFunction function) {
         String name = function.name().functionName();
         return (!OperatorNameUtil.isOperatorName(name) || OperatorNameUtil.unmangleOperator(name) == OperatorType.CAST)

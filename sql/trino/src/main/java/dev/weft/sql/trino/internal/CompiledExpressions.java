@@ -133,7 +133,10 @@ public final class CompiledExpressions implements RowExpressions {
         throw new TrinoException(COLUMN_NOT_FOUND, "Each expression needs a name, given with AS");
     }
 
-    /** Only the built-in functions are on the session's path, and they need no rights. */
+    /**
+     * Analyses and translates one expression. No rights are checked, since only the built-in functions are on the
+     * session's path.
+     */
     private Expression translate(
             io.trino.sql.tree.Expression written,
             Scope scope,

@@ -18,7 +18,10 @@ import java.util.Set;
  * moves any of the reader's expressions below it, where they would meet hidden rows. It is removed before the plan runs.
  */
 final class BarrierNode extends PlanNode {
-    /** These must understand every node. They are shown a limit that limits nothing, which has the same properties. */
+    /**
+     * The parts of Trino that fail on a node they do not know. In place of a barrier they are shown a limit that limits
+     * nothing, which has the same properties.
+     */
     private static final Set<Class<?>> SHOWN_A_LIMIT = Set.of(
             UnaliasSymbolReferences.class,
             PropertyDerivations.class,

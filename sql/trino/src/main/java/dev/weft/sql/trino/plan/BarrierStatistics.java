@@ -14,7 +14,8 @@ public record BarrierStatistics(ComposableStatsCalculator trinos) implements Sta
 
     @Override
     public PlanNodeStatsEstimate calculateStats(PlanNode node, StatsCalculator.Context context) {
-        // The search for an order of joins is one rule, which can take minutes and asks here all the time.
+        // Let a cancelled query stop here. The search for an order of joins can take minutes, and asks for estimates
+        // all the time.
         TurnThread.checkpoint();
         return node instanceof BarrierNode barrier
                 ? context.statsProvider().getStats(barrier.source())

@@ -87,7 +87,7 @@ final class Leakproof {
         return expression.children().stream().allMatch(Leakproof::test);
     }
 
-    /** Comparing arrays or rows fails if they hold a null. */
+    /** Whether values of a type can be compared without failing. Comparing arrays or rows fails if they hold a null. */
     private static boolean isScalar(Expression expression) {
         return !(expression.type() instanceof ArrayType
                 || expression.type() instanceof MapType

@@ -133,7 +133,10 @@ record OrderAggregateResults(Twins twins) implements PlanOptimizer {
             return result.toSymbolReference();
         }
 
-        /** The second argument, if there is one, asks for so many values. */
+        /**
+         * Rewrites {@code min} or {@code max} to choose among twins by their bits. A second argument, if there is one,
+         * asks for so many values.
+         */
         private AggregateCall extreme(String name, AggregateCall call) {
             List<Expression> arguments = new ArrayList<>(call.arguments());
             arguments.add(
@@ -147,7 +150,10 @@ record OrderAggregateResults(Twins twins) implements PlanOptimizer {
             return new AggregateCall(twins.resolve(name, arguments), arguments, false, order);
         }
 
-        /** DISTINCT would drop twins before they are sorted. A map keeps the first value of each key without it. */
+        /**
+         * Makes an aggregate take its rows in an order that also tells twins apart. DISTINCT would drop twins before
+         * they are sorted, and a map keeps the first value of each key without it.
+         */
         private AggregateCall ordered(AggregateCall call) {
             List<Symbol> values = call.arguments().stream()
                     .filter(Reference.class::isInstance)

@@ -14,7 +14,10 @@ import java.util.Set;
 record RefuseNondeterminism() implements PlanOptimizer {
     private static final Set<String> REPEATABLE_TABLE_FUNCTIONS = Set.of("feed_scan", "sequence", "exclude_columns");
 
-    /** Trino calls it nondeterministic only to keep its optimizer away. The expression inside it is checked like any other. */
+    /**
+     * The function behind {@code TRY}, which is allowed. Trino calls it nondeterministic only to keep its optimizer
+     * away. The expression inside it is checked like any other.
+     */
     private static final String TRY = "$try";
 
     @Override

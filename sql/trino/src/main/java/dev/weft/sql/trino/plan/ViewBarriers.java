@@ -85,7 +85,10 @@ public final class ViewBarriers {
         };
     }
 
-    /** {@link TableGuard} marks the views with a row filter that is always true, and that Trino soon removes. */
+    /**
+     * Puts a barrier on top of a marked view. {@link TableGuard} marks the views with a row filter that is always true,
+     * and that Trino soon removes.
+     */
     private PlanNode raiseBarrier(PlanNode node, Session session) {
         return node instanceof FilterNode filter && isMark(filter) && !mayReadAllOf(filter.getSource(), session)
                 ? filter.replaceChildren(
@@ -100,8 +103,9 @@ public final class ViewBarriers {
     }
 
     /**
-     * A view hides nothing from someone who may read all its tables. The system's own queries read frozen tables, for
-     * which no rights are asked, so the answer would mean nothing there.
+     * Whether the user may read every table below a node. A view hides nothing from someone who may read all its
+     * tables. The system's own queries read frozen tables, for which no rights are asked, so the answer would mean
+     * nothing there.
      */
     private boolean mayReadAllOf(PlanNode view, Session session) {
         return !QueryOrigin.isSystem(session)
@@ -160,7 +164,10 @@ public final class ViewBarriers {
         };
     }
 
-    /** A condition on a computed column stays above, since it would pull the column's expression down with it. */
+    /**
+     * Moves leakproof conditions below a barrier. One on a computed column stays above, since it would pull the
+     * column's expression down with it.
+     */
     private static PlanNode passConditions(FilterNode filter, BarrierNode barrier, Context context) {
         Set<Symbol> fallible = Leakproof.fallibleSymbols(barrier.source());
         Set<Symbol> columns = Set.copyOf(barrier.getOutputSymbols());

@@ -26,7 +26,7 @@ public final class TurnRunner {
     private static final long OVERRUN_CPU_NANOS = MILLISECONDS.toNanos(150);
     private static final long SLICE_NANOS = MILLISECONDS.toNanos(50);
 
-    /** Whoever has a core may be inside a call that has no checkpoint. */
+    /** The longest wait for a core. It is bounded because whoever has a core may be inside a call that has no checkpoint. */
     private static final long CORE_WAIT_SECONDS_MAX = 30;
 
     private final Executor threads = Executors.newCachedThreadPool(TurnThread::new);

@@ -11,7 +11,10 @@ import java.util.Base64;
 public final class BoundedPreparedStatements extends PreparedStatementEncoder {
     private static final String COMPRESSED = "$zstd:";
 
-    /** They are parsed with each request, before it has a slot. */
+    /**
+     * The largest prepared statement. It is small because these are parsed with each request, before the request has a
+     * slot.
+     */
     private static final int BYTES_MAX = 256 << 10;
 
     @Inject

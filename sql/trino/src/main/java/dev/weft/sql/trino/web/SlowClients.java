@@ -38,7 +38,10 @@ import org.eclipse.jetty.util.thread.Invocable;
 public final class SlowClients extends Handler.Wrapper {
     private static final Duration ROUND = Duration.ofMillis(100);
 
-    /** Of the hundred threads that write results, and the two hundred that read requests. */
+    /**
+     * How many threads may wait for slow clients, of the hundred that write results and the two hundred that read
+     * requests.
+     */
     private static final int WAITING_MAX = 48;
 
     /** A request that has waited for less than this in all may only be part of a burst. */
@@ -46,7 +49,7 @@ public final class SlowClients extends Handler.Wrapper {
 
     private static final long HEADER_BYTES_MAX = Heap.BYTES / 32;
 
-    /** An encrypted connection holds about 64 kB. */
+    /** The most connections. An encrypted one holds about 64 kB. */
     private static final long CONNECTIONS_MAX = Math.min(Heap.BYTES / 8 / (64 << 10), 20_000);
 
     /** What one connection holds of something that is scarce, and how badly it has behaved. */
@@ -65,7 +68,10 @@ public final class SlowClients extends Handler.Wrapper {
         super(next);
     }
 
-    /** Puts one in front of the server's own handlers. The server is already running, and so has no public way to do that. */
+    /**
+     * Installs this handler in front of the server's own. The server is already running, and so has no public way to do
+     * that.
+     */
     public static void guard(HttpServer http) {
         Server server = PrivateField.<Server>of(HttpServer.class, "server").get(http);
         var guard = new SlowClients(limitTransfers(server.getHandler()));

@@ -78,7 +78,10 @@ public final class CsvRecords {
         return fields;
     }
 
-    /** A record with a misplaced quote or line end is found all the same, so that it can be set aside. */
+    /**
+     * Refuses the current record if it has a misplaced quote or line end. Such a record is still found as a whole, so
+     * that it can be set aside.
+     */
     void checkIsWellFormed() {
         if (flaw != null) {
             throw flaw;

@@ -5,7 +5,7 @@ import java.util.List;
 
 /** CSV records, each of which must have one field for each column. */
 public record CsvRows(CsvRecords records, List<String> names) implements TextRows {
-    /** It skips blank lines, except in a file of one column, where they are NULLs. */
+    /** Moves to the next record. It skips blank lines, except in a file of one column, where they are NULLs. */
     @Override
     public boolean next() {
         while (records.next()) {
@@ -50,7 +50,10 @@ public record CsvRows(CsvRecords records, List<String> names) implements TextRow
         return records.fault((column + 1) + (column < names.size() ? " (" + names.get(column) + ")" : ""), problem);
     }
 
-    /** Files that were joined end to end repeat their header, perhaps after a byte order mark. */
+    /**
+     * Whether the current record is the header again. Files that were joined end to end repeat it, perhaps after a byte
+     * order mark.
+     */
     private boolean repeatsHeader() {
         for (int column = names.size() - 1; column >= 0; column--) {
             Slice text = records.field(column);

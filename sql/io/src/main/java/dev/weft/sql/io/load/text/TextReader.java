@@ -37,7 +37,7 @@ public final class TextReader {
         List<FieldParser> parsers = parsers(types);
         var page = new PageBuilder(types);
         while (!page.isFull() && nextRow()) {
-            // A page cannot take back half a row.
+            // If bad rows are skipped, each row is checked first, because a page cannot take back half a row.
             if (!skipsBadRows || problem(types, parsers).isEmpty()) {
                 write(types, parsers, page::getBlockBuilder);
                 page.declarePosition();

@@ -61,7 +61,7 @@ final class TimeSpellings {
         return text.length() <= LENGTH_MAX && DAY_FIRST.matcher(text).matches();
     }
 
-    /** Nearly all files use ISO 8601 already, and this finds so without a regular expression. */
+    /** Whether the text is in ISO 8601 already, as in nearly all files. This check needs no regular expression. */
     private static boolean isPlain(String text) {
         boolean date = text.length() >= 10
                 && text.charAt(4) == '-'

@@ -91,7 +91,7 @@ final class ValueSyntax {
         return SliceUtf8.isAscii(text) || SliceUtf8.fixInvalidUtf8(text).equals(text);
     }
 
-    /** JSON can escape half of a surrogate pair, which UTF-8 cannot hold. */
+    /** Whether the text has no lone half of a surrogate pair, which JSON can escape but UTF-8 cannot hold. */
     static boolean isWholeCharacters(String text) {
         return text.codePoints().noneMatch(point -> Character.getType(point) == Character.SURROGATE);
     }
@@ -120,7 +120,10 @@ final class ValueSyntax {
         return text.length() == DATE_LENGTH ? date(text).atStartOfDay() : LocalDateTime.parse(iso(text));
     }
 
-    /** A time that a zone's clocks skipped, or showed twice, names no one instant. */
+    /**
+     * Parses a time with a zone. One that the zone's clocks skipped, or showed twice, names no one instant and is
+     * refused.
+     */
     static ZonedDateTime zonedTimestamp(String text) {
         TemporalAccessor parts = ZONED.parse(iso(text));
         ZonedDateTime time = ZonedDateTime.from(parts);

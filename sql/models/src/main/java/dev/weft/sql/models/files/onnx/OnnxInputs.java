@@ -79,7 +79,10 @@ record OnnxInputs(OnnxGraph graph, Map<Integer, Keys> sparseInputs) {
         return sideBySide(parts);
     }
 
-    /** Declares the inputs of a sparse one, and returns the dense input that says whether a row has no key. */
+    /**
+     * Declares the graph's inputs for an embedded column, and returns the dense input that says whether a row has no
+     * key.
+     */
     private String embedded(Feature.Embedded feature) {
         String length = feature.column() + "_terms";
         String ids = feature.bag()

@@ -26,7 +26,7 @@ import java.util.stream.LongStream;
  * @param rows a row of little-endian floats for each of those
  */
 public record OnnxVectors(KeyedTable table, Slot slot, long count, Body ids, Body rows) {
-    /** The ids are part of a node's attributes, which are built in memory. */
+    /** The most keys in an export. Their ids are part of a node's attributes, which are built in memory. */
     private static final long KEYS_MAX = Heap.BYTES / 256;
 
     /** Adds the table to a graph, and returns what adds a lookup of some keys in it. */

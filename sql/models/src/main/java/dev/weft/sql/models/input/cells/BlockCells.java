@@ -233,7 +233,10 @@ final class BlockCells implements Cells {
         return block.mayHaveNull();
     }
 
-    /** After a filter or a join, a dictionary may be larger than the page that refers to it. */
+    /**
+     * Whether to decode the whole dictionary and then look rows up in it. After a filter or a join, it may be larger
+     * than the page that refers to it.
+     */
     private static boolean isWorthDecodingFirst(DictionaryBlock coded) {
         return coded.getDictionary().getPositionCount() <= coded.getPositionCount();
     }

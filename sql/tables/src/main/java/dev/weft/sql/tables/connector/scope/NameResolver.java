@@ -73,7 +73,10 @@ public final class NameResolver {
                         .or(() -> findListing(name, version)));
     }
 
-    /** Empty unless the tables of the schema are versioned together, as those of a model are. */
+    /**
+     * The version that a tag names. It is empty unless the tables of the schema are versioned together, as those of a
+     * model are.
+     */
     public OptionalLong versionTagged(String schema, String tag) {
         return providersOf(schema).stream()
                 .flatMapToLong(provider -> provider.versionTagged(scope, schema, tag).stream())

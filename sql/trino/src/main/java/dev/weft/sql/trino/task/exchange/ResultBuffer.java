@@ -125,7 +125,8 @@ final class ResultBuffer implements DirectExchangeBuffer {
 
     @Override
     public synchronized long getRemainingCapacityInBytes() {
-        // Trino limits its requests by the room left, and one to a dead node keeps its share for a long time.
+        // Trino limits its requests by the room left, and a request to a dead node keeps its share for a long time. So
+        // a buffer that is not streaming claims more room than it has.
         return streaming ? Math.max(0, capacityBytes - bytes) : Math.max(capacityBytes, 4 * (capacityBytes - bytes));
     }
 

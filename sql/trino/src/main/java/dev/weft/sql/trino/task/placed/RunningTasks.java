@@ -103,7 +103,8 @@ public final class RunningTasks implements RemoteTaskFactory {
     public void failThoseOfDeadNodes() {
         tasks.forEach((task, start) -> {
             boolean dead = start.bootId().isEmpty() || !start.bootId().equals(nodes.bootId(task.getNodeId()));
-            // A client's task may be what keeps the threads, and would do the same to the next node.
+            // Only the system's own tasks are moved off a stuck node. A client's task may be what holds the threads,
+            // and would do the same to the next node.
             if (dead || (start.ofSystem() && nodes.isAvoidedAsStuck(start.node()))) {
                 task.failLocallyImmediately(WeftError.NODE_FAILED.because(
                         "Node %s failed; the statement can be retried".formatted(nodes.addressOf(start.node())), null));
