@@ -128,13 +128,15 @@ final class ComputeThread {
                         continues || continuesOwnSums(readyOperation),
                         product.summation(),
                         terms.from());
-            case Work.MultiplySparse multiply ->
+            case Work.MultiplySparse(var product, var terms, var _, boolean continues) ->
                 SparseProducts.multiply(
                         frameExecution.sparse(first),
-                        multiply.transposeLeft(),
+                        product.transposeLeft(),
                         read(frameExecution, accesses.get(1)),
                         write(frameExecution, last),
-                        multiply.continues() || continuesOwnSums(readyOperation));
+                        continues || continuesOwnSums(readyOperation),
+                        product.summation(),
+                        terms.from());
             case Work.Compute(var apply) -> compute(readyOperation, apply);
             case Work.Aggregate(var reduce, boolean continues) -> {
                 if (reduce.over() == Operator.Axis.ROWS) {

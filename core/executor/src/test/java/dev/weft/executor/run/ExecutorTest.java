@@ -173,12 +173,30 @@ final class ExecutorTest {
                 .hasPositiveValue();
     }
 
+    /** The features are wide enough to be cut between nodes, at the points of rounding and between them. */
+    @ParameterizedTest(name = "seed {0}")
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+    void leavingOutTheZerosChangesNoBitInMixedPrecisionEither(int seed) throws IOException {
+        Random random = new Random(seed * 67_867_967L);
+        var options = new Options(
+                Task.CLASSIFICATION, List.of(pick(random, 128, 150)), Activation.RELU, Optimizer.ADAM, 0, 0, false);
+        var signature = new Signature(
+                pick(random, 5, 64),
+                pick(random, 256, 600, 1500),
+                3,
+                7,
+                Map.of("learning_rate", 0.01),
+                new ExtraInputs(List.of(), List.of(), 6));
+        Program mixed = Precision.MIXED.applyTo(ProgramCompiler.bind(StandardNetwork.text(options), signature));
+        assertThat(check(mixed, random).sparseReads).hasPositiveValue();
+    }
+
     /** Two inputs share a table that starts at random, a named group is dense, and each vector has a rate of its own. */
     @ParameterizedTest(name = "seed {0}")
     @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9})
     void keyedTablesOnAnyLayoutGiveTheReferenceBits(int seed) throws IOException {
         Random random = new Random(seed * 32_452_843L);
-        check(keyedProgram(pick(random, 1, 5, 32, 40), pick(random, 1, 64, 300, 700)), random);
+        check(keyedProgram(pick(random, 1, 5, 32, 40), pick(random, 1, 64, 300, 700), expectedKeys(seed)), random);
     }
 
     @ParameterizedTest(name = "seed {0}")
@@ -195,7 +213,9 @@ final class ExecutorTest {
                 NetworkDesign.PLAIN,
                 Optimization.of(pick(random, Optimizer.values()), 0.01),
                 new StandardNetwork.Embedding(inputs, pick(random, 3, 16)));
-        var keys = new ExtraInputs(Collections.nCopies(inputs, new ExtraInputs.Keys(Optional.empty(), 100)), List.of());
+        var keys = new ExtraInputs(
+                Collections.nCopies(inputs, new ExtraInputs.Keys(Optional.empty(), 100, expectedKeys(seed))),
+                List.of());
         check(
                 ProgramCompiler.bind(
                         StandardNetwork.text(options),
@@ -206,7 +226,7 @@ final class ExecutorTest {
 
     @Test
     void keyedTablesThatOutgrowTheirMemoryGoOnInAFile(@TempDir Path scratch) throws IOException {
-        Program program = keyedProgram(1000, 32);
+        Program program = keyedProgram(1000, 32, 1);
         Rehearsal rehearsal = new Rehearsal(program, 100);
         long budget = 8 << 20;
         assertThat(rehearsal.expected(99).fingerprints().get("100 keys of [squares, v]") * 4000)
@@ -215,7 +235,12 @@ final class ExecutorTest {
                 .isEqualTo(rehearsal.expected(-1));
     }
 
-    private static Program keyedProgram(int width, int batch) {
+    /** A planner that expects many keys in an example divides the examples among the nodes, which must change no bit. */
+    private static int expectedKeys(int seed) {
+        return seed % 2 == 0 ? 1 : 2000;
+    }
+
+    private static Program keyedProgram(int width, int batch, int termsPerExample) {
         String text = """
             v[0] AS (SELECT r, c, m FROM TABLE(random_blocks(key_space, %1$d, stream => 1, scale => 0.1))),
             squares[0] AS (SELECT r, c, m FROM TABLE(zero_blocks(key_space, 1))),
@@ -243,7 +268,9 @@ final class ExecutorTest {
             w[i:1...] AS (SELECT r, c, w.m - 0.001 * d.m AS m FROM w[i-1] w JOIN dw[i] d USING (r, c))
             LOSS cost[i]""".formatted(width);
         var inputs = new ExtraInputs(
-                List.of(new ExtraInputs.Keys(Optional.empty(), 100), new ExtraInputs.Keys(Optional.of("terms"), 100)),
+                List.of(
+                        new ExtraInputs.Keys(Optional.empty(), 100),
+                        new ExtraInputs.Keys(Optional.of("terms"), 100, termsPerExample)),
                 List.of(new ExtraInputs.Group("size", 2, 3)));
         return ProgramCompiler.bind(text, new Signature(batch, 2, 0, 7, Map.of(), inputs));
     }

@@ -32,6 +32,6 @@ final class SparseBatches {
         return consumer instanceof Operator.Product product
                 && product.right() != id
                 && !product.transposeRight()
-                && !product.summation().rounds();
+                && !(product.transposeLeft() && product.summation().rounds());
     }
 }

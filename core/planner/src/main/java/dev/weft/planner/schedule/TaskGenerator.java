@@ -249,7 +249,7 @@ final class TaskGenerator {
             case Operator.Transpose _ -> new Work.Transpose();
             case Operator.Product product
             when density(product.left()) < 1 ->
-                new Work.MultiplySparse(product.transposeLeft(), density(product.left()), continues);
+                new Work.MultiplySparse(product, piece.inner(), density(product.left()), continues);
             case Operator.Product product
             when layout.thrift().repacks() -> new Work.MultiplyUnpacked(product, piece.inner(), continues);
             case Operator.Product product -> {

@@ -25,7 +25,7 @@ public sealed interface Work {
     record MultiplyUnpacked(Operator.Product product, Span terms, boolean continues) implements Work {}
 
     /** A product whose left operand was fetched without its zeros. It has the bits of the dense product. */
-    record MultiplySparse(boolean transposeLeft, double density, boolean continues) implements Work {}
+    record MultiplySparse(Operator.Product product, Span terms, double density, boolean continues) implements Work {}
 
     record Compute(Operator.Apply apply) implements Work {}
 

@@ -2,15 +2,18 @@ package dev.weft.tensor.sparse;
 
 import static dev.weft.tensor.raw.Raw.ALL;
 import static dev.weft.tensor.raw.Raw.FLOATS;
+import static dev.weft.tensor.raw.Raw.INTS;
 import static dev.weft.tensor.raw.Raw.ORDER;
 import static dev.weft.tensor.raw.Raw.VECTOR_BYTES;
 
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Span;
+import dev.weft.tensor.Summation;
 import dev.weft.tensor.raw.Raw;
 import java.lang.ref.Reference;
 import java.util.Objects;
 import jdk.incubator.vector.FloatVector;
+import jdk.incubator.vector.IntVector;
 
 /**
  * Products of a sparse matrix with a dense one. As in a dense product, each element is a chain of fused multiply-adds
@@ -18,6 +21,8 @@ import jdk.incubator.vector.FloatVector;
  */
 public final class SparseProducts {
     public static final float SMALLEST = 0x1p-50f;
+
+    private static final int NEVER = Integer.MAX_VALUE;
 
     private SparseProducts() {}
 
@@ -73,8 +78,24 @@ public final class SparseProducts {
     /**
      * Sets {@code out} to, or continues it with, {@code left} or its transpose times {@code right}. As long as {@code right} is
      * finite this gives the bits of the dense product, since a term that is zero changes no sum that began at +0.
+     *
+     * <p>That holds for sums that are rounded on their way, too. Rounding a sum twice changes nothing, so it is enough to round it
+     * once at the end of each segment that has added to it.
+     *
+     * @param summation it may round only if {@code left} is not transposed
+     * @param firstTerm where these terms begin in the whole inner index
      */
-    public static void multiply(SparseWindow left, boolean transpose, Matrix right, Matrix out, boolean accumulate) {
+    public static void multiply(
+            SparseWindow left,
+            boolean transpose,
+            Matrix right,
+            Matrix out,
+            boolean accumulate,
+            Summation summation,
+            int firstTerm) {
+        if (transpose && summation.rounds()) {
+            throw new IllegalArgumentException("a sum over the rows of a sparse matrix cannot be rounded");
+        }
         Span rows = left.rect().rows();
         Span cols = left.rect().cols();
         Raw.requireShape(right, (transpose ? rows : cols).length(), out.cols());
@@ -86,21 +107,51 @@ public final class SparseProducts {
         }
         SparseRows entries = left.matrix();
         for (int row = 0; row < rows.length(); row++) {
+            // The column before which the row's sums must next be rounded.
+            int roundingAt = accumulate ? nextRounding(summation, firstTerm, 0) : NEVER;
             int end = entries.starts()[rows.from() + row + 1];
             for (int entry = entries.starts()[rows.from() + row]; entry < end; entry++) {
                 long key = entries.keys()[entry];
                 if (cols.from() <= key && key < cols.to()) {
                     int col = (int) key - cols.from();
+                    long sums = to + out.byteOffset(transpose ? col : row, 0);
+                    if (roundingAt <= col) {
+                        round(summation, sums, out.cols());
+                    }
                     addScaled(
                             entries.weights()[entry],
                             from + right.byteOffset(transpose ? row : col, 0),
-                            to + out.byteOffset(transpose ? col : row, 0),
+                            sums,
                             out.cols());
+                    roundingAt = nextRounding(summation, firstTerm, col);
                 }
+            }
+            if (roundingAt <= cols.length()) {
+                round(summation, to + out.byteOffset(row, 0), out.cols());
             }
         }
         Reference.reachabilityFence(right);
         Reference.reachabilityFence(out);
+    }
+
+    /** Returns the end of a column's segment, counted like the column from the first term. */
+    private static int nextRounding(Summation summation, int firstTerm, int col) {
+        return summation.rounds() ? col + Summation.SEGMENT - (firstTerm + col) % Summation.SEGMENT : NEVER;
+    }
+
+    private static void round(Summation summation, long sums, int cols) {
+        int unit = 1 << (Summation.FLOAT32_BITS - summation.bits());
+        long bytes = (long) cols * Float.BYTES;
+        long at = 0;
+        for (; at + VECTOR_BYTES <= bytes; at += VECTOR_BYTES) {
+            IntVector.fromMemorySegment(INTS, ALL, sums + at, ORDER)
+                    .add(unit / 2)
+                    .and(-unit)
+                    .intoMemorySegment(ALL, sums + at, ORDER);
+        }
+        for (; at < bytes; at += Float.BYTES) {
+            ALL.set(Raw.INT, sums + at, (ALL.get(Raw.INT, sums + at) + unit / 2) & -unit);
+        }
     }
 
     /** Adds each row of {@code in}, first to last, to the row of {@code sums} that its position names. */
