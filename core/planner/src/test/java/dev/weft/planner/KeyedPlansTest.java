@@ -21,6 +21,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** How tables of vectors bear on a plan. */
 final class KeyedPlansTest {
@@ -43,9 +45,11 @@ final class KeyedPlansTest {
         assertThat(plan.estimate().spills()).isFalse();
     }
 
-    @Test
-    void vectorsMakeNoNodeOfALargeNetworkHot() {
-        Plan plan = plan(Collections.nCopies(11, 6000), 10_000_000, 25, LinkCosts.NETWORK);
+    @ParameterizedTest(name = "{0} keys an example, with vectors of {1}")
+    @CsvSource({"1, 32", "64, 256"})
+    void vectorsMakeNoNodeOfALargeNetworkHot(int keysPerExample, int length) {
+        Program program = program(Collections.nCopies(11, 6000), 10_000_000 / keysPerExample, keysPerExample, length);
+        Plan plan = Planner.plan(program, Geometry.DEFAULT, machines(25), LinkCosts.NETWORK);
         var moved =
                 plan.estimate().nodes().stream().mapToLong(NodeLoad::bytesMoved).summaryStatistics();
         assertThat(moved.getCount()).isEqualTo(25);
@@ -75,6 +79,10 @@ final class KeyedPlansTest {
     }
 
     private static Program program(List<Integer> hidden, long keys) {
+        return program(hidden, keys, 1, 32);
+    }
+
+    private static Program program(List<Integer> hidden, long keys, int keysPerExample, int length) {
         var options = new StandardNetwork.Options(
                 StandardNetwork.Task.CLASSIFICATION,
                 hidden,
@@ -83,8 +91,9 @@ final class KeyedPlansTest {
                 false,
                 NetworkDesign.PLAIN,
                 Optimization.of(StandardNetwork.Optimizer.ADAM, 0),
-                new StandardNetwork.Embedding(2, 32));
-        var inputs = new ExtraInputs(Collections.nCopies(2, new ExtraInputs.Keys(Optional.empty(), keys)), List.of());
+                new StandardNetwork.Embedding(2, length));
+        var inputs = new ExtraInputs(
+                Collections.nCopies(2, new ExtraInputs.Keys(Optional.empty(), keys, keysPerExample)), List.of());
         return ProgramCompiler.bind(
                 StandardNetwork.text(options), new Signature(4096, 40, 2, 7, Map.of("learning_rate", 0.01), inputs));
     }
