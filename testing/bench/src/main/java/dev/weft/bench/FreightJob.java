@@ -16,6 +16,8 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
 
@@ -43,6 +45,11 @@ final class FreightJob implements Callable<Integer> {
             JOIN (SELECT shipment_id, avg(temperature_c) AS temperature_c, avg(humidity_pct) AS humidity_pct, max(shock_g) AS shock_g
                   FROM freight_sensors GROUP BY shipment_id) USING (shipment_id)""";
 
+    /** It leaves out the column that gives the label away. */
+    private static final String WIDE_EXAMPLES = """
+            CREATE OR REPLACE VIEW freight_examples AS
+            SELECT * FROM TABLE(exclude_columns(TABLE(freight_shipments), DESCRIPTOR(days_late)))""";
+
     @CommandLine.Spec
     CommandLine.Model.CommandSpec command;
 
@@ -69,6 +76,15 @@ final class FreightJob implements Callable<Integer> {
 
     @Option(names = "--seconds", description = "How long each system trains (default: ${DEFAULT-VALUE}).")
     int seconds = 240;
+
+    @Option(names = "--iterations", description = "Train this many iterations instead, and do not run PyTorch.")
+    long iterations;
+
+    @Option(
+            names = "--wide",
+            description =
+                    "In place of the join, read one table: the shipments with this many further columns. PyTorch does not run.")
+    int furtherColumns;
 
     @Option(names = "--seed", description = "Of the data and the model (default: a fresh one).")
     long seed = RandomGenerator.getDefault().nextInt(1, 1_000_000);
@@ -114,7 +130,7 @@ final class FreightJob implements Callable<Integer> {
                         .start();
                 Sql sql = cluster.connect()) {
             train(sql);
-            if (noPeer) {
+            if (noPeer || iterations > 0 || furtherColumns > 0) {
                 return;
             }
             peer = new SinglePeer(sql, peerColumns(sql), TRAINED, Optional.of(HELD_OUT));
@@ -136,26 +152,84 @@ final class FreightJob implements Callable<Integer> {
         if (!keepTables) {
             timed("tables", () -> makeTables(sql));
         }
+        long tableBytes = tables().stream()
+                .mapToLong(
+                        table -> sql.longValue("SELECT max_by(bytes, version) FROM \"freight_" + table + "$versions\""))
+                .sum();
+        figures.put("table_bytes", tableBytes);
+        print("the tables take %.2f GB before copies", tableBytes / 1e9);
         timed("CREATE MODEL", () -> sql.execute("""
                 CREATE OR REPLACE MODEL freight WITH (label = 'was_late', id = 'shipment_id', hidden = ARRAY%s, batch_size = %d,
                     embed = ARRAY['customer_id', 'lane_id'], embedding_size = %d, seed = %d)
                 AS SELECT * FROM %s""".formatted(HIDDEN, BATCH, EMBEDDING_SIZE, seed, TRAINED)));
+        String goal = iterations > 0 ? iterations + " ITERATIONS" : "INTERVAL '" + seconds + "' SECOND";
         long start = System.nanoTime();
         JsonNode run = Json.read(
-                (String) sql.value("EXPLAIN ANALYZE (FORMAT JSON) TRAIN MODEL freight FOR INTERVAL '%d' SECOND"
-                        .formatted(seconds)),
-                JsonNode.class);
+                (String) sql.value("EXPLAIN ANALYZE (FORMAT JSON) TRAIN MODEL freight FOR " + goal), JsonNode.class);
         report(sql, run, (System.nanoTime() - start) / 1e9);
     }
 
     private long makeTables(Sql sql) {
         String arguments = "scale => %s, seed => %d, customers => %d, lanes => %d, key_risk => %s"
                 .formatted(millions, seed, customers, lanes, KEY_RISK);
-        for (String table : List.of("shipments", "sensors", "customers", "lanes")) {
-            sql.execute("CREATE OR REPLACE TABLE freight_%s AS SELECT * FROM TABLE(generate_%1$s(%s))"
-                    .formatted(table, arguments));
+        String further = IntStream.range(0, furtherColumns)
+                .mapToObj(column -> ", " + furtherColumn(column))
+                .collect(Collectors.joining());
+        // Each node then stores the rows that it makes, instead of sending them to a growing number of writers.
+        sql.execute("SET SESSION scale_writers = false");
+        for (String table : tables()) {
+            sql.execute("CREATE OR REPLACE TABLE freight_%s AS SELECT *%s FROM TABLE(generate_%1$s(%s))"
+                    .formatted(table, further, arguments));
         }
-        return sql.execute(EXAMPLES);
+        return sql.execute(furtherColumns > 0 ? WIDE_EXAMPLES : EXAMPLES);
+    }
+
+    private List<String> tables() {
+        return furtherColumns > 0 ? List.of("shipments") : List.of("shipments", "sensors", "customers", "lanes");
+    }
+
+    /** Of every five columns, two are measurements, one is an amount with two decimals, one is a count and one is a code. */
+    private static String furtherColumn(int column) {
+        String chance =
+                "bitwise_right_shift(from_big_endian_64(xxhash64(to_big_endian_64(shipment_id * 4096 + %d))), 11)"
+                        .formatted(column);
+        return switch (column % 5) {
+            case 0, 1 -> "%s / 9e15 AS measure_%d".formatted(chance, column);
+            case 2 -> "%s %% 1000000 / 1e2 AS amount_%d".formatted(chance, column);
+            case 3 -> "CAST(%s %% 1000 AS INTEGER) AS count_%d".formatted(chance, column);
+            default -> "substr('redbluegreengreygold', 1 + %s %% 8, 6) AS code_%d".formatted(chance, column);
+        };
+    }
+
+    /** Compares the spool with the values of the rows in it. The id is left out, since training does not need it. */
+    private void reportSampling(Sql sql, JsonNode sampled) {
+        String rowBytes = sql.rows("DESCRIBE freight_examples").stream()
+                .filter(column -> !column.getFirst().equals("shipment_id"))
+                .map(column -> "sum(%s)".formatted(valueBytes((String) column.get(0), (String) column.get(1))))
+                .collect(Collectors.joining(", "));
+        double own = sql.doubleValue(
+                "SELECT 1e0 * reduce(ARRAY[%s], 0, (sum, bytes) -> sum + bytes, sum -> sum) / count(*) FROM freight_examples WHERE shipment_id <= 100000"
+                        .formatted(rowBytes));
+        double spooled = sampled.path("bytes").asDouble() / sampled.path("rows").asDouble();
+        figures.put("sampling", sampled);
+        figures.put("spooled_bytes_per_row", spooled);
+        figures.put("own_bytes_per_row", own);
+        print(
+                "sampling: %,d rows in %.1f s; a spooled row takes %.1f bytes, %.2f times its own values",
+                sampled.path("rows").asLong(), sampled.path("seconds").asDouble(), spooled, spooled / own);
+    }
+
+    /** A value takes the width of its type, a text its length, and a NULL nothing. */
+    private static String valueBytes(String column, String type) {
+        return "if(%s IS NULL, 0, %s)"
+                .formatted(
+                        column,
+                        switch (type.replaceAll("\\(.*", "")) {
+                            case "varchar" -> "length(to_utf8(" + column + "))";
+                            case "boolean" -> "1";
+                            case "integer", "real", "date" -> "4";
+                            default -> "8";
+                        });
     }
 
     private void report(Sql sql, JsonNode run, double elapsed) {
@@ -177,6 +251,8 @@ final class FreightJob implements Callable<Integer> {
         figures.put("share_steady", shareOfPeak(sql, BATCH / steadySeconds));
         figures.put("input_wait_share", waiting);
         figures.put("auc", auc);
+        reportSampling(sql, run.path("measured_sampling"));
+        Spread.report(sql, "freight", figures);
         print(
                 "TRAIN: %.1f s, of which %.1f s before the first batch and after the last (%.1f s of sampling expected); %s layout on %d nodes",
                 elapsed,

@@ -26,6 +26,11 @@ import picocli.CommandLine.Option;
 final class Training implements Callable<Integer> {
     private static final int ROW_BYTES = 4 * Workload.INPUTS;
 
+    /** Terms that follow Zipf's law over 2^40 values. The commonest is one in forty, and about half are met only once. */
+    private static final String BAG = """
+            transform(sequence(1, %d), term -> CAST(floor(power(2, 20 + 20 * (
+                from_big_endian_64(xxhash64(to_big_endian_64(id * 65536 + term))) / power(2, 63)))) AS BIGINT)) AS terms""";
+
     @CommandLine.Spec
     CommandLine.Model.CommandSpec command;
 
@@ -72,6 +77,12 @@ final class Training implements Callable<Integer> {
             names = "--with",
             description = "A further option of the model, such as 'residual = true'. It can be repeated.")
     List<String> modelOptions = new ArrayList<>();
+
+    @Option(
+            names = "--terms",
+            description =
+                    "Give each example a bag of this many Zipf terms, and embed it and the account. Set the length with --with.")
+    int terms;
 
     @Option(names = "--geometry", description = "Such as 'layout = grid'.")
     String geometry = "";
@@ -186,13 +197,13 @@ final class Training implements Callable<Integer> {
         try (Sql sql = Sql.connect(url, "bench")) {
             // Each node then stores the rows that it makes, instead of sending them to a growing number of writers.
             sql.execute("SET SESSION scale_writers = false");
-            String table = "examples_" + seed;
+            String table = "examples_" + seed + (terms > 0 ? "_with_" + terms + "_terms" : "");
             long rows = 1_000_000L * (megabytes > 0 ? megabytes : workload.megabytesPerWorker()) * workers / ROW_BYTES;
             timed(
                     "table of " + rows + " rows",
                     () -> sql.execute(
-                            "CREATE TABLE IF NOT EXISTS %s AS SELECT * FROM TABLE(generate_examples(rows => %d, seed => %d))"
-                                    .formatted(table, rows, seed)));
+                            "CREATE TABLE IF NOT EXISTS %s AS SELECT *%s FROM TABLE(generate_examples(rows => %d, seed => %d))"
+                                    .formatted(table, terms > 0 ? ", " + BAG.formatted(terms) : "", rows, seed)));
             if (prepareOnly) {
                 return 0;
             }
@@ -223,7 +234,7 @@ final class Training implements Callable<Integer> {
                 """
                 CREATE OR REPLACE MODEL %s WITH (label = 'label', id = 'id', task = 'classification', hidden = ARRAY%s, optimizer = '%s',
                     learning_rate = %.3e, batch_size = %d, seed = %d%s%s)
-                AS SELECT id, signal, x1, x2, x3, label FROM %s""",
+                AS SELECT id, signal, x1, x2, x3, label%s FROM %s""",
                 model,
                 hidden,
                 optimizer,
@@ -231,8 +242,10 @@ final class Training implements Callable<Integer> {
                 batch,
                 seed,
                 (geometry.isEmpty() ? "" : ", geometry = '" + geometry + "'")
+                        + (terms > 0 ? ", embed = ARRAY['account', 'terms']" : "")
                         + (precision.equals("float32") ? "" : ", precision = '" + precision + "'"),
                 modelOptions.stream().map(option -> ", " + option).collect(Collectors.joining()),
+                terms > 0 ? ", account, terms" : "",
                 table);
     }
 
@@ -284,6 +297,7 @@ final class Training implements Callable<Integer> {
         }
         reportCommits(sql);
         reportTime(sql, done);
+        Spread.report(sql, model, figures);
         rate("steady", "steady", batch / steadySeconds, parameters);
         samplesPerSecond = done * batch / elapsed;
         rate("whole", "whole statement", samplesPerSecond, parameters);

@@ -20,6 +20,9 @@ public interface Feed extends AutoCloseable {
     /** Frees the spools that end before an iteration. */
     void releaseBefore(long iteration);
 
+    /** Counts every spool that this feed has made, also those that it has freed. It does not block. */
+    SamplingTally tally();
+
     @Override
     void close();
 }

@@ -14,6 +14,7 @@ import dev.weft.store.PinnedSnapshot;
 import dev.weft.store.Store;
 import dev.weft.training.input.Feeds;
 import dev.weft.training.input.SamplingForecast;
+import dev.weft.training.input.SamplingTally;
 import dev.weft.training.job.agent.Agents;
 import dev.weft.training.job.control.JobStatus;
 import dev.weft.training.job.driver.Drivers;
@@ -215,6 +216,11 @@ public final class TrainingService implements AutoCloseable {
     /** Each node's time in the latest iterations of such a job. */
     public List<IterationTime> iterationTimes(long job) {
         return drivers.orElseThrow().iterationTimes(job);
+    }
+
+    /** What the leading gateway has sampled for a running or recent job. */
+    public SamplingTally sampled(long job) {
+        return drivers.orElseThrow().sampled(job);
     }
 
     /** The nodes that may have a trace to show. */

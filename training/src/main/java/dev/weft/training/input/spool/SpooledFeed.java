@@ -3,6 +3,7 @@ package dev.weft.training.input.spool;
 import dev.weft.store.OpenLease;
 import dev.weft.store.Store;
 import dev.weft.training.input.Feed;
+import dev.weft.training.input.SamplingTally;
 import dev.weft.training.input.Spool;
 import dev.weft.training.source.FeedSpec;
 import io.airlift.log.Logger;
@@ -24,7 +25,7 @@ final class SpooledFeed implements Feed {
     private final SourceSampler sampler;
     private final Map<Spool, OpenLease> leases = new HashMap<>();
     private boolean closed;
-    private boolean sampledBefore;
+    private volatile SamplingTally tally = SamplingTally.NONE;
 
     SpooledFeed(Store store, FeedSpec spec, SourceSampler sampler, IntSupplier nodes) {
         this.nodes = nodes;
@@ -52,14 +53,12 @@ final class SpooledFeed implements Feed {
             SpoolIndex index = sampler.sample(from, iterations(from, until), lease.lease());
             Spool spool = new Spool(index.firstIteration(), index.lastIteration(), index.write(store, lease.lease()));
             keep(spool, lease);
-            sampledBefore = true;
+            long drawn = index.starts()[index.window().size()] - index.starts()[0];
+            long nanos = System.nanoTime() - started;
+            tally = tally.plus(new SamplingTally(1, drawn, index.bytes(), nanos / 1e9));
             LOG.info(
                     "Spooled %d of %d rows, as %d bytes on %d nodes, in %d ms",
-                    index.starts()[index.window().size()] - index.starts()[0],
-                    index.rows(),
-                    index.bytes(),
-                    index.pieces().size(),
-                    (System.nanoTime() - started) / 1_000_000);
+                    drawn, index.rows(), index.bytes(), index.pieces().size(), nanos / 1_000_000);
             return spool;
         } catch (RuntimeException e) {
             lease.close();
@@ -68,7 +67,7 @@ final class SpooledFeed implements Feed {
     }
 
     private long iterations(long from, long until) {
-        long rowsMax = new SpoolLimits(spec.encoding(), sampler.rows(), nodes.getAsInt()).rowsMax(!sampledBefore);
+        long rowsMax = new SpoolLimits(spec.encoding(), sampler.rows(), nodes.getAsInt()).rowsMax(tally.spools() == 0);
         return Math.max(1, Math.min(until - from + 1, rowsMax / spec.batchSize()));
     }
 
@@ -83,6 +82,11 @@ final class SpooledFeed implements Feed {
             throw new CancellationException("The feed is closed");
         }
         leases.put(spool, lease);
+    }
+
+    @Override
+    public SamplingTally tally() {
+        return tally;
     }
 
     @Override

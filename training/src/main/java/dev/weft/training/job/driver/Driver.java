@@ -11,6 +11,7 @@ import dev.weft.store.Store;
 import dev.weft.training.encoding.EncodingException;
 import dev.weft.training.input.FeedException;
 import dev.weft.training.input.Feeds;
+import dev.weft.training.input.SamplingTally;
 import dev.weft.training.job.control.DriverCommand;
 import dev.weft.training.job.control.DriverEvent;
 import dev.weft.training.job.control.JobGoal;
@@ -178,6 +179,10 @@ final class Driver implements AutoCloseable {
 
     List<IterationTime> iterationTimes() {
         return latest.map(AttemptLayout::iterationTimes).orElse(List.of());
+    }
+
+    SamplingTally sampled() {
+        return jobFeeds.tally();
     }
 
     private void carryOut(DriverCommand command) {

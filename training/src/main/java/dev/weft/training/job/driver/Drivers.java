@@ -10,6 +10,7 @@ import dev.weft.cluster.rpc.Endpoint;
 import dev.weft.cluster.rpc.RpcException;
 import dev.weft.store.Store;
 import dev.weft.training.input.Feeds;
+import dev.weft.training.input.SamplingTally;
 import dev.weft.training.job.control.DriverEvent;
 import dev.weft.training.job.control.JobStatus;
 import dev.weft.training.job.control.NodeProcessId;
@@ -46,6 +47,8 @@ public final class Drivers implements AutoCloseable {
 
     private static final Endpoint<Long, Profiles> PROFILES = new Endpoint<>("job.profiles", Long.class, Profiles.class);
     private static final Endpoint<Long, Times> TIMES = new Endpoint<>("job.iterations", Long.class, Times.class);
+    private static final Endpoint<Long, SamplingTally> SAMPLED =
+            new Endpoint<>("job.sampled", Long.class, SamplingTally.class);
     private static final Duration TIMES_TIMEOUT = Duration.ofSeconds(10);
     private static final int RETIRED_MAX = 16;
 
@@ -56,9 +59,9 @@ public final class Drivers implements AutoCloseable {
     record Times(List<IterationTime> times) {}
 
     /** What is kept of a job that this gateway drove. */
-    private record Measured(List<NodeProfile> profiles, List<IterationTime> times) {
+    private record Measured(List<NodeProfile> profiles, List<IterationTime> times, SamplingTally sampled) {
         static Measured of(Driver driver) {
-            return new Measured(driver.profiles(), driver.iterationTimes());
+            return new Measured(driver.profiles(), driver.iterationTimes(), driver.sampled());
         }
     }
 
@@ -84,6 +87,7 @@ public final class Drivers implements AutoCloseable {
         cluster.rpc().handle(STATUS, _ -> localStatuses());
         cluster.rpc().handle(PROFILES, job -> new Profiles(measured(job).profiles));
         cluster.rpc().handle(TIMES, job -> new Times(measured(job).times));
+        cluster.rpc().handle(SAMPLED, job -> measured(job).sampled);
         listening = cluster.catalog().onChange(_ -> changes.release());
         ticker = Thread.ofPlatform().name("job-drivers").daemon().start(this::tickForever);
     }
@@ -116,11 +120,18 @@ public final class Drivers implements AutoCloseable {
                 .orElse(List.of());
     }
 
+    public SamplingTally sampled(long job) {
+        return cluster.membership()
+                .leader()
+                .map(leader -> cluster.rpc().call(leader, SAMPLED, job, STATUS_TIMEOUT))
+                .orElse(SamplingTally.NONE);
+    }
+
     private Measured measured(long job) {
         Driver driver = drivers.get(job);
         return driver != null
                 ? Measured.of(driver)
-                : retired.asMap().getOrDefault(job, new Measured(List.of(), List.of()));
+                : retired.asMap().getOrDefault(job, new Measured(List.of(), List.of(), SamplingTally.NONE));
     }
 
     private Statuses localStatuses() {

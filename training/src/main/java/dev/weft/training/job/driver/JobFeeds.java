@@ -5,6 +5,7 @@ import dev.weft.store.Store;
 import dev.weft.training.input.Feed;
 import dev.weft.training.input.FeedException;
 import dev.weft.training.input.Feeds;
+import dev.weft.training.input.SamplingTally;
 import dev.weft.training.input.Spool;
 import dev.weft.training.input.UnexplainedFailure;
 import dev.weft.training.version.TrainingRecipe;
@@ -62,6 +63,10 @@ final class JobFeeds implements AutoCloseable {
             }
             return byStart.computeIfAbsent(recipe.after(), _ -> feeds.open(spec));
         }
+    }
+
+    synchronized SamplingTally tally() {
+        return byStart.values().stream().map(Feed::tally).reduce(SamplingTally.NONE, SamplingTally::plus);
     }
 
     void forEachFeed(Consumer<Feed> action) {

@@ -11,6 +11,7 @@ import dev.weft.sql.models.syntax.ModelPrinter;
 import dev.weft.sql.models.syntax.ModelStatement;
 import dev.weft.sql.spi.statement.Command.Context;
 import dev.weft.training.input.SamplingForecast;
+import dev.weft.training.input.SamplingTally;
 import dev.weft.training.job.TrainingService;
 import dev.weft.training.job.layout.ClusterPlanner;
 import dev.weft.training.job.layout.IterationSplit;
@@ -87,6 +88,7 @@ final class Explanations {
         List<NodeProfile> profiles = job.map(trainingService::profiles).orElse(List.of());
         List<IterationSplit> splits =
                 IterationSplit.of(job.map(trainingService::iterationTimes).orElse(List.of()));
+        Optional<SamplingTally> sampled = job.filter(_ -> seesSource).map(trainingService::sampled);
         if (explain.json()) {
             Map<String, Object> figures = explanation.figures(planningMillis);
             figures.put("flops_per_byte", flopsPerByte);
@@ -97,6 +99,7 @@ final class Explanations {
                 figures.put(
                         "measured_recomputed_flops_per_iteration", MeasuredRun.recomputedFlopsPerIteration(profiles));
                 figures.put("measured_input_wait_share", MeasuredRun.inputWaitShare(profiles));
+                sampled.ifPresent(tally -> figures.put("measured_sampling", tally));
                 figures.put("profiles", profiles);
                 figures.put("iteration_splits", splits);
             }
@@ -104,6 +107,7 @@ final class Explanations {
         }
         return List.of(List.of(explanation.text()
                 + forecast.text(seesSource)
+                + sampled.map(MeasuredRun::text).orElse("")
                 + MeasuredRun.text(profiles, explanation.shortage())
                 + MeasuredRun.text(splits)));
     }

@@ -4,6 +4,7 @@ import dev.weft.executor.Activity;
 import dev.weft.executor.RunProfile;
 import dev.weft.planner.explain.Explanation;
 import dev.weft.planner.explain.MemoryShortage;
+import dev.weft.training.input.SamplingTally;
 import dev.weft.training.job.layout.IterationSplit;
 import dev.weft.training.job.layout.NodeProfile;
 import java.util.List;
@@ -63,6 +64,17 @@ final class MeasuredRun {
         row(text, "mean", nodes);
         nodes.forEach(node -> row(text, node.node().toString(), List.of(node)));
         return text.append('\n').toString();
+    }
+
+    static String text(SamplingTally sampled) {
+        return String.format(
+                Locale.ROOT,
+                "Sampled: %,d rows in %.1f s, into %,d %s of %s in all\n",
+                sampled.rows(),
+                sampled.seconds(),
+                sampled.spools(),
+                sampled.spools() == 1 ? "spool" : "spools",
+                Explanation.size(sampled.bytes()));
     }
 
     /** The mean of all but the first quarter of the iterations, and the latest few, each in the parts that {@link IterationSplit} explains. */

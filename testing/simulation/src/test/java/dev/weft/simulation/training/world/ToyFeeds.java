@@ -17,6 +17,7 @@ import dev.weft.training.input.BatchReader;
 import dev.weft.training.input.Feed;
 import dev.weft.training.input.Feeds;
 import dev.weft.training.input.SamplingForecast;
+import dev.weft.training.input.SamplingTally;
 import dev.weft.training.input.Spool;
 import dev.weft.training.source.FeedSpec;
 import dev.weft.training.source.FrozenQuery;
@@ -95,6 +96,11 @@ public final class ToyFeeds implements Feeds {
                         lease.close();
                     }
                 }
+            }
+
+            @Override
+            public SamplingTally tally() {
+                return SamplingTally.NONE;
             }
 
             @Override
