@@ -44,6 +44,24 @@ These went in together with the change to how speeds are judged, so their shares
 iteration from 14.2 s to 13.4 s on 25 machines, and from 18.3 s to 15.9 s on 100. Afterwards the trace of 100 machines
 shows a round trip of 2.2 s, all of it hidden behind the slowest node's gradients.
 
+## Nodes of several cores
+
+On 25 machines of four cores the threads waited for a fifth of the time. Four threads took four pieces of a micro-batch's product, and all finished
+together, so a hop of a chain took as long as on one core, in an iteration a quarter as long. We tried these in the [simulator](pipeline-simulator.md), with
+`--cores-per-node 4 --gigaflops 160 --precision mixed`. The figures are seconds an iteration, from one seed.
+
+| | `rack` | `target` |
+|---|--:|--:|
+| A thread for each piece, as it was | 2.08 | 3.77 |
+| **All threads take strips of the most urgent piece** | 2.05 | 3.68 |
+| The same, with a planner that knows it, and then sends pieces twice as wide on `rack` | **1.98** | **3.67** |
+| Strips of the gradients too, before the planner knew | 2.04 | 3.64 |
+| Multiply up to half of the waiting micro-batches in one pass over the weights | 2.09 | 3.83 |
+
+In float32, `rack` went from 2.65 to 2.56. A strip is an ordinary operation of the dataflow, so the queue knows nothing of it. We left the gradients whole: they are most of a node's operations, and
+gained no more than the noise. We had expected much from the last row, because the slowest node is the one with a backlog, and 256 rows are multiplied 5 to 15% faster than 128. But
+micro-batches then leave in bursts, and the longer round trip takes all that back. On `quarter` it gave 8.45 to 8.94 s against 8.49.
+
 ## What did not help
 
 A byte cost 12 ns of processor time, twice what we had measured when designing. We looked for a socket setting that would

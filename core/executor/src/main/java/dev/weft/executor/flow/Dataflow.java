@@ -5,6 +5,7 @@ import dev.weft.language.Cancellation;
 import dev.weft.planner.cost.Estimator;
 import dev.weft.planner.frame.Frame;
 import dev.weft.planner.layout.Layout;
+import dev.weft.planner.layout.Rects;
 import dev.weft.planner.schedule.Schedule;
 import dev.weft.planner.task.Granularity;
 import dev.weft.planner.task.Task;
@@ -35,7 +36,7 @@ public final class Dataflow {
     public record Access(int chunk, Rect rect) {}
 
     /**
-     * One run of a task, on some rows of the batch.
+     * One run of a task, on some rows of the batch. A large product's operation computes only a strip of its columns.
      *
      * @param entersBatch whether it is a product of the first layer, by which new rows enter the pipeline
      * @param brief whether it is so short that handing it to another thread would cost more than running it
@@ -53,6 +54,29 @@ public final class Dataflow {
             List<Access> accesses,
             long rank,
             List<Operation> followers) {
+        public double shareOfRows() {
+            return (double) rows.length() / task.rows().length();
+        }
+
+        /** The columns that it writes, counted from the first that its task writes. */
+        public Span strip() {
+            return accesses.getLast()
+                    .rect()
+                    .cols()
+                    .shift(-task.write().orElseThrow().rect().cols().from());
+        }
+
+        public double shareOfCols() {
+            return task.write().isEmpty()
+                    ? 1
+                    : (double) strip().length()
+                            / task.write().get().rect().cols().length();
+        }
+
+        public double flops() {
+            return task.flops() * shareOfRows() * shareOfCols();
+        }
+
         @Override
         public String toString() {
             return task + " rows " + rows;
@@ -88,7 +112,7 @@ public final class Dataflow {
     private final int[] waits;
     private final int[] uses;
 
-    public Dataflow(Schedule schedule, Layout layout) {
+    public Dataflow(Schedule schedule, Layout layout, int threads) {
         this.schedule = schedule;
         this.layout = layout;
         this.depth = Math.max(1, schedule.depth());
@@ -101,7 +125,10 @@ public final class Dataflow {
             }
             List<Span> slices = task.slices(layout);
             boolean brief = Estimator.isBrief(task, slices.size());
-            slices.forEach(rows -> add(task, rows, rows == slices.getFirst(), brief));
+            List<List<View>> strips = strips(task, threads);
+            for (Span rows : slices) {
+                strips.forEach(views -> add(task, views, rows, rows == slices.getFirst(), brief));
+            }
         }
         waits = new int[operations.size()];
         operations.forEach(operation -> operation.followers().forEach(follower -> waits[follower.index()]++));
@@ -154,10 +181,27 @@ public final class Dataflow {
         return receiver;
     }
 
-    private void add(Task task, Span rows, boolean firstSlice, boolean brief) {
+    /** Returns the views of each of a task's strips. A packed operand has no parts, so they differ only in what they write. */
+    private List<List<View>> strips(Task task, int threads) {
+        int count = task.stripCount(layout, threads);
+        if (count == 1) {
+            return List.of(task.views());
+        }
+        View whole = task.write().orElseThrow();
+        List<List<View>> strips = new ArrayList<>();
+        for (Span cols : Rects.pieces(
+                whole.rect().cols(), Math.ceilDiv(whole.rect().cols().length(), count))) {
+            List<View> views = new ArrayList<>(task.reads());
+            views.add(new View(whole.value(), new Rect(whole.rect().rows(), cols), whole.sliced()));
+            strips.add(views);
+        }
+        return strips;
+    }
+
+    private void add(Task task, List<View> views, Span rows, boolean firstSlice, boolean brief) {
         Cancellation.pass();
         List<Access> accesses = new ArrayList<>();
-        for (View view : task.views()) {
+        for (View view : views) {
             Rect rect = view.sliced() ? new Rect(rows, view.rect().cols()) : view.rect();
             accesses.add(new Access(chunkOf(buffers.of(view), rect), rect));
         }

@@ -112,7 +112,7 @@ final class ComputeThread {
                         frameExecution.packed(first, pinnedBlocks),
                         Span.of(sums.rows()),
                         frameExecution.packed(accesses.get(1), pinnedBlocks),
-                        Span.of(sums.cols()),
+                        readyOperation.operation().strip(),
                         sums,
                         multiply.continues() || continuesOwnSums(readyOperation),
                         multiply.summation(),

@@ -170,7 +170,7 @@ public final class Run implements BlockExecutor.Running, AutoCloseable {
                     () -> dueAt(iteration).flatMap(scheduleStream::adopt).orElseGet(scheduleStream::next));
             if (flow == null || flow.schedule() != schedule) {
                 links.prepare(schedule);
-                flow = runCallbacks.plan(() -> new Dataflow(schedule, scheduleStream.layout()));
+                flow = runCallbacks.plan(() -> new Dataflow(schedule, scheduleStream.layout(), spec.threads()));
             }
             readyQueue.begin(new FrameExecution(number, iteration, flow, pool));
         }

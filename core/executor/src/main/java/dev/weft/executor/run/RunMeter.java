@@ -6,7 +6,6 @@ import dev.weft.executor.TraceEvent;
 import dev.weft.executor.flow.ReadyOperation;
 import dev.weft.executor.flow.ReadyQueue;
 import dev.weft.planner.task.Granularity;
-import dev.weft.planner.task.Task;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -68,8 +67,12 @@ final class RunMeter {
                 long processor = brief ? elapsed : measured;
                 nanos[activity.ordinal()] += processor;
                 nanos[Activity.DISPLACED.ordinal()] += thread < 0 ? 0 : elapsed - processor;
-                flops += activity == Activity.PRODUCTS ? flops(readyOperation) : 0;
-                recomputedFlops += readyOperation.operation().task().origin().repeated() ? flops(readyOperation) : 0;
+                flops += activity == Activity.PRODUCTS
+                        ? readyOperation.operation().flops()
+                        : 0;
+                recomputedFlops += readyOperation.operation().task().origin().repeated()
+                        ? readyOperation.operation().flops()
+                        : 0;
                 if (trace.size() == TRACE_EVENTS_MAX) {
                     trace.removeFirst();
                 }
@@ -162,13 +165,6 @@ final class RunMeter {
 
     synchronized List<TraceEvent> trace() {
         return List.copyOf(trace);
-    }
-
-    private static double flops(ReadyOperation readyOperation) {
-        Task task = readyOperation.operation().task();
-        return task.flops()
-                * readyOperation.operation().rows().length()
-                / task.rows().length();
     }
 
     private static long collectorMillis() {

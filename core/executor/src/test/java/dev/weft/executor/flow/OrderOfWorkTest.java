@@ -60,7 +60,7 @@ final class OrderOfWorkTest {
         Frames frames = Frames.oneIterationEach(program, 0);
         for (int iteration = 0; iteration <= 2; iteration++) {
             queue.begin(new FrameExecution(
-                    iteration, iteration, new Dataflow(scheduler.next(frames.next()), layout), pool));
+                    iteration, iteration, new Dataflow(scheduler.next(frames.next()), layout, 1), pool));
         }
         queue.allow(2, List.of());
     }

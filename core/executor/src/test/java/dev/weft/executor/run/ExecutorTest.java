@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.weft.executor.Retiling;
+import dev.weft.executor.RunProfile;
 import dev.weft.language.ExtraInputs;
 import dev.weft.language.Precision;
 import dev.weft.language.Program;
@@ -22,12 +23,14 @@ import dev.weft.language.network.StandardNetwork.Options;
 import dev.weft.language.network.StandardNetwork.Task;
 import dev.weft.planner.Plan;
 import dev.weft.planner.Planner;
+import dev.weft.planner.frame.Frame;
 import dev.weft.planner.layout.Geometry;
 import dev.weft.planner.layout.Layout;
 import dev.weft.planner.layout.LinkCosts;
 import dev.weft.planner.layout.Machine;
 import dev.weft.planner.layout.MemoryPolicy;
 import dev.weft.planner.layout.TileRebalancer;
+import dev.weft.planner.schedule.FrameScheduler;
 import dev.weft.tensor.wire.MatrixCodec;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -43,6 +46,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -351,6 +355,32 @@ final class ExecutorTest {
             assertThat(bytes.get(precision)).isCloseTo(plan.estimate().networkBytes(), withinPercentage(10));
         }
         assertThat(bytes.get(Precision.MIXED)).isLessThan(bytes.get(Precision.FLOAT32) / 2);
+    }
+
+    /** Five nodes cut the inner index of the wide layers, so that a strip also continues another node's sums. */
+    @ParameterizedTest
+    @EnumSource(Precision.class)
+    void productsThatThreadsShareGiveTheReferenceBits(Precision precision) throws IOException {
+        Options options =
+                new Options(Task.CLASSIFICATION, List.of(1301, 1409), Activation.RELU, Optimizer.SGD, 0, 0, false);
+        Program program = precision.applyTo(bind(StandardNetwork.text(options), 200, 13, 10));
+        List<Machine> machines = Collections.nCopies(5, new Machine(1e11, 3, 1L << 30));
+        Geometry geometry = Geometry.parse("nodes = 5, layout = pipeline, micro_batch = 128");
+        Layout layout =
+                Planner.plan(program, geometry, machines, LinkCosts.LOOPBACK).layout();
+        Frame iteration = Planner.steadyIteration(program);
+        assertThat(new FrameScheduler(layout, iteration, _ -> true)
+                        .next(iteration)
+                        .tasks())
+                .anyMatch(task -> task.stripCount(layout, 3) > 1 && task.work().continues());
+
+        Rehearsal rehearsal = new Rehearsal(program, 2);
+        assertThat(rehearsal.run(layout, 0, 1)).isEqualTo(rehearsal.expected(0));
+        double flopsOfOneThread =
+                rehearsal.profiles().stream().mapToDouble(RunProfile::flops).sum();
+        assertThat(rehearsal.run(layout, 0, 3)).isEqualTo(rehearsal.expected(0));
+        assertThat(rehearsal.profiles().stream().mapToDouble(RunProfile::flops).sum())
+                .isCloseTo(flopsOfOneThread, withinPercentage(0.1));
     }
 
     private static Rehearsal check(Program program, Random random) throws IOException {

@@ -136,7 +136,11 @@ public final class Estimator {
                 // A sum that passes from replica to replica leaves each only when all its rows are in.
                 boolean whole = task.granularity() == Granularity.GROUP && layout.replicas() > 1;
                 if (whole || task.granularity() != Granularity.GROUP) {
-                    trip.compute(task, seconds / (whole ? 1 : slices), machine.cores());
+                    trip.compute(
+                            task,
+                            seconds / (whole ? 1 : slices),
+                            task.stripCount(layout, machine.cores()),
+                            machine.cores());
                 }
             }
         }
@@ -163,10 +167,10 @@ public final class Estimator {
         }
     }
 
-    /** What one slice of a task costs, in the floating-point operations that a core could have done instead. */
-    public static double priceOfSlice(Task task, double shareOfRows) {
+    /** What one strip of one slice of a task costs, in the floating-point operations that a core could have done instead. */
+    public static double priceOfSlice(Task task, double shareOfRows, double shareOfCols) {
         double allRows = flops(task, 0);
-        return shareOfRows * allRows + (flops(task, 1) - allRows) + FLOPS_PER_TASK;
+        return shareOfCols * (shareOfRows * allRows + (flops(task, 1) - allRows)) + FLOPS_PER_TASK;
     }
 
     /**

@@ -25,7 +25,7 @@ final class RoundTrip {
         return end;
     }
 
-    void compute(Task task, double seconds, int cores) {
+    void compute(Task task, double seconds, int strips, int cores) {
         double ready = readyAt(task);
         if (ready == 0 && task.granularity() == Granularity.ONCE) {
             // Weights are packed while the first micro-batch is still on its way.
@@ -33,7 +33,7 @@ final class RoundTrip {
         }
         double start = Math.max(ready, freeAt[task.node()]);
         freeAt[task.node()] = start + seconds / cores;
-        finish(task, start + seconds);
+        finish(task, start + seconds / strips);
     }
 
     void send(Task task, int transfer, double seconds) {

@@ -13,6 +13,12 @@ import java.util.Optional;
  */
 public record Task(
         Work work, int node, TaskPosition origin, Granularity granularity, List<View> reads, Optional<View> write) {
+    /** A smaller strip of a product would be over before a sleeping thread has woken to take the next. */
+    private static final double STRIP_FLOPS_MIN = 2e7;
+
+    /** Each strip reads the whole left operand, which a narrower one would not repay. */
+    private static final int STRIP_COLS_MIN = 256;
+
     /** The task's iteration, counted from the frame's first. */
     public int iteration() {
         return origin.iteration();
@@ -58,6 +64,19 @@ public record Task(
         Span rows = rows();
         int size = granularity.rows(layout);
         return (rows.to() - 1) / size - rows.from() / size + 1;
+    }
+
+    /**
+     * Returns into how many strips of columns each slice is cut, so that all of a node's threads work on its most urgent
+     * micro-batch. The next node then gets that sooner, in as few messages as before.
+     */
+    public int stripCount(Layout layout, int threads) {
+        if (threads == 1 || granularity != Granularity.MICRO_BATCH || !(work instanceof Work.Multiply)) {
+            return 1;
+        }
+        long byWidth = Math.round((double) write.orElseThrow().rect().cols().length() / STRIP_COLS_MIN);
+        long byWork = (long) (flops() / sliceCount(layout) / STRIP_FLOPS_MIN);
+        return Math.clamp(Math.min(byWidth, byWork), 1, threads);
     }
 
     public List<Span> slices(Layout layout) {

@@ -21,6 +21,7 @@ final class PricedFlow {
     /** The floating-point operations that a core could have done instead. */
     final float[] prices;
 
+    private final float[] shares;
     private final Map<Long, Integer> receivers = new HashMap<>();
 
     PricedFlow(Dataflow flow) {
@@ -35,8 +36,12 @@ final class PricedFlow {
                 .toArray(int[][]::new);
         waits = flow.waits();
         prices = new float[tasks.length];
+        shares = new float[tasks.length];
         for (int index = 0; index < tasks.length; index++) {
-            prices[index] = (float) Estimator.priceOfSlice(tasks[index], shareOfTask(index));
+            double shareOfRows = operations.get(index).shareOfRows();
+            double shareOfCols = operations.get(index).shareOfCols();
+            shares[index] = (float) (shareOfRows * shareOfCols);
+            prices[index] = (float) Estimator.priceOfSlice(tasks[index], shareOfRows, shareOfCols);
             entersBatch.set(index, operations.get(index).entersBatch());
             if (tasks[index].work() instanceof Work.Receive receive) {
                 receivers.put(key(receive.transfer(), rows[index].from()), index);
@@ -45,7 +50,7 @@ final class PricedFlow {
     }
 
     double shareOfTask(int operation) {
-        return (double) rows[operation].length() / tasks[operation].rows().length();
+        return shares[operation];
     }
 
     int receiver(int transfer, int row) {

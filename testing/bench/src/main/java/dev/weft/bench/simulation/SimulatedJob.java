@@ -198,8 +198,10 @@ final class SimulatedJob {
         Map<Integer, List<Task>> byNode = schedule.tasks().stream().collect(Collectors.groupingBy(Task::node));
         return IntStream.range(0, nodes.size())
                 .parallel()
-                .mapToObj(place -> new PricedFlow(
-                        new Dataflow(new Schedule(schedule.frame(), byNode.getOrDefault(place, List.of())), layout)))
+                .mapToObj(place -> new PricedFlow(new Dataflow(
+                        new Schedule(schedule.frame(), byNode.getOrDefault(place, List.of())),
+                        layout,
+                        machine.cores())))
                 .toList();
     }
 }
