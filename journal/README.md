@@ -27,6 +27,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [Activations on the wire](wire-format.md) | A lossless code for what nodes send each other |
 | [Mixed precision](mixed-precision.md) | How partial sums are rounded without the bits depending on the cuts |
 | [The pipeline's simulator](pipeline-simulator.md) | What moving work within an iteration would gain, and other ideas that lost |
+| [The provisional update](provisional-update.md) | Working on two batches at once, and what that costs in learning |
 | [Slow nodes](slow-nodes.md), then [shifting tiles](shifting-tiles.md) | How shares of the work follow the nodes' speeds |
 | [Short of memory](short-of-memory.md) | What training gives up when it does not fit |
 | [Speed on one machine](desk.md) | What closed the gap to PyTorch, and what did nothing |

@@ -199,6 +199,32 @@ SELECT round(holdout_loss, 1) AS holdout_loss FROM trusting.versions WHERE versi
 > 0.7
 DROP MODEL trusting;
 
+-- With the provisional update, a change waits for one iteration. A run may stop in the middle of a step.
+CREATE MODEL whole WITH (label = 'height', task = 'regression', hidden = ARRAY[16], learning_rate = 0.01, provisional_update = true)
+AS SELECT x, y, height FROM points;
+CREATE MODEL parted WITH (label = 'height', task = 'regression', hidden = ARRAY[16], learning_rate = 0.01, provisional_update = true)
+AS SELECT x, y, height FROM points;
+-- quiet
+TRAIN MODEL whole TO VERSION 200;
+-- quiet
+TRAIN MODEL parted TO VERSION 1;
+SELECT max(norm(new.block - old.block)) AS moved FROM parted.weights new JOIN parted.weights FOR VERSION AS OF 0 old USING (layer);
+> moved
+> 0.0
+-- quiet
+TRAIN MODEL parted TO VERSION 200;
+SELECT a.fingerprint = b.fingerprint AS same FROM whole.versions a JOIN parted.versions b USING (version) WHERE version = 200;
+> same
+> true
+SELECT max_by(loss, iteration) < min_by(loss, iteration) / 20 AS learned FROM whole.history WHERE iteration > 0;
+> learned
+> true
+DROP MODEL whole;
+DROP MODEL parted;
+CREATE MODEL refused WITH (label = 'height', task = 'regression', embed = ARRAY['id'], provisional_update = true)
+AS SELECT id, x, height FROM points;
+> ERROR: the provisional update cannot train a table that has key_space rows
+
 -- Options that make no sense are refused.
 CREATE MODEL refused WITH (label = 'height', quantile = 0.5) AS SELECT x, height FROM points;
 > ERROR: Option 'quantile' needs task = 'regression'

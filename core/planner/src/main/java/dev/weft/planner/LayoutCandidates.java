@@ -196,6 +196,7 @@ record LayoutCandidates(
                 GROUP_ROWS,
                 PIECE_WIDTH,
                 MemoryPolicy.NONE,
-                wire);
+                wire,
+                workload.slack());
     }
 }

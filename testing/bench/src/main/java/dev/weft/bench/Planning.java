@@ -6,7 +6,6 @@ import dev.weft.language.Precision;
 import dev.weft.language.Program;
 import dev.weft.language.Signature;
 import dev.weft.language.compile.ProgramCompiler;
-import dev.weft.language.network.NetworkDesign;
 import dev.weft.planner.explain.Explanation;
 import dev.weft.planner.layout.Geometry;
 import dev.weft.planner.layout.LinkCosts;
@@ -21,9 +20,6 @@ import picocli.CommandLine;
 @CommandLine.Command(name = "plan", description = "Times the planner on the full-size job and on a huge program.")
 public final class Planning implements Runnable {
     private static final Machine WORKER = new Machine(185e9, 1, Workload.TRAINING_BYTES_PER_CORE);
-
-    private static final NetworkDesign RESIDUAL =
-            new NetworkDesign(2, NetworkDesign.Normalization.LAYER, NetworkDesign.InitialWeights.AUTO, 0);
 
     /** Every level has its own constant, so no two frames are alike. */
     private static final String BRAID = """
@@ -71,8 +67,8 @@ public final class Planning implements Runnable {
         List<Integer> hidden = Workload.hidden(Workload.FULL.width());
         Program program = switch (arguments[0]) {
             case "braid" -> ProgramCompiler.bind(BRAID, new Signature(4, 3, 0, 1, Map.of()));
-            case "residual" -> Workload.FULL.program(hidden, RESIDUAL);
-            case "mixed-residual" -> Precision.MIXED.applyTo(Workload.FULL.program(hidden, RESIDUAL));
+            case "residual" -> Workload.FULL.program(hidden, Workload.RESIDUAL);
+            case "mixed-residual" -> Precision.MIXED.applyTo(Workload.FULL.program(hidden, Workload.RESIDUAL));
             default -> Workload.FULL.program(hidden);
         };
         long bindingMillis = (System.nanoTime() - start) / 1_000_000;

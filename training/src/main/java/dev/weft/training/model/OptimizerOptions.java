@@ -14,7 +14,7 @@ import java.util.Map;
 final class OptimizerOptions {
     static final List<String> ALTERABLE =
             List.of("weight_decay", "clip_norm", "warmup_iterations", "decay_iterations", "decay_shape", "decay_to");
-    static final List<String> NAMES = OptionValues.concat(List.of("optimizer"), ALTERABLE);
+    static final List<String> NAMES = OptionValues.concat(List.of("optimizer", "provisional_update"), ALTERABLE);
 
     /** AdamW's default decay, which is PyTorch's. Without a decay, AdamW would be Adam. */
     private static final double ADAMW_DECAY = 0.01;
@@ -31,7 +31,8 @@ final class OptimizerOptions {
                         .orElse(optimizer == Optimizer.ADAMW ? ADAMW_DECAY : 0),
                 values.number("clip_norm", norm -> norm >= 0, "a positive number, or 0 for no clipping")
                         .orElse(0.0),
-                schedule(values));
+                schedule(values),
+                values.flag("provisional_update").orElse(false));
     }
 
     private static RateSchedule schedule(OptionValues values) {
@@ -60,6 +61,9 @@ final class OptimizerOptions {
         values.put("weight_decay", options.weightDecay());
         if (options.clipNorm() > 0) {
             values.put("clip_norm", options.clipNorm());
+        }
+        if (options.provisional()) {
+            values.put("provisional_update", true);
         }
         RateSchedule schedule = options.schedule();
         if (schedule.warmupIterations() > 0) {

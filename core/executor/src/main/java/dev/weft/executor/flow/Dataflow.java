@@ -41,6 +41,7 @@ public final class Dataflow {
      * @param entersBatch whether it is a product of the first layer, by which new rows enter the pipeline
      * @param brief whether it is so short that handing it to another thread would cost more than running it
      * @param accesses the reads, and then the write if there is one
+     * @param precedence an operation with a lower one runs first, even if its iteration is later
      * @param rank among the operations of an iteration that are ready, the one with the lowest rank runs first
      * @param followers the operations that must wait for this one
      */
@@ -52,6 +53,7 @@ public final class Dataflow {
             boolean entersBatch,
             boolean brief,
             List<Access> accesses,
+            int precedence,
             long rank,
             List<Operation> followers) {
         public double shareOfRows() {
@@ -213,6 +215,7 @@ public final class Dataflow {
                 entersBatch(task),
                 brief,
                 accesses,
+                precedence(task),
                 rank(task, rows, operations.size()),
                 new ArrayList<>());
         operations.add(operation);
@@ -279,11 +282,7 @@ public final class Dataflow {
      * first piece goes first instead, so that the next replica can start on it.
      */
     private long rank(Task task, Span rows, int index) {
-        long urgency = switch (task.work()) {
-            case Work.Send _, Work.Receive _, Work.Import _, Work.Export _, Work.Keep _, Work.ReportLoss _ -> 0;
-            case Work.RequestVectors _, Work.LookUp _, Work.Scatter _ -> 0;
-            default -> task.granularity() == Granularity.GROUP ? 2 : 1;
-        };
+        long urgency = urgency(task);
         long row = urgency == 2 && layout.replicas() > 1 ? 0 : rows.from();
         if (urgency == 1
                 && task.granularity() == Granularity.MICRO_BATCH
@@ -292,5 +291,21 @@ public final class Dataflow {
                     (SHARE_IN_FLIGHT * task.rows().length() * task.origin().depth() / depth);
         }
         return urgency << 61 | row << 29 | index;
+    }
+
+    /**
+     * As a rule the oldest iteration goes first, since the next one needs its results. With slack it does not, so the classes of
+     * {@link #rank} hold across iterations, and the older one's gradients wait while the next one's micro-batches pass.
+     */
+    private int precedence(Task task) {
+        return layout.slack() > 0 && layout.thrift().window() == 0 ? urgency(task) : 0;
+    }
+
+    private static int urgency(Task task) {
+        return switch (task.work()) {
+            case Work.Send _, Work.Receive _, Work.Import _, Work.Export _, Work.Keep _, Work.ReportLoss _ -> 0;
+            case Work.RequestVectors _, Work.LookUp _, Work.Scatter _ -> 0;
+            default -> task.granularity() == Granularity.GROUP ? 2 : 1;
+        };
     }
 }

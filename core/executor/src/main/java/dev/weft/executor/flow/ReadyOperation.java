@@ -30,7 +30,10 @@ public record ReadyOperation(FrameExecution pass, Operation operation) implement
 
     @Override
     public int compareTo(ReadyOperation other) {
-        int order = Long.compare(iteration(), other.iteration());
+        int order = Integer.compare(operation.precedence(), other.operation.precedence());
+        if (order == 0) {
+            order = Long.compare(iteration(), other.iteration());
+        }
         if (order == 0) {
             order = Long.compare(pass.number, other.pass.number);
         }

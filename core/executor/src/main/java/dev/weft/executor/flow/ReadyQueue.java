@@ -27,7 +27,7 @@ import java.util.function.Consumer;
  */
 public final class ReadyQueue {
     /** How far a node may run ahead of its own oldest unfinished iteration, which bounds its memory. */
-    private static final int ITERATIONS_AHEAD = 1;
+    public static final int ITERATIONS_AHEAD = 1;
 
     public record Kept(Slot slot, Rect rect, PooledMatrix held) {}
 
@@ -46,6 +46,9 @@ public final class ReadyQueue {
 
     private static final class Iteration {
         final List<Kept> tiles = new ArrayList<>();
+        /** Operations that were ready before the iteration might run. In a queue they would hide those that may. */
+        final List<ReadyOperation> early = new ArrayList<>();
+
         OptionalDouble loss = OptionalDouble.empty();
         final long number;
 
@@ -200,14 +203,14 @@ public final class ReadyQueue {
         lock.lock();
         try {
             PriorityQueue<ReadyOperation> queue = lane == Lane.FEED ? feeding : mostUrgentQueue();
-            return queue != null && hasRunnable(queue) ? Optional.of(queue.remove()) : Optional.empty();
+            return queue != null && !queue.isEmpty() ? Optional.of(queue.remove()) : Optional.empty();
         } finally {
             lock.unlock();
         }
     }
 
     private ReadyOperation takeFeeding() throws InterruptedException {
-        while (!hasRunnable(feeding)) {
+        while (feeding.isEmpty()) {
             wakeThreads();
             feedable.await();
         }
@@ -234,14 +237,10 @@ public final class ReadyQueue {
 
     /** The queue from which a compute thread should take its next operation, or null if it has nothing to do. */
     private PriorityQueue<ReadyOperation> mostUrgentQueue() {
-        if (briefIsRunning || !hasRunnable(brief)) {
-            return hasRunnable(lengthy) ? lengthy : null;
+        if (briefIsRunning || brief.isEmpty()) {
+            return lengthy.isEmpty() ? null : lengthy;
         }
-        return hasRunnable(lengthy) && lengthy.peek().compareTo(brief.peek()) < 0 ? lengthy : brief;
-    }
-
-    private boolean hasRunnable(PriorityQueue<ReadyOperation> queue) {
-        return !queue.isEmpty() && mayRun(queue.peek().iteration());
+        return !lengthy.isEmpty() && lengthy.peek().compareTo(brief.peek()) < 0 ? lengthy : brief;
     }
 
     /** Wakes one thread of each lane that has work. That thread wakes the next, if it leaves any. */
@@ -249,7 +248,7 @@ public final class ReadyQueue {
         if (mostUrgentQueue() != null) {
             computable.signal();
         }
-        if (hasRunnable(feeding)) {
+        if (!feeding.isEmpty()) {
             feedable.signal();
         }
     }
@@ -358,7 +357,9 @@ public final class ReadyQueue {
 
     private void enqueue(ReadyOperation readyOperation) {
         Work work = readyOperation.work();
-        if (work instanceof Work.Fetch || work instanceof Work.RequestVectors) {
+        if (!mayRun(readyOperation.iteration())) {
+            iteration(readyOperation.iteration()).early.add(readyOperation);
+        } else if (work instanceof Work.Fetch || work instanceof Work.RequestVectors) {
             feeding.add(readyOperation);
             iteration(readyOperation.iteration()).fetches += work instanceof Work.Fetch ? 1 : 0;
         } else {
@@ -382,6 +383,11 @@ public final class ReadyQueue {
             }
             listener.accept(new Finished(oldest, finished.loss, kept ? finished.tiles : null));
             inputPacer.finished(oldest++, System.nanoTime());
+        }
+        for (long number = oldest; mayRun(number); number++) {
+            List<ReadyOperation> early = iteration(number).early;
+            early.forEach(this::enqueue);
+            early.clear();
         }
         passes.values()
                 .removeIf(frameExecution -> frameExecution.firstIteration

@@ -8,6 +8,7 @@ import dev.weft.executor.memory.PooledMatrix;
 import dev.weft.language.Program;
 import dev.weft.language.Signature;
 import dev.weft.language.compile.ProgramCompiler;
+import dev.weft.language.network.Optimization;
 import dev.weft.language.network.StandardNetwork;
 import dev.weft.planner.Planner;
 import dev.weft.planner.frame.Frames;
@@ -24,7 +25,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -33,23 +33,23 @@ import org.junit.jupiter.api.Timeout;
 final class OrderOfWorkTest {
     private static final int BATCH = 2048;
 
-    private final Program program = ProgramCompiler.bind(
-            StandardNetwork.text(new StandardNetwork.Options(
-                    StandardNetwork.Task.CLASSIFICATION,
-                    List.of(512, 512),
-                    StandardNetwork.Activation.RELU,
-                    StandardNetwork.Optimizer.SGD,
-                    0,
-                    0,
-                    false)),
-            new Signature(BATCH, 256, 128, 1, Map.of("learning_rate", 0.01)));
+    private static final String FORWARD_PASS = StandardNetwork.forwardPass(new StandardNetwork.Options(
+            StandardNetwork.Task.CLASSIFICATION,
+            List.of(512, 512),
+            StandardNetwork.Activation.RELU,
+            StandardNetwork.Optimizer.SGD,
+            0,
+            0,
+            false));
+
     private final MemoryPool pool = new MemoryPool(1L << 28, Path.of("/dev/null/nowhere"));
     private final List<Long> finished = new ArrayList<>();
     private final ReadyQueue queue = new ReadyQueue(0, 1, iteration -> finished.add(iteration.iteration()));
     private final List<ReadyOperation> trace = new ArrayList<>();
 
-    @BeforeEach
-    void planThreeIterations() {
+    private void plan(Optimization optimization, int last) {
+        Program program = ProgramCompiler.bind(
+                FORWARD_PASS, new Signature(BATCH, 256, 128, 1, Map.of("learning_rate", 0.01)), optimization);
         Layout layout = Planner.plan(
                         program,
                         Geometry.parse("nodes = 1, micro_batch = 128"),
@@ -58,15 +58,16 @@ final class OrderOfWorkTest {
                 .layout();
         var scheduler = new FrameScheduler(layout, Planner.steadyIteration(program), _ -> true);
         Frames frames = Frames.oneIterationEach(program, 0);
-        for (int iteration = 0; iteration <= 2; iteration++) {
+        for (int iteration = 0; iteration <= last; iteration++) {
             queue.begin(new FrameExecution(
                     iteration, iteration, new Dataflow(scheduler.next(frames.next()), layout, 1), pool));
         }
-        queue.allow(2, List.of());
+        queue.allow(last, List.of());
     }
 
     @Test
     void microBatchesGoBackBeforeTheLastGoForwardAndGradientsComeLast() {
+        plan(ProgramCompiler.PLAIN_DESCENT, 2);
         runAllBut(_ -> false);
 
         List<ReadyOperation> products = productsOf(1);
@@ -89,10 +90,21 @@ final class OrderOfWorkTest {
 
     @Test
     void theNextIterationBeginsWhileThisOneIsUnfinished() {
+        plan(ProgramCompiler.PLAIN_DESCENT, 2);
         runAllBut(operation -> operation.iteration() == 1 && operation.work() instanceof Work.ReportLoss);
 
         assertThat(finished).containsExactly(0L);
         assertThat(productsOf(2)).hasSameSizeAs(productsOf(1)).isNotEmpty();
+    }
+
+    @Test
+    void withSlackTheNextIterationsMicroBatchesGoBeforeThisOnesGradients() {
+        plan(ProgramCompiler.PLAIN_DESCENT.withProvisionalUpdate(), 5);
+        runAllBut(_ -> false);
+
+        assertThat(finished).containsExactly(0L, 1L, 2L, 3L, 4L, 5L);
+        assertThat(trace.indexOf(productsOf(2).getFirst()))
+                .isLessThan(trace.indexOf(productsOf(1).getLast()));
     }
 
     /** Reads the batch as early as the queue allows, and never finishes the operations that are stuck. */

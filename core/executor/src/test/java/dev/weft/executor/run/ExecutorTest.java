@@ -24,6 +24,7 @@ import dev.weft.language.network.StandardNetwork.Task;
 import dev.weft.planner.Plan;
 import dev.weft.planner.Planner;
 import dev.weft.planner.frame.Frame;
+import dev.weft.planner.layout.ArithmeticProfile;
 import dev.weft.planner.layout.Geometry;
 import dev.weft.planner.layout.Layout;
 import dev.weft.planner.layout.LinkCosts;
@@ -110,6 +111,26 @@ final class ExecutorTest {
                         pick(random, 13, 70),
                         1 + (options.task() == Task.CLASSIFICATION ? 4 : 0)),
                 random);
+    }
+
+    /** Two iterations are under way at once, and the later one's work can go first. */
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("fewerSeeds")
+    void theProvisionalUpdateGivesTheReferenceBits(int seed) throws IOException {
+        Random random = new Random(seed * 86_028_121L);
+        int width = pick(random, 9, 130, 260);
+        Options options = new Options(
+                Task.CLASSIFICATION,
+                List.of(width, pick(random, 7, width), width),
+                Activation.RELU,
+                pick(random, 0.0, 0.2),
+                false,
+                new NetworkDesign(pick(random, 0, 2), pick(random, Normalization.values()), InitialWeights.AUTO, 0),
+                new Optimization(pick(random, Optimizer.values()), 0.01, pick(random, 0.0, 0.1), RateSchedule.CONSTANT)
+                        .withProvisionalUpdate());
+        Program program = bind(StandardNetwork.text(options), pick(random, 1, 64, 300, 1100), pick(random, 13, 70), 5);
+        assertThat(ArithmeticProfile.of(program).slack()).isEqualTo(1);
+        check(program, random);
     }
 
     /** Slices of the features, of activations and of weights, and a loss that compares every two rows of the batch. */
@@ -439,7 +460,8 @@ final class ExecutorTest {
                 planned.groupRowsMax(),
                 pick(random, 64, 1024),
                 random.nextInt(4) == 0 ? new MemoryPolicy(0, true, true, List.of()) : MemoryPolicy.NONE,
-                pick(random, MatrixCodec.Effort.values()));
+                pick(random, MatrixCodec.Effort.values()),
+                planned.slack());
     }
 
     private static Program bind(String text, int batch, int features, int labels) {

@@ -27,9 +27,23 @@ import java.util.stream.Stream;
  * Writes out {@code MINIMIZE cost[i] OVER w} as the definitions that it stands for: {@code w_gradient}, the optimizer's
  * {@code w_moment1} and {@code w_moment2}, and {@code w} from iteration 1 on. The formulas are PyTorch's. They are part of
  * the arithmetic of stored models, so they must never change.
+ *
+ * <p>With the <em>provisional update</em>, after ACCO (Nabli and others, 2024), a step of the optimizer takes two batches, and each change
+ * of the weights waits for one iteration in {@code w_pending}. The odd iteration's change is the step that its batch alone would cause.
+ * The even iteration's change takes that back, and makes the step of both batches in its place:
+ *
+ * <pre>
+ *   iteration   its gradient is taken at   its change leads to
+ *       1         step 0                     a guess at step 1, from batch 1
+ *       2         step 0                     step 1, from batches 1 and 2
+ *       3         the guess at step 1        a guess at step 2, from batch 3
+ *       4         step 1                     step 2, from batches 3 and 4
+ * </pre>
  */
 public final class Minimization {
     private static final String MOMENT = "_moment";
+    private static final String PENDING = "_pending";
+    private static final String GRADIENT = "_gradient";
     private static final Pattern KEY_SPACE = Pattern.compile("(?i)_blocks\\s*\\(\\s*(rows\\s*=>\\s*)?key_space\\b");
 
     /**
@@ -98,6 +112,11 @@ public final class Minimization {
                 : Optional.empty();
     }
 
+    /** Whether a family is named like one that the provisional update keeps from one iteration to the next. */
+    public static boolean isKeptByProvisionalUpdate(String family) {
+        return family.endsWith(PENDING) || family.endsWith(GRADIENT);
+    }
+
     private ProgramText expanded() {
         int linesBefore = lines;
         List<Trained> trained =
@@ -107,6 +126,9 @@ public final class Minimization {
         for (Trained tables : trained) {
             String comment = tables == trained.getFirst() ? "\n-- " + heading + "\n" : "";
             define(tables, comment + "$W_gradient[$I:1...]$P AS (GRADIENT(%s, $W[$I-1]$X))", loss);
+        }
+        if (options.provisional()) {
+            trained.forEach(this::provisionalState);
         }
         if (options.clipNorm() > 0) {
             if (trained.stream().allMatch(tables -> isKeyed(tables.family()))) {
@@ -205,7 +227,8 @@ public final class Minimization {
         // update.
         String squares = trained.stream()
                 .filter(tables -> !isKeyed(tables.family()))
-                .map(tables -> fill(tables, "        SELECT sum(total(m * m)) AS m FROM $W_gradient[$I]$P"))
+                .map(tables ->
+                        fill(tables, "        SELECT sum(total(m * m)) AS m FROM " + gradientOfStep(tables) + "[$I]$P"))
                 .collect(Collectors.joining(" UNION ALL\n"));
         define(
                 trained.getFirst(),
@@ -234,7 +257,7 @@ public final class Minimization {
         for (int moment = 1; moment <= moments; moment++) {
             define(tables, "%s[0]$P AS (zeros_like($W[0]$X))", moment(family, moment));
         }
-        String gradient = family + "_gradient";
+        String gradient = gradientOfStep(tables);
         if (options.clipNorm() > 0) {
             define(tables, """
                     $W_clipped[$I:1...]$P AS (
@@ -248,6 +271,10 @@ public final class Minimization {
                         SELECT r, c, g.m + %s * p.m AS m
                         FROM %s[$I]$X g JOIN $W[$I-1]$X p USING (r, c))""", options.weightDecay(), gradient);
             gradient = family + "_decayed";
+        }
+        if (options.provisional()) {
+            provisionalUpdate(tables, gradient);
+            return;
         }
         String recurrence = """
                 %1$s[$I:1...]$P AS (
@@ -273,6 +300,71 @@ public final class Minimization {
                                 JOIN $W_moment2[$I]$X v USING (r, c))""", shrunk, rate);
             }
         }
+    }
+
+    /** Plain descent is linear, so its pending change says all that is needed of the first batch's gradient. */
+    private boolean keepsGradient() {
+        return options.provisional() && options.optimizer() != StandardNetwork.Optimizer.SGD;
+    }
+
+    private String gradientOfStep(Trained tables) {
+        return tables.family() + (keepsGradient() ? "_averaged" : GRADIENT);
+    }
+
+    private void provisionalState(Trained tables) {
+        if (isKeyed(tables.family())) {
+            throw tables.position().error("the provisional update cannot train a table that has key_space rows");
+        }
+        define(tables, "$W_pending[0]$P AS (zeros_like($W[0]$X))");
+        define(tables, "$W[$I:1...]$P AS ($W[$I-1]$X + $W_pending[$I-1]$X)");
+        if (keepsGradient()) {
+            define(tables, "$W_gradient[0]$P AS (zeros_like($W[0]$X))");
+            define(
+                    tables,
+                    "$W_averaged[$I:1...]$P AS (\n    %s * $W_gradient[$I]$X + %s * $W_gradient[$I-1]$X)",
+                    byTurn(1, 0.5),
+                    byTurn(0, 0.5));
+        }
+    }
+
+    /** A guess leaves the optimizer's moments as they were. */
+    private void provisionalUpdate(Trained tables, String family) {
+        String gradient = family + "[$I]$X";
+        String direction = switch (options.optimizer()) {
+            case SGD -> byTurn(1, 0.5) + " * " + gradient;
+            case MOMENTUM -> provisionalMoment(tables, 1, 0.9, 1, gradient);
+            case ADAM, ADAMW ->
+                "(%s / (1 - pow(0.9, ($I + 1) / 2))\n        / (sqrt(%s) / sqrt(1 - pow(0.999, ($I + 1) / 2)) + 1e-8)%s)"
+                        .formatted(
+                                provisionalMoment(tables, 1, 0.9, 0.1, gradient),
+                                provisionalMoment(tables, 2, 0.999, 0.001, gradient + " * " + gradient),
+                                options.optimizer() == StandardNetwork.Optimizer.ADAMW
+                                        ? "\n        + %s * $W[$I-1]$X".formatted(options.weightDecay())
+                                        : "");
+        };
+        define(
+                tables,
+                "$W_pending[$I:1...]$P AS (\n    -%s * %s\n        - %s * $W_pending[$I-1]$X)",
+                options.schedule().text(iteration),
+                direction,
+                byTurn(0, keepsGradient() ? 1 : 0.5));
+    }
+
+    /** Defines a moment that changes in even iterations only, and returns what it would be if it changed in this one. */
+    private String provisionalMoment(Trained tables, int number, double kept, double added, String term) {
+        String moment = moment(tables.family(), number);
+        define(
+                tables,
+                "%1$s[$I:1...]$P AS (\n    %2$s * %1$s[$I-1]$X + %3$s * %4$s)",
+                moment,
+                byTurn(1, kept),
+                byTurn(0, added),
+                term);
+        return "(%s * %s[$I-1]$X + %s * %s)".formatted(kept, moment, added, term);
+    }
+
+    private static String byTurn(double odd, double even) {
+        return "if($I %% 2 = 1, %s, %s)".formatted(odd, even);
     }
 
     private void define(Trained tables, String format, Object... arguments) {

@@ -6,8 +6,19 @@ import dev.weft.language.network.StandardNetwork.Optimizer;
  * The options that {@code MINIMIZE} applies. The learning rate is not among them, since programs read it as a constant.
  *
  * @param clipNorm the largest length of all gradients together, or 0 for no limit
+ * @param provisional whether a step takes two iterations, so that none of them waits for the gradient of the one before it
  */
-public record Optimization(Optimizer optimizer, double weightDecay, double clipNorm, RateSchedule schedule) {
+public record Optimization(
+        Optimizer optimizer, double weightDecay, double clipNorm, RateSchedule schedule, boolean provisional) {
+    /** With one step in each iteration. */
+    public Optimization(Optimizer optimizer, double weightDecay, double clipNorm, RateSchedule schedule) {
+        this(optimizer, weightDecay, clipNorm, schedule, false);
+    }
+
+    public Optimization withProvisionalUpdate() {
+        return new Optimization(optimizer, weightDecay, clipNorm, schedule, true);
+    }
+
     public static Optimization of(Optimizer optimizer, double weightDecay) {
         return new Optimization(optimizer, weightDecay, 0, RateSchedule.CONSTANT);
     }

@@ -35,12 +35,23 @@ final class ReferenceNetwork {
         return state;
     }
 
+    ReferenceNetwork copy() {
+        Map<Slot, double[][]> copied = new HashMap<>();
+        state.forEach((slot, values) -> copied.put(slot, Run.combine(values, values, (x, _) -> x)));
+        return new ReferenceNetwork(options, learningRate, copied, masks);
+    }
+
     double smallestGradient() {
         return smallestGradient;
     }
 
     double step(Run.Batch batch, int iteration) {
         double loss = loss(batch);
+        gradients(batch).forEach((slot, gradient) -> update(slot, gradient, iteration));
+        return loss;
+    }
+
+    Map<Slot, double[][]> gradients(Run.Batch batch) {
         Map<Slot, double[][]> gradients = new HashMap<>();
         state.forEach((slot, values) -> {
             if (slot.family().equals("weights") || slot.family().equals("biases")) {
@@ -48,8 +59,7 @@ final class ReferenceNetwork {
                         slot, Run.table(values.length, values[0].length, (row, col) -> slope(batch, values[row], col)));
             }
         });
-        gradients.forEach((slot, gradient) -> update(slot, gradient, iteration));
-        return loss;
+        return gradients;
     }
 
     double[][] predict(double[][] features) {
@@ -74,7 +84,7 @@ final class ReferenceNetwork {
         return slope;
     }
 
-    private void update(Slot slot, double[][] gradient, int iteration) {
+    void update(Slot slot, double[][] gradient, int iteration) {
         for (int row = 0; row < gradient.length; row++) {
             updateRow(state, slot, row, gradient[row], options.optimization(), learningRate, iteration);
         }

@@ -7,6 +7,8 @@ import dev.weft.language.Operator;
 import dev.weft.language.Program;
 import dev.weft.language.Signature;
 import dev.weft.language.Slot;
+import dev.weft.language.network.NetworkDesign;
+import dev.weft.language.network.Optimization;
 import dev.weft.language.network.StandardNetwork;
 import dev.weft.language.network.StandardNetwork.Activation;
 import dev.weft.language.network.StandardNetwork.Optimizer;
@@ -60,6 +62,70 @@ final class StandardNetworkTest {
                     .forEach((slot, expected) ->
                             Run.assertClose(slot, run.state().get(slot), expected, 1e-4));
         }
+    }
+
+    /** The reference holds the settled weights and the guess as two whole networks, and knows nothing of pending changes. */
+    @ParameterizedTest
+    @EnumSource(Optimizer.class)
+    void theProvisionalUpdateMatchesAFloat64Reference(Optimizer optimizer) {
+        Options options = provisional(Optimization.of(optimizer, 0));
+        Random random = new Random(1);
+        Run run = new Run(bind(options, ROWS, 0.05));
+        ReferenceNetwork settled = new ReferenceNetwork(options, 0.05, run.state(), List.of());
+        ReferenceNetwork guess = settled.copy();
+        for (int step = 1; step <= 4; step++) {
+            Run.Batch first = batch(options, random, ROWS, 1);
+            Run.Batch second = batch(options, random, ROWS, 1);
+            Map<Slot, double[][]> early = guess.gradients(first);
+            Map<Slot, double[][]> late = settled.gradients(second);
+
+            run.step(first);
+            for (Slot slot : early.keySet()) {
+                Run.assertClose(slot, run.state().get(slot), settled.state().get(slot), 1e-4);
+            }
+
+            run.step(second);
+            guess = settled.copy();
+            for (Slot slot : early.keySet()) {
+                guess.update(slot, early.get(slot), step);
+                settled.update(slot, Run.combine(early.get(slot), late.get(slot), (x, y) -> (x + y) / 2), step);
+                Run.assertClose(slot, run.state().get(slot), guess.state().get(slot), 1e-4);
+            }
+        }
+    }
+
+    /**
+     * If both batches of the first step are the same, they are both met by the initial weights, and the step is the usual one. That checks
+     * decay, clipping and the printed program.
+     */
+    @ParameterizedTest
+    @EnumSource(Optimizer.class)
+    void aProvisionalStepOnOneBatchTwiceIsAnExactStep(Optimizer optimizer) {
+        Optimization exact = new Optimization(optimizer, 0.05, 0.1, Optimization.RateSchedule.CONSTANT);
+        Options options = provisional(exact);
+        Run.Batch batch = batch(options, new Random(1), ROWS, 1);
+        Run once = new Run(ProgramCompiler.bind(StandardNetwork.forwardPass(options), signature(ROWS, 0.05), exact));
+        once.step(batch);
+        Run twice = new Run(bind(options, ROWS, 0.05));
+        twice.step(batch);
+        twice.step(batch);
+        twice.step(batch);
+
+        once.state()
+                .forEach((slot, expected) -> Run.assertClose(slot, twice.state().get(slot), expected, 1e-5));
+        theDerivedStepsPrintAsJoinsThatTrainToTheSameBits(options);
+        everyIterationIsOneStepWithoutTransposes(options);
+    }
+
+    private static Options provisional(Optimization optimization) {
+        return new Options(
+                Task.CLASSIFICATION,
+                HIDDEN,
+                Activation.TANH,
+                0,
+                false,
+                NetworkDesign.PLAIN,
+                optimization.withProvisionalUpdate());
     }
 
     static Stream<Options> networksOfTheFirstRelease() {

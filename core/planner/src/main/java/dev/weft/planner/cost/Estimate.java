@@ -24,6 +24,8 @@ public record Estimate(
     private static final double QUEUEING = 1.3;
     /** The node that sets the pace is about this much slower than was planned, and so has more work with which to fill a wait. */
     private static final double PACE_SETTER = 1.3;
+    /** The share of a program's slack that can hide the round trip. The rest is used up as the nodes' speeds change. */
+    private static final double USABLE_SLACK = 1.0 / 3;
 
     /** The properties of a value that decide how many bytes it takes on a link. */
     public record SentKind(boolean gated, boolean sparse, int bits) {
@@ -34,20 +36,25 @@ public record Estimate(
         }
     }
 
-    /** The shares of the batch that a node may have under way, and that it finishes with at a time. */
-    public record InFlight(double window, double group) {
-        static final InFlight ALL = new InFlight(1, 0);
-    }
+    /**
+     * The shares of the batch that a node may have under way, and that it finishes with at a time.
+     *
+     * @param slack how many further batches it may work on meanwhile
+     */
+    public record InFlight(double window, double group, int slack) {}
 
     /**
      * The time of an iteration. The node that sets the pace is idle from when it passes the last micro-batch back until
      * the first of the next iteration reaches it: one round trip. It fills that with the gradients that it has put off,
-     * as far as they go. Through a window, no more rows pass in a round trip than it holds.
+     * as far as they go. Through a window, no more rows pass in a round trip than it holds. With slack it has whole
+     * iterations to fill the wait with, and they share what is left of it.
      */
     public double seconds() {
         double trip = roundTripSeconds * (1 - 1.0 / nodes.size());
         double seconds = nodes.stream()
-                .mapToDouble(node -> node.busySeconds() + unfilled(trip, node.deferredSeconds()))
+                .mapToDouble(node -> node.busySeconds()
+                        + unfilled(trip, node.deferredSeconds() + USABLE_SLACK * inFlight.slack() * node.busySeconds())
+                                / (1 + inFlight.slack()))
                 .max()
                 .orElseThrow();
         // On a single node too, no number of cores makes an iteration shorter than one micro-batch's way through it.

@@ -98,7 +98,7 @@ public final class Estimator {
                 trip.seconds(),
                 estimator.blockOperations,
                 estimator.bytesByKind,
-                Estimate.InFlight.ALL,
+                new Estimate.InFlight(1, 0, layout.slack()),
                 List.of());
     }
 

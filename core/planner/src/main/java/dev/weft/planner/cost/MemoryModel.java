@@ -66,6 +66,6 @@ public final class MemoryModel {
 
     private Estimate.InFlight inFlight(Layout layout) {
         double group = Math.min(1, (double) layout.groupRows() / batchRows);
-        return new Estimate.InFlight(Math.min(1, group * layout.groupsInFlight()), group);
+        return new Estimate.InFlight(Math.min(1, group * layout.groupsInFlight()), group, layout.slack());
     }
 }

@@ -80,7 +80,9 @@ final class MemoryTimeline {
                 case SECOND_COPY -> Math.max(rows / 2, layout.groupRows());
                 case BACKLOG -> Math.max((long) (BACKLOG_SHARE * rows), Math.min(rows, 2L * layout.groupRows()));
             };
-            return bytesOf(value, held, layout);
+            // Each iteration that is under way has its own copy of all that is not handed from one to the next.
+            int copies = slot != null || residence == Residence.UNSAVED ? 1 : 1 + layout.slack();
+            return copies * bytesOf(value, held, layout);
         }
     }
 

@@ -7,6 +7,7 @@ import dev.weft.language.Shape;
 import dev.weft.language.Slot;
 import dev.weft.language.Step;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -14,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Where one iteration's arithmetic lies.
@@ -21,8 +23,10 @@ import java.util.Set;
  * @param heavy the state that anchors nearly all products, in order of first use
  * @param batchRows 0 if the program reads no batch
  * @param keyedBytes what the keyed tables are expected to grow to, which is not a part of {@code stateBytes}
+ * @param slack 1 if a batch can pass through the program before the one ahead of it has, and otherwise 0
  */
-public record ArithmeticProfile(List<Load> heavy, double flops, long stateBytes, int batchRows, long keyedBytes) {
+public record ArithmeticProfile(
+        List<Load> heavy, double flops, long stateBytes, int batchRows, long keyedBytes, int slack) {
     /**
      * The most arithmetic that the light matrices may have together. They go wherever their inputs are, so they must be
      * too little to unbalance the nodes.
@@ -68,7 +72,32 @@ public record ArithmeticProfile(List<Load> heavy, double flops, long stateBytes,
         long keyedBytes = program.keyedTables().stream()
                 .mapToLong(KeyedTable::expectedBytes)
                 .sum();
-        return new ArithmeticProfile(withoutLight(loads, flops), flops, stateBytes, batchRows, keyedBytes);
+        return new ArithmeticProfile(
+                withoutLight(loads, flops), flops, stateBytes, batchRows, keyedBytes, slackOf(step));
+    }
+
+    /** There is slack if some state depends on the batch, but no row of the next batch depends on that state. */
+    private static int slackOf(Step step) {
+        List<Operator> operators = step.operators();
+        BitSet fromBatch = dependents(operators, Operator.Batch.class::isInstance);
+        BitSet fromLastBatch = dependents(
+                operators,
+                operator -> operator instanceof Operator.Read read
+                        && step.state().get(read.slot()) instanceof Integer filler
+                        && fromBatch.get(filler));
+        boolean waits = !step.updates().isEmpty()
+                || fromLastBatch.stream()
+                        .anyMatch(id -> operators.get(id).shape().batched());
+        return fromLastBatch.isEmpty() || waits ? 0 : 1;
+    }
+
+    private static BitSet dependents(List<Operator> operators, Predicate<Operator> source) {
+        BitSet found = new BitSet();
+        for (int id = 0; id < operators.size(); id++) {
+            Operator operator = operators.get(id);
+            found.set(id, source.test(operator) || operator.inputs().stream().anyMatch(found::get));
+        }
+        return found;
     }
 
     public long heavyBytes() {

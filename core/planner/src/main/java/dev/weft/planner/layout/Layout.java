@@ -15,6 +15,7 @@ import java.util.List;
  * @param microBatch how many rows of the batch travel through the pipeline together
  * @param groupRowsMax about how many rows a gradient takes at once; each time it reads and writes a whole tile, so more is cheaper
  * @param pieceWidth the most columns of a result that one task computes and one message carries
+ * @param slack the program's {@linkplain ArithmeticProfile#slack slack}, which is how many more iterations are under way than usual
  */
 public record Layout(
         Geometry.Strategy strategy,
@@ -26,7 +27,8 @@ public record Layout(
         int groupRowsMax,
         int pieceWidth,
         MemoryPolicy thrift,
-        MatrixCodec.Effort wire) {
+        MatrixCodec.Effort wire,
+        int slack) {
 
     /**
      * When memory is short, only a window of the batch's rows is under way. It advances by a whole group at a time, so it must hold several
@@ -66,23 +68,26 @@ public record Layout(
 
     public Layout withHomes(List<Home> others) {
         return new Layout(
-                strategy, machines, replicas, others, block, microBatch, groupRowsMax, pieceWidth, thrift, wire);
+                strategy, machines, replicas, others, block, microBatch, groupRowsMax, pieceWidth, thrift, wire, slack);
     }
 
     public Layout withMicroBatch(int rows) {
-        return new Layout(strategy, machines, replicas, homes, block, rows, groupRowsMax, pieceWidth, thrift, wire);
+        return new Layout(
+                strategy, machines, replicas, homes, block, rows, groupRowsMax, pieceWidth, thrift, wire, slack);
     }
 
     public Layout withPieceWidth(int cols) {
-        return new Layout(strategy, machines, replicas, homes, block, microBatch, groupRowsMax, cols, thrift, wire);
+        return new Layout(
+                strategy, machines, replicas, homes, block, microBatch, groupRowsMax, cols, thrift, wire, slack);
     }
 
     public Layout withGroupRowsMax(int rows) {
-        return new Layout(strategy, machines, replicas, homes, block, microBatch, rows, pieceWidth, thrift, wire);
+        return new Layout(
+                strategy, machines, replicas, homes, block, microBatch, rows, pieceWidth, thrift, wire, slack);
     }
 
     public Layout with(MemoryPolicy other) {
         return new Layout(
-                strategy, machines, replicas, homes, block, microBatch, groupRowsMax, pieceWidth, other, wire);
+                strategy, machines, replicas, homes, block, microBatch, groupRowsMax, pieceWidth, other, wire, slack);
     }
 }

@@ -14,6 +14,7 @@ import java.util.Map;
 final class PricedFlow {
     final Task[] tasks;
     final Span[] rows;
+    final byte[] precedences;
     final long[] ranks;
     final int[][] followers;
     final int[] waits;
@@ -36,12 +37,14 @@ final class PricedFlow {
                 .toArray(int[][]::new);
         waits = flow.waits();
         prices = new float[tasks.length];
+        precedences = new byte[tasks.length];
         shares = new float[tasks.length];
         for (int index = 0; index < tasks.length; index++) {
             double shareOfRows = operations.get(index).shareOfRows();
             double shareOfCols = operations.get(index).shareOfCols();
             shares[index] = (float) (shareOfRows * shareOfCols);
             prices[index] = (float) Estimator.priceOfSlice(tasks[index], shareOfRows, shareOfCols);
+            precedences[index] = (byte) operations.get(index).precedence();
             entersBatch.set(index, operations.get(index).entersBatch());
             if (tasks[index].work() instanceof Work.Receive receive) {
                 receivers.put(key(receive.transfer(), rows[index].from()), index);

@@ -3,6 +3,8 @@ package dev.weft.bench.simulation;
 import dev.weft.bench.workload.Workload;
 import dev.weft.language.Precision;
 import dev.weft.language.Program;
+import dev.weft.language.compile.ProgramCompiler;
+import dev.weft.language.network.NetworkDesign;
 import dev.weft.planner.layout.Geometry;
 import dev.weft.planner.layout.Layout;
 import dev.weft.planner.layout.LinkCosts;
@@ -46,6 +48,14 @@ public final class Simulate implements Runnable {
             description = "One of ${COMPLETION-CANDIDATES} (default: ${DEFAULT-VALUE}).")
     Precision precision = Precision.FLOAT32;
 
+    @CommandLine.Option(names = "--residual", description = "Blocks of two layers, with layer normalisation.")
+    boolean residual;
+
+    @CommandLine.Option(
+            names = "--provisional",
+            description = "The provisional update. An iteration then has half of the batch, and two make a step.")
+    boolean provisional;
+
     @CommandLine.Option(names = "--geometry", description = "Such as 'micro_batch = 64'.")
     String geometry = "";
 
@@ -69,7 +79,7 @@ public final class Simulate implements Runnable {
         List<IterationSplit> splits = IterationSplit.of(outcome.times());
         IterationSplit mean = IterationSplit.mean(splits.subList(splits.size() / 4, splits.size()));
         Layout layout = outcome.firstPlan().layout();
-        double flops = 6.0 * Workload.parameters(hidden()) * workload.batch();
+        double flops = 6.0 * Workload.parameters(hidden()) * workload.batch() / (provisional ? 2 : 1);
         System.out.printf(
                 Locale.ROOT,
                 "%.2f s an iteration, %.1f%% of peak: arithmetic %.2f, links %.2f, slowest node %.2f, round trip %.2f; %d shifts; planned as %.2f s with micro-batches of %d rows and pieces of %d%n",
@@ -87,7 +97,10 @@ public final class Simulate implements Runnable {
 
     SimulatedJob.Outcome simulate() {
         Machine machine = new Machine(1e9 * gigaflops, cores, cores * Workload.TRAINING_BYTES_PER_CORE);
-        Program program = precision.applyTo(workload.program(hidden()));
+        Program program = precision.applyTo(workload.program(
+                hidden(),
+                residual ? Workload.RESIDUAL : NetworkDesign.PLAIN,
+                provisional ? ProgramCompiler.PLAIN_DESCENT.withProvisionalUpdate() : ProgramCompiler.PLAIN_DESCENT));
         return new SimulatedJob(
                         program,
                         Geometry.parse(geometry),

@@ -110,6 +110,7 @@ final class SimulatedJob {
                 new JobGoal(JobGoal.NONE, JobGoal.NONE, JobGoal.NONE),
                 0,
                 assignment.iterationMillis(),
+                plan.layout().slack(),
                 _ -> Double.POSITIVE_INFINITY,
                 0);
     }

@@ -3,6 +3,7 @@ package dev.weft.bench.simulation;
 import dev.weft.executor.Activity;
 import dev.weft.executor.RunProfile;
 import dev.weft.executor.flow.InputPacer;
+import dev.weft.executor.flow.ReadyQueue;
 import dev.weft.language.Slot;
 import dev.weft.planner.cost.Estimator;
 import dev.weft.planner.layout.Layout;
@@ -64,6 +65,10 @@ final class SimulatedNode {
 
         @Override
         public int compareTo(Operation other) {
+            int order = Byte.compare(frame.flow.precedences[index], other.frame.flow.precedences[other.index]);
+            if (order != 0) {
+                return order;
+            }
             return frame != other.frame
                     ? Integer.compare(frame.number, other.frame.number)
                     : Long.compare(frame.flow.ranks[index], frame.flow.ranks[other.index]);
@@ -91,6 +96,7 @@ final class SimulatedNode {
     private final LongConsumer finished;
     private final List<Core> cores;
     private final PriorityQueue<Operation> ready = new PriorityQueue<>();
+    private final List<Operation> early = new ArrayList<>();
     private final Map<Integer, Frame> frames = new HashMap<>();
     private final Map<List<Object>, Tile> tiles = new HashMap<>();
     private final NavigableMap<Long, Integer> unfinished = new TreeMap<>();
@@ -175,6 +181,10 @@ final class SimulatedNode {
         for (Core core : cores) {
             while (core.running == null && !ready.isEmpty()) {
                 Operation operation = ready.remove();
+                if (operation.frame.iteration > unfinished.firstKey() + ReadyQueue.ITERATIONS_AHEAD) {
+                    early.add(operation);
+                    continue;
+                }
                 double due = dueAt(operation);
                 if (due > time.now()) {
                     time.at(due, () -> {
@@ -254,6 +264,8 @@ final class SimulatedNode {
             lastIterationSeconds = time.now() - finishedAt;
             finishedAt = time.now();
             iterations++;
+            ready.addAll(early);
+            early.clear();
             finished.accept(iteration);
         }
     }

@@ -4,6 +4,7 @@ import dev.weft.language.Program;
 import dev.weft.language.Signature;
 import dev.weft.language.compile.ProgramCompiler;
 import dev.weft.language.network.NetworkDesign;
+import dev.weft.language.network.Optimization;
 import dev.weft.language.network.StandardNetwork;
 import java.util.Collections;
 import java.util.List;
@@ -20,6 +21,10 @@ public enum Workload {
 
     /** What a node of one core and 4 GiB has left for training. */
     public static final long TRAINING_BYTES_PER_CORE = 1_600_000_000L;
+
+    /** What {@code residual = true} gives. */
+    public static final NetworkDesign RESIDUAL =
+            new NetworkDesign(2, NetworkDesign.Normalization.LAYER, NetworkDesign.InitialWeights.AUTO, 0);
 
     public static final int INPUTS = 256;
     public static final int CLASSES = 16;
@@ -73,6 +78,12 @@ public enum Workload {
     }
 
     public Program program(List<Integer> hidden, NetworkDesign design) {
+        return program(hidden, design, ProgramCompiler.PLAIN_DESCENT);
+    }
+
+    /** A step of the optimizer always has the workload's batch, so with the provisional update an iteration has half of it. */
+    public Program program(List<Integer> hidden, NetworkDesign design, Optimization optimization) {
+        int rows = optimization.provisional() ? batch / 2 : batch;
         var options = new StandardNetwork.Options(
                 StandardNetwork.Task.CLASSIFICATION,
                 hidden,
@@ -80,10 +91,10 @@ public enum Workload {
                 0,
                 false,
                 design,
-                ProgramCompiler.PLAIN_DESCENT);
+                optimization);
         return ProgramCompiler.bind(
                 StandardNetwork.forwardPass(options),
-                new Signature(batch, INPUTS, CLASSES, 1, Map.of(StandardNetwork.LEARNING_RATE, 1e-3)),
+                new Signature(rows, INPUTS, CLASSES, 1, Map.of(StandardNetwork.LEARNING_RATE, 1e-3)),
                 options.optimization());
     }
 }

@@ -105,6 +105,7 @@ final class Attempt {
                 this.goal,
                 openedAttempt.bytesPerNode(),
                 openedAttempt.iterationMillis(),
+                openedAttempt.slack(),
                 millisBetweenFailures,
                 now);
         this.spoolPrefetch = new SpoolPrefetch(openedAttempt.from());

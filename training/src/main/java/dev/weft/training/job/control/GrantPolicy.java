@@ -48,6 +48,7 @@ public final class GrantPolicy {
     private final long deadline;
     private final int uncommittedMax;
     private final long plannedMillis;
+    private final int slack;
     private final LongToDoubleFunction millisBetweenFailures;
     private final NavigableSet<Long> uncommitted = new TreeSet<>();
 
@@ -70,10 +71,12 @@ public final class GrantPolicy {
             JobGoal goal,
             long bytesPerNode,
             long plannedMillis,
+            int slack,
             LongToDoubleFunction millisBetweenFailures,
             long now) {
         this.millisBetweenFailures = millisBetweenFailures;
         this.plannedMillis = plannedMillis;
+        this.slack = slack;
         this.end = goal.version();
         this.deadline = goal.deadline();
         this.commitEvery = goal.commitEvery();
@@ -93,7 +96,7 @@ public final class GrantPolicy {
      */
     public boolean advance(long fed, long now) {
         long before = granted;
-        while (granted < Math.min(end, Math.min(fed, finished + iterationsAhead(now)))) {
+        while (granted < Math.min(end, Math.min(fed, finished + slack + iterationsAhead(now)))) {
             long next = granted + 1;
             begunAt = granted == finished ? now : begunAt;
             if (next > 0 && expectedEndOf(next, now) >= deadline) {

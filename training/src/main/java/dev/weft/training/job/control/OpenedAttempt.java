@@ -11,6 +11,7 @@ import java.util.OptionalLong;
  * @param workers those that take part, in the layout's order
  * @param bytesPerNode about how much state each of them holds
  * @param iterationMillis a rough guess at the time of an iteration
+ * @param slack how many more iterations than usual the program lets the nodes work on at once
  */
 public record OpenedAttempt(
         long attempt,
@@ -19,6 +20,7 @@ public record OpenedAttempt(
         List<NodeProcessId> workers,
         long bytesPerNode,
         long iterationMillis,
+        int slack,
         boolean computesLoss) {
     public OpenedAttempt {
         workers = List.copyOf(workers);

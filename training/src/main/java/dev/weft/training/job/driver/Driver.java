@@ -284,6 +284,7 @@ final class Driver implements AutoCloseable {
                 nodeAssignment.workers(),
                 nodeAssignment.stateBytesPerNode(),
                 nodeAssignment.iterationMillis(),
+                assignment.layout().slack(),
                 model.program().step(model.program().steadyFrom()).result().isPresent()));
     }
 

@@ -154,7 +154,7 @@ final class World {
         computing = false;
         idleSince = now;
         tell(new DriverEvent.Opened(new OpenedAttempt(
-                ++attempt, committed(), OptionalLong.empty(), crew, bytesPerNode, iterationMillis, true)));
+                ++attempt, committed(), OptionalLong.empty(), crew, bytesPerNode, iterationMillis, 0, true)));
     }
 
     private void permit(Grant next) {

@@ -30,7 +30,11 @@ record Parameter(Slot slot, Shape shape, boolean optimizers) {
     }
 
     static boolean isOptimizers(Model model, Slot slot) {
-        return model.options().optimization().isPresent() && isMoment(slot);
+        return model.options()
+                .optimization()
+                .filter(options -> isMoment(slot)
+                        || options.provisional() && Minimization.isKeptByProvisionalUpdate(slot.family()))
+                .isPresent();
     }
 
     private static boolean isMoment(Slot slot) {
