@@ -4,6 +4,7 @@ import dev.weft.bench.analysts.Analysts;
 import dev.weft.bench.analysts.Overload;
 import dev.weft.bench.kernels.CompilationSpread;
 import dev.weft.bench.kernels.KernelBenchmark;
+import dev.weft.bench.night.Night;
 import dev.weft.bench.results.ReportCommand;
 import dev.weft.bench.simulation.Simulate;
 import dev.weft.harness.Sql;
@@ -17,6 +18,7 @@ import picocli.CommandLine;
         subcommands = {
             Training.class,
             FreightJob.class,
+            Night.class,
             SmallJobs.class,
             Flights.class,
             Planning.class,

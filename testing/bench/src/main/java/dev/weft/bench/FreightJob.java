@@ -1,8 +1,15 @@
 package dev.weft.bench;
 
+import static dev.weft.bench.workload.Freight.BATCH;
+import static dev.weft.bench.workload.Freight.EMBEDDING_SIZE;
+import static dev.weft.bench.workload.Freight.HELD_OUT;
+import static dev.weft.bench.workload.Freight.HIDDEN;
+import static dev.weft.bench.workload.Freight.TRAINED;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.weft.bench.SinglePeer.Code;
 import dev.weft.bench.SinglePeer.Columns;
+import dev.weft.bench.workload.Freight;
 import dev.weft.cluster.base.Json;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
@@ -26,25 +33,6 @@ import picocli.CommandLine.Option;
         name = "freight",
         description = "Trains on joined tables with embedded keys, and compares with PyTorch on the same cores.")
 final class FreightJob implements Callable<Integer> {
-    private static final List<Integer> HIDDEN = List.of(1024, 512, 256);
-    private static final int BATCH = 4096;
-    private static final int EMBEDDING_SIZE = 32;
-
-    /** Each customer and each lane has a risk of its own, which only an embedding can learn. */
-    private static final double KEY_RISK = 0.7;
-
-    private static final String TRAINED = "freight_examples WHERE shipment_id % 100 <> 0";
-    private static final String HELD_OUT = "freight_examples WHERE shipment_id % 100 = 0";
-    private static final String EXAMPLES = """
-            CREATE OR REPLACE VIEW freight_examples AS
-            SELECT shipment_id, shipped_at, customer_id, lane_id, carrier, service, weight_kg, pieces, segment, city, since,
-                origin, destination, mode, distance_km, temperature_c, humidity_pct, shock_g, was_late
-            FROM freight_shipments
-            JOIN freight_customers USING (customer_id)
-            JOIN freight_lanes USING (lane_id)
-            JOIN (SELECT shipment_id, avg(temperature_c) AS temperature_c, avg(humidity_pct) AS humidity_pct, max(shock_g) AS shock_g
-                  FROM freight_sensors GROUP BY shipment_id) USING (shipment_id)""";
-
     /** It leaves out the column that gives the label away. */
     private static final String WIDE_EXAMPLES = """
             CREATE OR REPLACE VIEW freight_examples AS
@@ -149,8 +137,9 @@ final class FreightJob implements Callable<Integer> {
     }
 
     private void train(Sql sql) {
+        Freight freight = new Freight(millions, customers, lanes, seed);
         if (!keepTables) {
-            timed("tables", () -> makeTables(sql));
+            timed("tables", () -> makeTables(sql, freight));
         }
         long tableBytes = tables().stream()
                 .mapToLong(
@@ -158,10 +147,7 @@ final class FreightJob implements Callable<Integer> {
                 .sum();
         figures.put("table_bytes", tableBytes);
         print("the tables take %.2f GB before copies", tableBytes / 1e9);
-        timed("CREATE MODEL", () -> sql.execute("""
-                CREATE OR REPLACE MODEL freight WITH (label = 'was_late', id = 'shipment_id', hidden = ARRAY%s, batch_size = %d,
-                    embed = ARRAY['customer_id', 'lane_id'], embedding_size = %d, seed = %d)
-                AS SELECT * FROM %s""".formatted(HIDDEN, BATCH, EMBEDDING_SIZE, seed, TRAINED)));
+        timed("CREATE MODEL", () -> freight.createModel(sql));
         String goal = iterations > 0 ? iterations + " ITERATIONS" : "INTERVAL '" + seconds + "' SECOND";
         long start = System.nanoTime();
         JsonNode run = Json.read(
@@ -169,23 +155,22 @@ final class FreightJob implements Callable<Integer> {
         report(sql, run, (System.nanoTime() - start) / 1e9);
     }
 
-    private long makeTables(Sql sql) {
-        String arguments = "scale => %s, seed => %d, customers => %d, lanes => %d, key_risk => %s"
-                .formatted(millions, seed, customers, lanes, KEY_RISK);
+    private long makeTables(Sql sql, Freight freight) {
+        // Each node then stores the rows that it makes, instead of sending them to a growing number of writers.
+        sql.execute("SET SESSION scale_writers = false");
+        if (furtherColumns == 0) {
+            return freight.makeTables(sql);
+        }
         String further = IntStream.range(0, furtherColumns)
                 .mapToObj(column -> ", " + furtherColumn(column))
                 .collect(Collectors.joining());
-        // Each node then stores the rows that it makes, instead of sending them to a growing number of writers.
-        sql.execute("SET SESSION scale_writers = false");
-        for (String table : tables()) {
-            sql.execute("CREATE OR REPLACE TABLE freight_%s AS SELECT *%s FROM TABLE(generate_%1$s(%s))"
-                    .formatted(table, further, arguments));
-        }
-        return sql.execute(furtherColumns > 0 ? WIDE_EXAMPLES : EXAMPLES);
+        sql.execute("CREATE OR REPLACE TABLE freight_shipments AS SELECT *%s FROM %s"
+                .formatted(further, freight.generated("shipments")));
+        return sql.execute(WIDE_EXAMPLES);
     }
 
     private List<String> tables() {
-        return furtherColumns > 0 ? List.of("shipments") : List.of("shipments", "sensors", "customers", "lanes");
+        return furtherColumns > 0 ? List.of("shipments") : Freight.TABLES;
     }
 
     /** Of every five columns, two are measurements, one is an amount with two decimals, one is a count and one is a code. */

@@ -128,6 +128,15 @@ public final class LocalNode {
         return memoryBytes("VmHWM:");
     }
 
+    public long threads() {
+        return entriesOfProcess("task");
+    }
+
+    /** How many files and sockets the process has open. */
+    public long openFiles() {
+        return entriesOfProcess("fd");
+    }
+
     /** The processor time of the living threads whose names begin with the prefix. */
     public double cpuSecondsOfThreads(String prefix) {
         try (Stream<Path> threads = Files.list(Path.of("/proc/" + pid() + "/task"))) {
@@ -136,6 +145,14 @@ public final class LocalNode {
                     .filter(figures -> !figures.isEmpty())
                     .mapToDouble(figures -> Long.parseLong(figures.split(" ")[0]) / 1e9)
                     .sum();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private long entriesOfProcess(String folder) {
+        try (Stream<Path> entries = Files.list(Path.of("/proc/" + pid(), folder))) {
+            return entries.count();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -49,6 +49,11 @@ final class Shop {
         sql.execute("DELETE FROM %s.orders WHERE order_id > %d".formatted(schema, orders));
     }
 
+    /** The name of the table that {@link #append} adds to, quoted, with a suffix such as {@code $versions}. */
+    String ordersTable(String suffix) {
+        return "%s.\"orders%s\"".formatted(schema, suffix);
+    }
+
     Question lookup(RandomGenerator random) {
         long zipf = (long) Math.exp(random.nextDouble() * Math.log(accounts + 1.0));
         return lookup("by key", Math.min(zipf, accounts));

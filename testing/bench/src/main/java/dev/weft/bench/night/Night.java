@@ -1,0 +1,309 @@
+package dev.weft.bench.night;
+
+import dev.weft.bench.ResultFile;
+import dev.weft.bench.analysts.SteadyLoad;
+import dev.weft.bench.workload.Freight;
+import dev.weft.harness.Await;
+import dev.weft.harness.Command;
+import dev.weft.harness.LocalCluster;
+import dev.weft.harness.LocalNode;
+import dev.weft.harness.Sql;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.NoSuchElementException;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import picocli.CommandLine;
+import picocli.CommandLine.Option;
+
+/**
+ * Trains {@code freight} in one long job beside analysts, appends, validation and faults, and compares its bits
+ * with those of a {@link QuietRun}. It exits with 1 if they differ, if an answer was wrong, or if
+ * something grew that should have stayed flat.
+ */
+@CommandLine.Command(
+        name = "night",
+        showDefaultValues = true,
+        description = "Trains freight for hours under load and faults, and checks for leaks and for the same bits.")
+public final class Night implements Callable<Integer> {
+    private static final int NODES = 4;
+    private static final int CLIENTS = 300;
+    private static final double SHOP_SCALE = 0.05;
+    private static final int TABLE_COPIES = 2;
+    private static final Duration READING_INTERVAL = Duration.ofMinutes(1);
+    private static final Pattern THIRD_COPY =
+            Pattern.compile("Version (\\d+) of model 'freight' has three copies, after (\\d+) ms");
+
+    /** What counts as flat, for a node's resident memory and for the disk space that appends do not explain. */
+    private static final double KILOBYTES_A_MINUTE_MAX = 500;
+
+    /** What counts as flat for threads and open files, as a share of their early number. */
+    private static final double COUNT_GROWTH_MAX = 0.1;
+
+    @CommandLine.Spec
+    CommandLine.Model.CommandSpec command;
+
+    @Option(names = "--minutes", description = "How long the night lasts.")
+    int minutes = 120;
+
+    @Option(names = "--fault-every", description = "Seconds from one fault to the next.")
+    int faultEvery = 240;
+
+    @Option(names = "--rate", description = "The analysts' queries a second, beside one append a second.")
+    double rate = 1;
+
+    @Option(names = "--memory", description = "Of each of the four nodes.")
+    String memory = "3G";
+
+    @Option(
+            names = "--millions",
+            description = "Of shipments. There is a customer for every 20, and a lane for every 10.")
+    double millions = 0.5;
+
+    @Option(names = "--seed", description = "Of the data, the model, the analysts and the faults.")
+    long seed = RandomGenerator.getDefault().nextInt(1, 1_000_000);
+
+    @Option(
+            names = "--quiet-cores",
+            description = "Such as 4-7, for the quiet run. Without it, both runs share all cores.")
+    String quietCores;
+
+    @CommandLine.Mixin
+    ResultFile resultFile;
+
+    private final Map<String, Object> figures = new LinkedHashMap<>();
+    private final List<String> broken = new CopyOnWriteArrayList<>();
+    private final Gauges gauges = new Gauges();
+    private final Map<Long, Long> thirdCopyMillisByVersion = new TreeMap<>();
+    private final List<Long> comparedVersions = new ArrayList<>();
+    private volatile Bits lastSeen;
+
+    @Override
+    public Integer call() throws InterruptedException, ExecutionException {
+        Freight freight = new Freight(millions, (long) (millions * 50_000), (long) (millions * 100_000), seed);
+        figures.put("seed", seed);
+        try (QuietRun quiet = new QuietRun(quietCores, sql -> prepare(sql, freight));
+                LocalCluster cluster =
+                        LocalCluster.of(NODES).threads(1).memory(memory).start()) {
+            print("seed %d; the nodes are in %s", seed, cluster.dir());
+            runNight(cluster, freight, quiet);
+            judgeGrowth(cluster);
+            try (Sql sql = cluster.connect()) {
+                judgeJob(sql);
+                lastSeen = Bits.latest(sql);
+            }
+            cluster.killAll();
+            compare(lastSeen, quiet);
+        }
+        figures.put("version", lastSeen.version());
+        figures.put("fingerprint", lastSeen.fingerprint());
+        figures.put("versions_compared_with_quiet_run", comparedVersions);
+        figures.put("broken", broken);
+        figures.put("readings_every_seconds", READING_INTERVAL.toSeconds());
+        figures.put("readings", gauges.readings());
+        resultFile.write("night", command.commandLine(), figures);
+        print(broken.isEmpty() ? "PASSED" : "FAILED");
+        return broken.isEmpty() ? 0 : 1;
+    }
+
+    private void runNight(LocalCluster cluster, Freight freight, QuietRun quiet)
+            throws InterruptedException, ExecutionException {
+        List<URI> gateways =
+                IntStream.range(0, cluster.gateways()).mapToObj(cluster::server).toList();
+        try (Sql sql = cluster.connect()) {
+            prepare(sql, freight);
+            sql.execute("TRAIN MODEL freight TO VERSION 1");
+            lastSeen = Bits.latest(sql);
+            try (SteadyLoad load = new SteadyLoad(sql, gateways, CLIENTS, SHOP_SCALE, "freight", seed);
+                    ExecutorService threads = Executors.newCachedThreadPool()) {
+                Instant end = Instant.now().plus(Duration.ofMinutes(minutes));
+                sql.execute("TRAIN MODEL freight FOR INTERVAL '%d' MINUTE WITH (wait = false)".formatted(minutes));
+                Future<List<String>> faults = threads.submit(() -> disturb(cluster, end));
+                Future<?> analysts = threads.submit(() -> load.run(rate, 60 * minutes));
+                Future<?> comparisons = threads.submit(() -> follow(quiet, end));
+                for (Instant next = Instant.now(); next.isBefore(end); next = next.plus(READING_INTERVAL)) {
+                    sleepUntil(next);
+                    readResources(cluster);
+                    appendAndReadTables(cluster, freight, load);
+                }
+                figures.put("faults", String.join("; ", faults.get()));
+                analysts.get();
+                comparisons.get();
+                figures.put("analysts", load.report());
+                judge(load.wrongAnswers() == 0, "%d of the analysts' answers were wrong", load.wrongAnswers());
+            }
+        }
+    }
+
+    /** Compares the bits about as often as there are faults. */
+    private Void follow(QuietRun quiet, Instant end) throws InterruptedException {
+        for (Instant next = Instant.now().plusSeconds(faultEvery);
+                next.isBefore(end);
+                next = next.plusSeconds(faultEvery)) {
+            sleepUntil(next);
+            if (Instant.now().isBefore(end)) {
+                compare(lastSeen, quiet);
+            }
+        }
+        return null;
+    }
+
+    private void compare(Bits disturbed, QuietRun quiet) {
+        Bits undisturbed = quiet.trainTo(disturbed.version());
+        comparedVersions.add(disturbed.version());
+        judge(disturbed.equals(undisturbed), "the night gave %s, and the quiet run %s", disturbed, undisturbed);
+    }
+
+    private static void prepare(Sql sql, Freight freight) {
+        freight.makeTables(sql);
+        freight.createModel(sql, "holdout = 0.02");
+    }
+
+    private List<String> disturb(LocalCluster cluster, Instant end) throws InterruptedException {
+        Faults faults = new Faults(cluster, seed);
+        List<String> made = new ArrayList<>();
+        for (Instant next = Instant.now().plusSeconds(faultEvery);
+                next.plusSeconds(faultEvery / 2).isBefore(end);
+                next = next.plusSeconds(faultEvery)) {
+            sleepUntil(next);
+            made.add(faults.strike());
+            print("fault: %s", made.getLast());
+        }
+        return made;
+    }
+
+    private void readResources(LocalCluster cluster) {
+        long allDisks = 0;
+        for (LocalNode node : cluster.nodes()) {
+            THIRD_COPY
+                    .matcher(node.log())
+                    .results()
+                    .forEach(copy ->
+                            thirdCopyMillisByVersion.put(Long.valueOf(copy.group(1)), Long.valueOf(copy.group(2))));
+            // Files come and go while they are counted, so du may complain, but it still gives a total.
+            String du = Command.run("du", "-s", "-B1000", node.dir().toString())
+                    .out()
+                    .split("\\s")[0];
+            long disk = du.isEmpty() ? 0 : Long.parseLong(du);
+            allDisks += disk;
+            print(
+                    "%s: %d MB resident, %d threads, %d open files, %d MB on disk",
+                    node,
+                    read(node, "resident_kilobytes", each -> each.residentBytes() / 1000) / 1000,
+                    read(node, "threads", LocalNode::threads),
+                    read(node, "open_files", LocalNode::openFiles),
+                    read(node, "disk_kilobytes", _ -> disk) / 1000);
+        }
+        gauges.add("disk_kilobytes", allDisks);
+    }
+
+    /** A node that is down reads as 0. */
+    private long read(LocalNode node, String name, Function<LocalNode, Long> gauge) {
+        long value;
+        try {
+            value = gauge.apply(node);
+        } catch (UncheckedIOException | NoSuchElementException _) {
+            value = 0;
+        }
+        gauges.add(node + "." + name, value);
+        return value;
+    }
+
+    /** The job must not see these shipments, which the quiet run never gets. A fault may make one reading fail. */
+    private void appendAndReadTables(LocalCluster cluster, Freight freight, SteadyLoad load) {
+        try (Sql sql = cluster.connect()) {
+            sql.execute("INSERT INTO freight_shipments SELECT * FROM %s LIMIT 1000"
+                    .formatted(freight.generated("shipments")));
+            String bytes = "SELECT max_by(bytes, version) FROM ";
+            gauges.add(
+                    "appended_tables_kilobytes",
+                    (sql.longValue(bytes + load.appendedVersions())
+                                    + sql.longValue(bytes + "\"freight_shipments$versions\""))
+                            / 1000);
+            lastSeen = Bits.latest(sql);
+            gauges.add("version", lastSeen.version());
+        } catch (Sql.Failure e) {
+            print("the tables could not be read this time: %s", e.getMessage());
+        }
+    }
+
+    private void judgeGrowth(LocalCluster cluster) {
+        double minutesApart = minutes / 2.0;
+        Map<String, Object> growth = new LinkedHashMap<>();
+        for (String name : gauges.readings().keySet()) {
+            growth.put(name, List.of(gauges.early(name), gauges.late(name)));
+        }
+        figures.put("medians_of_second_and_last_quarter", growth);
+        for (LocalNode node : cluster.nodes().stream().filter(Faults::survives).toList()) {
+            double memoryRate = gauges.growth(node + ".resident_kilobytes") / minutesApart;
+            judge(
+                    memoryRate <= KILOBYTES_A_MINUTE_MAX,
+                    "%s's resident memory grew by %.0f kB a minute",
+                    node,
+                    memoryRate);
+            for (String name : List.of(node + ".threads", node + ".open_files")) {
+                judge(
+                        gauges.growth(name) <= COUNT_GROWTH_MAX * gauges.early(name),
+                        "%s went from %d to %d",
+                        name,
+                        gauges.early(name),
+                        gauges.late(name));
+            }
+        }
+        double diskRate = gauges.growth("disk_kilobytes") / minutesApart;
+        double appendRate = TABLE_COPIES * gauges.growth("appended_tables_kilobytes") / minutesApart;
+        judge(
+                diskRate - appendRate <= KILOBYTES_A_MINUTE_MAX,
+                "the disks grew by %.0f kB a minute, of which appends explain %.0f",
+                diskRate,
+                appendRate);
+    }
+
+    private void judgeJob(Sql sql) {
+        String job = " FROM system.jobs WHERE model = 'freight' ORDER BY started_at DESC LIMIT 1";
+        Await.until("the job has ended", () -> sql.value("SELECT ended_at" + job) != null);
+        List<Object> outcome = sql.rows("SELECT state, error, attempt, published, holdout_loss" + job)
+                .getFirst();
+        judge(
+                outcome.getFirst().equals("finished"),
+                "the job's state, error, attempts, publication and loss are %s",
+                outcome);
+        figures.put("attempts", outcome.get(2));
+        figures.put("held_out_checks", sql.longValue("SELECT count(holdout_loss) FROM freight.history"));
+        figures.put("version_bytes", sql.longValue("SELECT max_by(bytes, version) FROM freight.versions"));
+        figures.put("third_copy_millis_by_version", thirdCopyMillisByVersion);
+    }
+
+    private void judge(boolean holds, String format, Object... arguments) {
+        String finding = String.format(Locale.ROOT, format, arguments);
+        print("%s: %s", holds ? "ok" : "BROKEN", finding);
+        if (!holds) {
+            broken.add(finding);
+        }
+    }
+
+    private static void sleepUntil(Instant time) throws InterruptedException {
+        Thread.sleep(Duration.between(Instant.now(), time));
+    }
+
+    private static void print(String format, Object... arguments) {
+        System.out.printf(
+                Locale.ROOT, "%tT %s%n", System.currentTimeMillis(), String.format(Locale.ROOT, format, arguments));
+    }
+}
