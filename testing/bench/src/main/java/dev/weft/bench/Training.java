@@ -295,6 +295,7 @@ final class Training implements Callable<Integer> {
                             .collect(Collectors.toMap(
                                     List::getFirst, List::getLast, (first, _) -> first, LinkedHashMap::new)));
         }
+        reportJudging(sql);
         reportCommits(sql);
         reportTime(sql, done);
         Spread.report(sql, model, figures);
@@ -333,6 +334,20 @@ final class Training implements Callable<Integer> {
             text.add(parts.get(part).replace('_', ' ') + " " + means.get(part));
         }
         System.out.println(text);
+    }
+
+    /** With a holdout, a job judges its result between its last commit and its end. */
+    private void reportJudging(Sql sql) {
+        if (modelOptions.stream().noneMatch(option -> option.startsWith("holdout"))) {
+            return;
+        }
+        double judging =
+                sql.doubleValue("SELECT to_unixtime(max(ended_at)) FROM system.jobs WHERE model = '" + model + "'")
+                        - numbers(sql, "SELECT to_unixtime(max(committed_at)) FROM %s.versions")[0];
+        double loss = numbers(sql, "SELECT max_by(holdout_loss, version) FROM %s.versions")[0];
+        figures.put("judging_seconds", judging);
+        figures.put("judged_loss", loss);
+        System.out.printf(Locale.ROOT, "judging the result: %.1f s, for a held-out loss of %s%n", judging, loss);
     }
 
     private void reportCommits(Sql sql) {

@@ -7,12 +7,13 @@ import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.rpc.Endpoint;
 import dev.weft.cluster.rpc.RpcException;
 import dev.weft.cluster.rpc.RpcMessage;
+import dev.weft.store.FileRef;
 import dev.weft.store.Store;
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Rect;
 import dev.weft.tensor.Span;
-import dev.weft.training.encoding.RowHashes;
-import dev.weft.training.version.StoredTile;
+import dev.weft.tensor.wire.MatrixCodec;
+import dev.weft.training.version.VersionManifest;
 import io.airlift.log.Logger;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -37,7 +38,10 @@ import java.util.concurrent.atomic.AtomicReference;
 final class RemoteProducts {
     private static final Logger LOG = Logger.get(RemoteProducts.class);
 
-    /** The bytes are the activations and then, unless they are all zeros, the sums; the answer is the new sums. */
+    /**
+     * The bytes are the activations and then, unless they are all zeros, the sums; the answer is the new sums. Each is a
+     * message of {@link MatrixCodec}, after its length.
+     */
     private static final Endpoint<Visit, Answer> MULTIPLY = new Endpoint<>("score.multiply", Visit.class, Answer.class);
 
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
@@ -57,20 +61,14 @@ final class RemoteProducts {
      * @param paced whether it is a client's, and so must keep to the holder's quota of processor time
      */
     record Visit(RightOperand factor, int rows, boolean paced) {
-        int leftBytes() {
-            return Math.toIntExact((long) rows * factor.inner().length() * Float.BYTES);
-        }
-
-        int sumsBytes() {
-            return Math.toIntExact((long) rows * factor.outer().length() * Float.BYTES);
-        }
-
-        boolean carriesSums() {
-            return factor.inner().from() > 0;
+        /** The matrices that travel with it. Before a product's first tiles, the sums are all zeros. */
+        List<Matrix> sent(Matrix activations, Matrix sums) {
+            return factor.inner().from() > 0 ? List.of(activations, sums) : List.of(activations);
         }
     }
 
-    private record Call(Visit visit, ByteBuffer bytes) {}
+    /** @param preferred the id of the holder to ask first, or null if none was up when the version's were chosen */
+    private record Call(Visit visit, ByteBuffer bytes, String preferred) {}
 
     /** A holder fell silent while it was being waited for. */
     private static final class HolderLost extends RuntimeException {}
@@ -88,14 +86,32 @@ final class RemoteProducts {
         node.rpc().handleWithBytes(MULTIPLY, this::receive);
     }
 
-    /** @param factors in ascending order of the inner index */
-    void multiply(Matrix left, List<RightOperand> factors, Matrix product) {
+    /** The products of one version. */
+    interface OfVersion {
+        /** @param factors in ascending order of the inner index */
+        void multiply(Matrix left, List<RightOperand> factors, Matrix product);
+    }
+
+    /** Every node that sees the same holders up makes the same choice among them, so only one of them caches a tile. */
+    OfVersion of(VersionManifest version) {
+        Map<FileRef, String> preferred = EvenShares.choose(
+                version.tileFiles(),
+                FileRef::size,
+                file -> store.holders(file).stream().map(Member::id).toList());
+        return (left, factors, product) -> multiply(left, factors, product, preferred);
+    }
+
+    private void multiply(Matrix left, List<RightOperand> factors, Matrix product, Map<FileRef, String> preferred) {
         Span rows = Span.of(left.rows());
         for (List<RightOperand> wave : waves(factors)) {
             for (List<RightOperand> together : Lists.partition(wave, VISITS_AT_ONCE)) {
                 Map<RightOperand, ByteBuffer> answers = new ConcurrentHashMap<>();
                 List<Call> calls = together.stream()
-                        .map(factor -> call(left, factor, product))
+                        .map(factor -> call(
+                                left,
+                                factor,
+                                product,
+                                preferred.get(factor.tile().file())))
                         .toList();
                 FanOut.run(
                         calls,
@@ -104,7 +120,7 @@ final class RemoteProducts {
                 for (RightOperand factor : together) {
                     Matrix sums = product.window(new Rect(rows, factor.outer()));
                     if (answers.containsKey(factor)) {
-                        view(answers.get(factor), 0, sums.rows(), sums.cols()).copyTo(sums);
+                        decode(answers.get(factor), List.of(sums));
                     } else {
                         // No holder would do it. The store may still find a copy, and if not, it says why.
                         panelCache.multiply(left.window(new Rect(rows, factor.inner())), factor, sums);
@@ -135,33 +151,19 @@ final class RemoteProducts {
         return waves;
     }
 
-    private static Call call(Matrix left, RightOperand factor, Matrix product) {
+    private static Call call(Matrix left, RightOperand factor, Matrix product, String preferred) {
         Visit visit = new Visit(factor, left.rows(), ScoringThrottle.isPacing());
         Span rows = Span.of(left.rows());
-        ByteBuffer bytes = ByteBuffer.allocate(visit.leftBytes() + (visit.carriesSums() ? visit.sumsBytes() : 0));
-        left.window(new Rect(rows, factor.inner()))
-                .copyTo(view(bytes, 0, visit.rows(), factor.inner().length()));
-        if (visit.carriesSums()) {
-            product.window(new Rect(rows, factor.outer()))
-                    .copyTo(view(
-                            bytes,
-                            visit.leftBytes(),
-                            visit.rows(),
-                            factor.outer().length()));
-        }
-        return new Call(visit, bytes);
+        Matrix activations = left.window(new Rect(rows, factor.inner()));
+        Matrix sums = product.window(new Rect(rows, factor.outer()));
+        return new Call(visit, encode(visit.sent(activations, sums)), preferred);
     }
 
-    /**
-     * Asks a holder of the tile to multiply. Every node tries a tile's holders in the same order, so that only one of
-     * them caches it.
-     */
+    /** Asks a holder of the tile to multiply. */
     private Optional<ByteBuffer> visit(Call call) {
-        StoredTile tile = call.visit().factor().tile();
-        long tileHash = RowHashes.combine(tile.file().id().serial(), tile.offset());
-        List<Member> holders = store.holders(tile.file()).stream()
-                .sorted(Comparator.comparingLong(
-                        holder -> RowHashes.combine(tileHash, holder.id().hashCode())))
+        List<Member> holders = store.holders(call.visit().factor().tile().file()).stream()
+                .sorted(Comparator.comparing((Member holder) -> !holder.id().equals(call.preferred()))
+                        .thenComparing(Member::id))
                 .toList();
         for (Member holder : holders) {
             try {
@@ -217,18 +219,37 @@ final class RemoteProducts {
                     Matrix.allocate(arena, visit.rows(), visit.factor().inner().length());
             Matrix sums =
                     Matrix.allocate(arena, visit.rows(), visit.factor().outer().length());
-            view(bytes, 0, left.rows(), left.cols()).copyTo(left);
-            if (visit.carriesSums()) {
-                view(bytes, visit.leftBytes(), sums.rows(), sums.cols()).copyTo(sums);
-            }
+            decode(bytes, visit.sent(left, sums));
             panelCache.multiply(left, visit.factor(), sums);
-            ByteBuffer answer = ByteBuffer.allocate(visit.sumsBytes());
-            sums.copyTo(view(answer, 0, sums.rows(), sums.cols()));
-            return answer;
+            return encode(List.of(sums));
         }
     }
 
-    private static Matrix view(ByteBuffer bytes, int offset, int rows, int cols) {
-        return new Matrix(MemorySegment.ofBuffer(bytes).asSlice(offset), rows, cols, cols);
+    private static ByteBuffer encode(List<Matrix> matrices) {
+        try (Arena arena = Arena.ofConfined()) {
+            List<MemorySegment> messages = new ArrayList<>();
+            int total = 0;
+            for (Matrix matrix : matrices) {
+                MemorySegment room =
+                        arena.allocate(MatrixCodec.maxBytes(matrix.rows(), matrix.cols()), Matrix.ALIGNMENT);
+                messages.add(room.asSlice(0, MatrixCodec.encode(matrix, null, MatrixCodec.Effort.TIGHT, room)));
+                total += Integer.BYTES + (int) messages.getLast().byteSize();
+            }
+            ByteBuffer bytes = ByteBuffer.allocate(total);
+            messages.forEach(message -> bytes.putInt((int) message.byteSize()).put(message.asByteBuffer()));
+            return bytes.flip();
+        }
+    }
+
+    private static void decode(ByteBuffer bytes, List<Matrix> into) {
+        ByteBuffer rest = bytes.slice();
+        for (Matrix matrix : into) {
+            int length = rest.getInt();
+            MemorySegment onHeap = MemorySegment.ofBuffer(rest).asSlice(0, length);
+            try (Arena arena = Arena.ofConfined()) {
+                MatrixCodec.decode(arena.allocate(length, Matrix.ALIGNMENT).copyFrom(onHeap), matrix);
+            }
+            rest.position(rest.position() + length);
+        }
     }
 }

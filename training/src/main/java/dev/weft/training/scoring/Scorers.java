@@ -104,7 +104,7 @@ public final class Scorers implements AutoCloseable {
                             store,
                             versionManifest,
                             panelCache,
-                            fits ? Optional.empty() : Optional.of(remoteProducts),
+                            fits ? Optional.empty() : Optional.of(remoteProducts.of(versionManifest)),
                             new ConcurrentHashMap<>(),
                             vectorsOf(subject));
                 });

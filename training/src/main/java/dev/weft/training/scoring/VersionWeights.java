@@ -23,7 +23,7 @@ record VersionWeights(
         Store store,
         VersionManifest contents,
         PanelCache panels,
-        Optional<RemoteProducts> holders,
+        Optional<RemoteProducts.OfVersion> holders,
         Map<Slot, Matrix> small,
         VersionVectors vectors) {
     /** A matrix that is smaller than this costs less to fetch once than to multiply by on its holder. */

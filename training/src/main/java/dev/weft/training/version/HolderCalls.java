@@ -20,14 +20,22 @@ public final class HolderCalls {
     /** By any holder that will: one may be starting, or may go down and never answer. */
     public static <T> T onAny(ClusterNode cluster, Store store, FileRef file, Function<Member, T> call) {
         List<Member> holders = new ArrayList<>(store.holders(file));
+        if (holders.isEmpty()) {
+            throw new ClusterException("No node that holds file %s is up".formatted(file));
+        }
         Collections.shuffle(holders);
-        var failure = new ClusterException("No node that holds file %s is up".formatted(file));
-        for (Member holder : holders) {
+        return onFirst(cluster, holders, call);
+    }
+
+    /** By the first of some nodes that will, whether it holds the file or must read it from another. */
+    public static <T> T onFirst(ClusterNode cluster, List<Member> nodes, Function<Member, T> call) {
+        var failure = new ClusterException("No node is up to do the work");
+        for (Member node : nodes) {
             var result = new AtomicReference<T>();
             try {
-                FanOut.run(List.of(holder), _ -> result.set(call.apply(holder)), () -> {
-                    if (!cluster.membership().isAlive(holder.id())) {
-                        throw new Unreachable(holder, "it is down", null);
+                FanOut.run(List.of(node), _ -> result.set(call.apply(node)), () -> {
+                    if (!cluster.membership().isAlive(node.id())) {
+                        throw new Unreachable(node, "it is down", null);
                     }
                 });
                 return result.get();

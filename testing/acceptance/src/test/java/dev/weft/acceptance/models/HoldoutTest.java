@@ -123,6 +123,21 @@ final class HoldoutTest {
     }
 
     @Test
+    void aSourceThatHasShrunkStillGivesAFullSample() {
+        sql.execute("CREATE TABLE shrinking AS SELECT id AS x, id % 7 < 3 AS y FROM UNNEST(sequence(0, 9999)) t(id)");
+        for (int size : List.of(100, 0)) {
+            sql.execute(
+                    "CREATE MODEL shrunk_%1$d WITH (label = 'y', holdout = 0.5, holdout_rows = %1$d, validate_every = 2) AS SELECT * FROM shrinking"
+                            .formatted(size));
+        }
+        sql.execute("DELETE FROM shrinking WHERE x >= 150");
+
+        assertThat(row(sql, "TRAIN MODEL shrunk_100 TO VERSION 2").get("holdout_loss"))
+                .as("a sample that has room for all the rows, against a scan of them")
+                .isEqualTo(row(sql, "TRAIN MODEL shrunk_0 TO VERSION 2").get("holdout_loss"));
+    }
+
+    @Test
     void theDrawnRowsScoreAsTheSourcesDoWhateverTheirColumnsAre() {
         sql.execute("""
    CREATE TABLE mixed AS SELECT id, id % 13 AS shop, 'c' || CAST(id % 5 AS varchar) AS kind, ARRAY[id % 3, id % 11] AS parts,

@@ -1,11 +1,14 @@
 package dev.weft.training.input.holdout;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.FanOut;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.base.UnknownFormat;
+import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.rpc.Endpoint;
 import dev.weft.cluster.rpc.RemoteFailure;
 import dev.weft.store.CopyPlacement;
@@ -37,18 +40,25 @@ import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.version.HolderCalls;
 import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.Version;
+import io.airlift.log.Logger;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
 
-/** Draws held-out rows into files of the store, and has each file scored on a node that holds it. */
+/** Draws held-out rows into files of the store, and deals the files out to the nodes to be scored. */
 public final class ClusterValidator implements Validator {
+    private static final Logger LOG = Logger.get(ClusterValidator.class);
     private static final int FORMAT = 1;
     /** Fewer rows are drawn of a source whose vectors would take more than this. */
     private static final long DRAWN_BYTES_MAX = 256L << 20;
+
+    /** A first scan looks among this many times the rows that it wants. */
+    private static final double FIRST_SCAN_SURPLUS = 2;
 
     private static final int FILES_AT_ONCE = 512;
     private static final Duration SCORING_TIMEOUT = Duration.ofMinutes(30);
@@ -101,17 +111,31 @@ public final class ClusterValidator implements Validator {
         List<SourceColumn> columns = encoding.columns().stream()
                 .map(name -> all.get(SourceColumn.positionOf(name, all)))
                 .toList();
-        try (ScanResult scan =
-                ScanResult.of(node, sourceEngine, source, new SourceScan.Hold(encoding, options.seed(), count))) {
-            List<FileRef> files = scan.sealLowest(count, lease);
-            if (files.isEmpty()) {
-                throw new FeedException(NO_ROWS);
-            }
-            return store.writeManifest(
-                            lease,
-                            CopyPlacement.table(),
-                            new Manifest(files, Json.toBytes(new Contents(FORMAT, columns))))
-                    .ref();
+        Stopwatch took = Stopwatch.createStarted();
+
+        // Each node must keep all the rows that may turn out to be among the lowest, and read their vectors. Few need
+        // be, if
+        // the source is at least about as large as it was when the model was created. The sample is the same either
+        // way.
+        double heldOutRows = encoding.rows() - encoding.trainingRows();
+        var unbounded = new SourceScan.Hold(encoding, options.seed(), count, Long.MAX_VALUE);
+        List<FileRef> files = drawAmong(source, unbounded.amongLowest(FIRST_SCAN_SURPLUS * count / heldOutRows), lease)
+                .or(() -> drawAmong(source, unbounded, lease))
+                .orElseThrow();
+        if (files.isEmpty()) {
+            throw new FeedException(NO_ROWS);
+        }
+        LOG.info(
+                "The held-out rows of model '%s' were drawn in %s",
+                recipe.model().name(), took);
+        return store.writeManifest(
+                        lease, CopyPlacement.table(), new Manifest(files, Json.toBytes(new Contents(FORMAT, columns))))
+                .ref();
+    }
+
+    private Optional<List<FileRef>> drawAmong(FrozenQuery source, SourceScan.Hold hold, Lease lease) {
+        try (ScanResult scan = ScanResult.of(node, sourceEngine, source, hold)) {
+            return scan.sealLowest(hold, lease);
         }
     }
 
@@ -122,9 +146,19 @@ public final class ClusterValidator implements Validator {
         UnknownFormat.check("This set of held-out rows", contents.format, FORMAT);
         var subject = new Scorers.Subject(model, version);
         List<Total> totals = new CopyOnWriteArrayList<>();
+        Stopwatch took = Stopwatch.createStarted();
+        // A file is small beside the work of scoring it, so an even deal matters more than who holds it.
+        Iterator<Member> dealt = Iterators.cycle(
+                node.membership().alive().stream().filter(Member::computes).toList());
         for (List<FileRef> files : Lists.partition(manifest.children(), FILES_AT_ONCE)) {
-            FanOut.run(files, file -> totals.add(scoreOnAHolder(new Scoring(subject, contents.columns, file))));
+            List<Runnable> calls = new ArrayList<>();
+            for (FileRef file : files) {
+                Optional<Member> scorer = Optional.ofNullable(Iterators.getNext(dealt, null));
+                calls.add(() -> totals.add(scoreOn(scorer, new Scoring(subject, contents.columns, file))));
+            }
+            FanOut.run(calls, Runnable::run);
         }
+        LOG.info("Version %d of model '%s' scored its held-out rows in %s", version.number(), model.name(), took);
         ExactSum losses = new ExactSum();
         ExactSum weights = new ExactSum();
         for (Total total : totals) {
@@ -137,10 +171,13 @@ public final class ClusterValidator implements Validator {
         return (float) (losses.value() / weights.value());
     }
 
-    private Total scoreOnAHolder(Scoring scoring) {
+    /** The file's holders stand in for a node that cannot be reached. */
+    private Total scoreOn(Optional<Member> scorer, Scoring scoring) {
+        List<Member> nodes = Stream.concat(scorer.stream(), store.holders(scoring.file).stream())
+                .distinct()
+                .toList();
         try {
-            return HolderCalls.onAny(
-                    node, store, scoring.file, holder -> node.rpc().call(holder, SCORE, scoring, SCORING_TIMEOUT));
+            return HolderCalls.onFirst(node, nodes, member -> node.rpc().call(member, SCORE, scoring, SCORING_TIMEOUT));
         } catch (RemoteFailure e) {
             throw e.is(EncodingException.class) ? new EncodingException(e.getMessage()) : e;
         }

@@ -29,7 +29,7 @@ final class HoldoutCollector implements ScanCollector {
     /** Keeps the ranks unrelated to the split and to the order of the examples, which come from the same hashes. */
     private static final long SALT = 0x7261_6E6BL;
     /** A file is scored in one call, on one thread. */
-    private static final int FILE_ROWS_MAX = 1024;
+    private static final int FILE_ROWS_MAX = 512;
 
     private static final int FILE_BYTES_MAX = 4 << 20;
 
@@ -42,10 +42,11 @@ final class HoldoutCollector implements ScanCollector {
     private final SourceScan.Hold hold;
     private final NavigableMap<Long, Kept> kept = new TreeMap<>();
     private final FileChannel values;
-    private volatile long rankMax = Long.MAX_VALUE;
+    private volatile long rankMax;
 
     HoldoutCollector(SourceScan.Hold hold, Path temporary) {
         this.hold = hold;
+        this.rankMax = hold.rankMax();
         try {
             values = FileChannel.open(
                     temporary,

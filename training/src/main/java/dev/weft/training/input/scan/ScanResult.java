@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -77,12 +78,15 @@ public final class ScanResult implements AutoCloseable {
     /**
      * Has the nodes of a {@link SourceScan.Hold} put the rows of the lowest ranks among them all in the store. They are asked
      * a few at a time, and each only for the ranks that can still be among the lowest, so little travels however many there are.
+     *
+     * @return nothing if the scan passed over rows that turn out to be needed
      */
-    public List<FileRef> sealLowest(int count, Lease lease) {
+    public Optional<List<FileRef>> sealLowest(SourceScan.Hold hold, Lease lease) {
+        int count = hold.rows();
         // A report also shows that its node has neither lost rows nor seen any twice.
         forEachReport(Boolean.class, (_, _) -> {});
         long[] lowest = {};
-        long rankMax = Long.MAX_VALUE;
+        long rankMax = hold.rankMax();
         for (List<String> nodes : Iterables.partition(rowsByNode.keySet(), NODES_ASKED_AT_ONCE)) {
             List<long[]> ranks = new CopyOnWriteArrayList<>(List.of(lowest));
             var request = new SourceScanner.HoldRequest(scan, rankMax, lease);
@@ -95,13 +99,16 @@ public final class ScanResult implements AutoCloseable {
                     .toArray();
             rankMax = lowest.length == count ? lowest[count - 1] : rankMax;
         }
+        if (lowest.length < count && hold.rankMax() < Long.MAX_VALUE) {
+            return Optional.empty();
+        }
         List<FileRef> files = new CopyOnWriteArrayList<>();
         var request = new SourceScanner.HoldRequest(scan, rankMax, lease);
         onEach(
                 rowsByNode.keySet(),
                 member -> files.addAll(
                         List.of(node.rpc().call(member, SourceScanner.SEAL_HELD_OUT, request, SEAL_TIMEOUT))));
-        return List.copyOf(files);
+        return Optional.of(List.copyOf(files));
     }
 
     /**

@@ -86,8 +86,17 @@ public record SourceScan(String id, Task task) {
         }
     }
 
-    /** Keeps a sample of at most so many different held-out rows. */
-    public record Hold(Encoding encoding, long seed, int rows) implements Task {
+    /**
+     * Keeps a sample of at most so many different held-out rows.
+     *
+     * @param rankMax rows of a higher rank are passed over
+     */
+    public record Hold(Encoding encoding, long seed, int rows, long rankMax) implements Task {
+        /** Looks only at a share of all ranks, or at all of them if the share is 1 or more. */
+        public Hold amongLowest(double share) {
+            return new Hold(encoding, seed, rows, (long) ((2 * share - 1) * 0x1p63));
+        }
+
         @Override
         public boolean encodesFewRows() {
             return true;
