@@ -90,6 +90,9 @@ public final class Balancer {
                 .filter(plan -> fits(present, plan, bytesFree, 1))
                 .map(plan -> proposal(present, present.with(plan, machines), bytesFree, slowest))
                 .filter(proposal -> total(proposal, iterations) < slowest * iterations)
+                // What slows a node often passes within a minute, and a job that can shift tiles must not give that up
+                // for it.
+                .filter(proposal -> proposal.live() || !hasRoomToMove(present, present.plan(), bytesFree))
                 .min(Comparator.comparingDouble(proposal -> total(proposal, iterations)));
     }
 
@@ -156,14 +159,15 @@ public final class Balancer {
                         <= Math.min(bytesFree.get(place), present.machine(place).memoryBytes()));
     }
 
+    private static boolean hasRoomToMove(NodeAssignment present, Plan plan, List<Long> bytesFree) {
+        return isAmple(plan.layout()) && fits(present, plan, bytesFree, ROOM_TO_MOVE);
+    }
+
     private static Proposal proposal(
             NodeAssignment present, NodeAssignment next, List<Long> bytesFree, double slowest) {
         Layout before = present.plan().layout();
-        Layout after = next.plan().layout();
-        boolean live = isAmple(before)
-                && isAmple(after)
-                && fits(present, present.plan(), bytesFree, ROOM_TO_MOVE)
-                && fits(present, next.plan(), bytesFree, ROOM_TO_MOVE);
+        boolean live =
+                hasRoomToMove(present, present.plan(), bytesFree) && hasRoomToMove(present, next.plan(), bytesFree);
         double cost = live ? PLANNING_SECONDS + moveSeconds(before, next) : NodeAssignment.newAttemptSeconds(slowest);
         String reason = "the slowest node needs %.2f s an iteration, and new shares promise %.2f s at a cost of %.2f s"
                 .formatted(slowest, next.plan().estimate().busiestSeconds(), cost);

@@ -127,6 +127,20 @@ final class RebalancingTest {
     }
 
     @Test
+    void aJobThatCanShiftTilesOpensNoAttemptForSharesThatCannot() {
+        Run run = new Run();
+        run.iterate(2, 3);
+        long now = run.assignment.plan().estimate().maxMemoryBytes();
+        long needed =
+                run.propose(HOUR).orElseThrow().assignment().plan().estimate().maxMemoryBytes();
+        long roomForNowOnly = Math.max(needed, now + now / 9);
+        assertThat(roomForNowOnly).isLessThan(needed + needed / 11);
+
+        assertThat(run.propose(HOUR, roomForNowOnly).filter(proposal -> !proposal.live()))
+                .isEmpty();
+    }
+
+    @Test
     void oneMoreNodeAmongManyIsTakenBackOnlyByALongJob() {
         IntStream.range(0, 34).forEach(_ -> offer(cluster.addNode(), AMPLE_BYTES));
         nodes.forEach(node -> offer(node, AMPLE_BYTES));
