@@ -26,11 +26,11 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
 
@@ -46,8 +46,13 @@ public final class Overload implements Callable<Integer> {
     private static final int BURST_EVERY_SECONDS = 40;
     private static final int RECOVERY_SECONDS = 10;
 
-    /** Enough to keep a gateway busy, and few enough that none is refused. */
-    private static final int PROBING_CLIENTS_EACH = 10;
+    /** More than a gateway of four cores runs at once. */
+    private static final int PROBING_CLIENTS_EACH = 16;
+
+    /** The nodes count as warm once a probe finds less than this many times what the one before it found. */
+    private static final double STILL_WARMING = 1.05;
+
+    private static final int PROBES_MAX = 8;
 
     @Option(names = "--server", split = ",", description = "The gateways' URLs. Without it, nodes are started here.")
     List<URI> servers;
@@ -64,7 +69,9 @@ public final class Overload implements Callable<Integer> {
     @Option(names = "--memory", description = "Of each local node.")
     String memory = "4G";
 
-    @Option(names = "--seconds", description = "At each load. Capacity and the quiet phases get a quarter of that.")
+    @Option(
+            names = "--seconds",
+            description = "At each load. A probe of capacity gets a quarter of that, and a quiet phase half.")
     int seconds = 120;
 
     @Option(names = "--loads", split = ",", description = "As multiples of the capacity.")
@@ -116,6 +123,7 @@ public final class Overload implements Callable<Integer> {
             double servedP50,
             double lookupP50,
             double lookupP99,
+            long openAfterwards,
             double iterationsPerSecond) {}
 
     @Override
@@ -147,42 +155,38 @@ public final class Overload implements Callable<Integer> {
             });
             crowd = clients("analyst", CROWD);
             modest = clients("modest", MODEST_USERS);
+            // Beside training, a node would need many minutes to compile the queries' code, and its capacity would rise
+            // all that time.
+            print("capacity without training, on cold nodes: %.1f", probeCapacity());
+            print("capacity without training: %.1f", probeCapacity());
             trainee.startTraining();
-            try {
-                return measure();
+            try (var progress = new Progress(trainee)) {
+                return measure(progress);
             } finally {
                 trainee.stopTraining();
             }
         }
     }
 
-    private int measure() {
-        // The first probe warms the nodes up.
-        probeCapacity();
-        double measured = probeCapacity();
+    private int measure(Progress progress) {
+        long attempt = attempt();
+        double measured = warmCapacity();
         capacity = capacity > 0 ? capacity : measured;
         print(
                 "capacity while training: %.1f joins and scorings a second; offering multiples of %.1f",
                 measured, capacity);
-        print(
-                "%n%-10s %8s %8s %8s %11s %11s %11s %11s %9s",
-                "",
-                "offered",
-                "served",
-                "refused",
-                "refusal p99",
-                "served p50",
-                "lookup p50",
-                "lookup p99",
-                "training");
         pause(RECOVERY_SECONDS);
-        long attempt = attempt();
-        Phase before = phase("before", capacity / 10, seconds / 4, false);
-        List<Phase> loaded = loads.stream()
-                .map(load -> phase(load + " x", load * capacity, seconds, true))
-                .toList();
-        Phase after = phase("after", capacity / 10, seconds / 4, false);
+        List<Function<Progress, Phase>> ended = new ArrayList<>();
+        ended.add(phase("before", capacity / 10, seconds / 2, false));
+        loads.forEach(load -> ended.add(phase(load + " x", load * capacity, seconds, true)));
+        ended.add(phase("after", capacity / 10, seconds / 4, false));
+        long idleFrom = System.nanoTime();
+        pause(seconds / 2);
+        double alone = progress.iterationsPerSecond(idleFrom, System.nanoTime());
         long newAttempts = attempt() - attempt;
+        List<Phase> phases = ended.stream().map(each -> each.apply(progress)).toList();
+        List<Phase> loaded = phases.subList(1, phases.size() - 1);
+        printTable(phases);
 
         Report report = new Report(all);
         long unadvised = report.failed().stream()
@@ -192,11 +196,13 @@ public final class Overload implements Callable<Integer> {
                 loaded.stream().mapToDouble(Phase::served).summaryStatistics();
         double lookupP99 = loaded.stream().mapToDouble(Phase::lookupP99).max().orElseThrow();
         double training =
-                loaded.stream().mapToDouble(Phase::iterationsPerSecond).min().orElseThrow()
-                        / before.iterationsPerSecond();
+                loaded.stream().mapToDouble(Phase::iterationsPerSecond).min().orElseThrow();
         print(
-                "%nthroughput keeps %.0f%% of its best, training %.0f%% of its speed, and the lookups' p99 is at most %.2f s",
-                100 * served.getMin() / served.getMax(), 100 * training, lookupP99);
+                "%nthroughput keeps %.0f%% of its best, and the lookups' p99 is at most %.2f s",
+                100 * served.getMin() / served.getMax(), lookupP99);
+        print(
+                "training keeps %.0f%% of its speed before the load, and %.0f%% of its %.3f/s with no queries at all",
+                100 * training / phases.getFirst().iterationsPerSecond(), 100 * training / alone, alone);
         print(
                 "%d new attempts, %d other leaders, %d wrong answers, %d errors that did not say to retry",
                 newAttempts, leaders.size() - 1, report.count(Verdict.WRONG), unadvised);
@@ -212,11 +218,8 @@ public final class Overload implements Callable<Integer> {
         Map<String, Object> figures = new LinkedHashMap<>();
         figures.put("seconds", seconds);
         figures.put("capacity", capacity);
-        figures.put(
-                "phases",
-                Stream.of(List.of(before), loaded, List.of(after))
-                        .flatMap(List::stream)
-                        .toList());
+        figures.put("phases", phases);
+        figures.put("iterations_per_second_alone", alone);
         figures.put("new_attempts", newAttempts);
         figures.put("other_leaders", leaders.size() - 1);
         figures.put("wrong_answers", report.count(Verdict.WRONG));
@@ -224,7 +227,19 @@ public final class Overload implements Callable<Integer> {
         return report.count(Verdict.WRONG) > 0 ? 1 : 0;
     }
 
-    /** In a closed loop, where each client asks again as soon as it has its answer. */
+    /** Probes until the capacity has stopped rising. */
+    private double warmCapacity() {
+        double previous = 0;
+        double latest = probeCapacity();
+        for (int probes = 1; probes < PROBES_MAX && latest > STILL_WARMING * previous; probes++) {
+            print("capacity while warming up: %.1f", latest);
+            previous = latest;
+            latest = probeCapacity();
+        }
+        return Math.max(previous, latest);
+    }
+
+    /** In a closed loop, where each client asks again as soon as it has its answer, or a second after a refusal. */
     private double probeCapacity() {
         long end = System.nanoTime() + TimeUnit.SECONDS.toNanos(seconds / 4);
         var served = new LongAdder();
@@ -235,6 +250,7 @@ public final class Overload implements Callable<Integer> {
                             while (System.nanoTime() < end) {
                                 Outcome outcome = client.askOnce(heavyQuestion(), System.nanoTime());
                                 served.add(outcome.failure().isEmpty() && System.nanoTime() < end ? 1 : 0);
+                                pause(outcome.failure().isEmpty() ? 0 : 1);
                             }
                         },
                         threads))
@@ -243,10 +259,13 @@ public final class Overload implements Callable<Integer> {
         return served.doubleValue() / (seconds / 4);
     }
 
-    /** In an open loop. Only answers within the phase count as served. A loaded phase is followed by ten quiet seconds. */
-    private Phase phase(String name, double rate, int length, boolean loaded) {
+    /**
+     * In an open loop. Only answers within the phase count as served. A loaded phase is followed by ten quiet seconds. Training's
+     * speed is known only when the last iteration has ended, for which the next phase must not wait.
+     */
+    private Function<Progress, Phase> phase(String name, double rate, int length, boolean loaded) {
         List<Arrival> schedule = schedule(rate, length, loaded);
-        long firstIteration = trainee.iteration();
+        print("offering %s for %d s", name, length);
         long start = System.nanoTime();
         var served = new LongAdder();
         List<CompletableFuture<Outcome>> pending = new ArrayList<>();
@@ -264,13 +283,10 @@ public final class Overload implements Callable<Integer> {
                     },
                     threads));
         }
-        double iterations = (trainee.iteration() - firstIteration) / ((System.nanoTime() - start) / 1e9);
+        long end = System.nanoTime();
         pause(loaded ? RECOVERY_SECONDS : 0);
-        if (loaded && pending.stream().anyMatch(outcome -> !outcome.isDone())) {
-            print(
-                    "  %d statements were still open %d s after this load:",
-                    pending.stream().filter(outcome -> !outcome.isDone()).count(), RECOVERY_SECONDS);
-        }
+        long open =
+                loaded ? pending.stream().filter(outcome -> !outcome.isDone()).count() : 0;
         List<Outcome> outcomes = pending.stream().map(CompletableFuture::join).toList();
         all.addAll(outcomes);
         Map<Boolean, List<Outcome>> isLookup = outcomes.stream()
@@ -281,7 +297,7 @@ public final class Overload implements Callable<Integer> {
                 .mapToDouble(Outcome.Failure::seconds));
         double[] answers = sorted(
                 isLookup.get(false).stream().mapToDouble(Outcome::latency).filter(Double::isFinite));
-        var phase = new Phase(
+        return progress -> new Phase(
                 name,
                 isLookup.get(false).size() / (double) length,
                 served.doubleValue() / length,
@@ -290,19 +306,27 @@ public final class Overload implements Callable<Integer> {
                 Report.percentile(answers, 50),
                 Report.percentile(lookups, 50),
                 Report.percentile(lookups, 99),
-                iterations);
+                open,
+                progress.iterationsPerSecond(start, end));
+    }
+
+    private static void printTable(List<Phase> phases) {
         print(
-                "%-10s %6.1f/s %6.1f/s %8d %9.2f s %9.2f s %9.2f s %9.2f s %7.2f/s",
-                name,
-                phase.offered(),
-                phase.served(),
-                phase.refused(),
-                phase.refusalP99(),
-                phase.servedP50(),
-                phase.lookupP50(),
-                phase.lookupP99(),
-                iterations);
-        return phase;
+                "%n            offered   served  refused refusal p99  served p50  lookup p50  lookup p99  open later  training");
+        for (Phase phase : phases) {
+            print(
+                    "%-10s %6.1f/s %6.1f/s %8d %9.2f s %9.2f s %9.2f s %9.2f s %11d %7.3f/s",
+                    phase.name(),
+                    phase.offered(),
+                    phase.served(),
+                    phase.refused(),
+                    phase.refusalP99(),
+                    phase.servedP50(),
+                    phase.lookupP50(),
+                    phase.lookupP99(),
+                    phase.openAfterwards(),
+                    phase.iterationsPerSecond());
+        }
     }
 
     private List<Arrival> schedule(double rate, int length, boolean bursts) {
