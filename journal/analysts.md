@@ -32,6 +32,41 @@ queries on each worker, over 8 to 12 s, one run each. The load makes rates meani
   now has a reserve of 5%.
 - The flood gets half of its quota, probably because each request is charged twice to stand for its reply. We left it so.
 
+## What the quota did not see
+
+On `rack`, [the overload benchmark](../docs/real-machines.md#too-many-analysts) halved training's speed and made the job open four attempts, although no node should have lost more than a quarter.
+We read each thread's processor time from `/proc` every 15 s. These are percent of the one core of a worker that holds the joined table, under load:
+
+| | Turns of splits | Making and watching tasks | Compiler | Calls | Collector | Training's arithmetic |
+|---|--:|--:|--:|--:|--:|--:|
+| A worker of `rack` that has no queries | | | | | | 50 to 70 |
+| Before | 17 | 7 | 11 | 8 | 4 | 12 |
+| With the changes below | 8 | 3 | 3 | 2 | under 1 | 49 |
+
+There were three causes. Blocks of models and the page cache were not among them.
+
+- **Half of the cost was never charged.** Trino generates classes for each query's literals, so the compiler never finishes, and every task takes several calls, on virtual threads.
+- **What was charged could not be held back.** A task that has used under 30 ms waits two seconds at most, and the making of a task never waits. With 36 slots on three gateways, that let 18 joins a second through
+  whatever the debt was, and debt beyond two seconds is forgiven. The benchmark had measured 16 to 25.
+- **A join of 20,000 rows had eleven tasks,** eight of them on workers that held none of its files.
+
+| Option | Verdict |
+|---|---|
+| Charge a fixed multiple of the threads' time | Not built. The compiler's part falls by half or more in the first minutes, and a long scan has almost none |
+| Ask the JVM for its compiler's and collector's times | Not built. They are elapsed times, which on a busy core are mostly waiting, and calls and planning would still be missing |
+| **Subtract what is known from the process's time** | `IndirectCost`. It needs no list of causes. Its price is that a node's other duties, such as making third copies, slow the queries while they last |
+| Hold tasks on the worker for as long as the debt lasts | Not built. A held task is still made and watched, and 36 of them would take about ten seconds each |
+| Fewer slots while a node is in debt | Not built. Scorings leave their first lane after planning, so it would not bound them, and one slow statement would hold up all the others |
+| **A gap between starts, in proportion to the debt** | `Pace`. A statement that waits at the gateway costs the workers nothing |
+| **Run what follows the scans on the gateway, if it is expected to be little** | `SmallStatements`. The join has five tasks, and one of them is on a worker. This goes by estimates, so it applies only to queries that read at most 2 million rows |
+
+The gap was at first the whole time that the node needed to repay its debt. Lines then stayed at their shortest, and at the lightest load on `rack` a fifth of the steady arrivals were refused while the quota was not used up. It is now a quarter of that time.
+
+**The new attempts.** Nodes that queries had slowed to a third were rightly left out, or given far smaller shares, and the quota now prevents that. But the balancer would also open an attempt, on six seconds of
+evidence, for shares that left no room to move tiles. Every later change then took another. A job that can shift tiles now takes only shares from which it can shift again.
+
+**The price** is that a cluster that trains serves fewer small joins than it did, since it had been serving them with training's time.
+
 ## Queues after planning
 
 Trino's resource groups choose a queue from the user and the text, before there is a plan, so a lookup would wait behind its own user's cross
@@ -75,5 +110,5 @@ heap dump. Nodes now keep a further tenth of the heap, at most 64 MB, out of the
 
 ## Not done
 
-- The quota does not count serving files.
+- The quota does not count what the kernel spends on the queries' packets outside the process.
 - Statements with table functions, and writes, still keep their whole snapshot.

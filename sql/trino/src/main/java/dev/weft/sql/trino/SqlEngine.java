@@ -30,6 +30,7 @@ import dev.weft.sql.trino.task.host.TaskService;
 import dev.weft.sql.trino.task.placed.RunningTasks;
 import dev.weft.sql.trino.web.SlowClients;
 import dev.weft.store.Store;
+import dev.weft.training.scoring.CpuBesideTraining;
 import dev.weft.training.scoring.CpuQuota;
 import io.airlift.bootstrap.Bootstrap;
 import io.airlift.bootstrap.LifeCycleManager;
@@ -90,7 +91,14 @@ public final class SqlEngine implements AutoCloseable {
         var catalogStatements = new CatalogStatements(node.catalog(), access, credentials, lake);
         Commands commands = new Commands(
                 Stream.concat(extensions.stream(), Stream.of(catalogStatements)).toList(), store);
-        TokenBucketQuota cpuQuota = new TokenBucketQuota(node.self().cores(), settings.training(), System::nanoTime);
+        // Where there are more processors than training uses, the compiler and the collector take nothing from it.
+        boolean spareCores =
+                Runtime.getRuntime().availableProcessors() > node.self().cores();
+        var cpuQuota = new TokenBucketQuota(
+                node.self().cores(),
+                settings.training(),
+                System::nanoTime,
+                spareCores ? () -> 0 : new CpuBesideTraining());
         SqlEngine engine = new SqlEngine(new Bootstrap(TrinoModules.of(
                         node, settings.listeners(), commands, scopes, cpuQuota, access.audit(), extensions))
                 .doNotInitializeLogging()

@@ -98,6 +98,21 @@ final class SharingTest {
                 .isEqualTo(1000);
     }
 
+    @Test
+    void aJoinThatKeepsFewRowsRunsOnlyItsScanOnTheWorkers() {
+        sql.execute("""
+                CREATE TABLE sales AS SELECT n AS id, 1 + n % 1000 AS n, n * 48271 % 99991 AS amount
+                FROM TABLE(sequence(start => 1, stop => 1000000)) t(n)""");
+        try (Sql session = cluster.connect()) {
+            session.execute("SET SESSION join_distribution_type = 'PARTITIONED'");
+            String join =
+                    "SELECT odd, count(DISTINCT amount) > 0 FROM sales JOIN numbers USING (n) WHERE id <= %d GROUP BY 1";
+
+            assertThat(stagesOnWorkers(session, join.formatted(10_000))).isEqualTo(1);
+            assertThat(stagesOnWorkers(session, join.formatted(900_000))).isGreaterThan(1);
+        }
+    }
+
     /** Each takes over half of a node's memory for queries, cannot spill, and has no estimate to be queued by. */
     @Test
     void queriesThatDoNotFitTogetherAllFinish() {
@@ -178,6 +193,13 @@ final class SharingTest {
             Await.until("the newer version is collected", () -> newer.stream().noneMatch(SharingTest::isOnDisk));
             assertThat(beingRead).isNotEmpty().allMatch(SharingTest::isOnDisk);
         }
+    }
+
+    private static long stagesOnWorkers(Sql session, String query) {
+        assertThat(session.rows(query)).containsExactlyInAnyOrder(List.of(0L, true), List.of(1L, true));
+        return sql.longValue("""
+                SELECT count(DISTINCT stage_id) FROM system.runtime.tasks JOIN system.runtime.nodes USING (node_id)
+                JOIN system.runtime.queries USING (query_id) WHERE query = '%s' AND NOT coordinator""".formatted(query));
     }
 
     private static double cpuSeconds(Object query) throws IOException {

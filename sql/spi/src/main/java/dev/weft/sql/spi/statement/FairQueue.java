@@ -80,12 +80,16 @@ public final class FairQueue {
     private int waiting;
     private long events;
     private double holdingNanos = 2e8;
+    private long gapNanos;
+    private double usualGapNanos;
+    private long lastServedNanos;
 
     /** @param privileged the users who get their half of the slots even if all are taken, and are never pushed out */
     public FairQueue(Limits limits, Predicate<String> privileged, LongSupplier nanoClock) {
         this.limits = limits;
         this.privileged = privileged;
         this.clock = nanoClock;
+        this.lastServedNanos = nanoClock.getAsLong();
     }
 
     /** Takes a ticket. If the line has no room, its {@link Ticket#turn} has already completed with false. */
@@ -103,7 +107,7 @@ public final class FairQueue {
     public synchronized boolean hasRoomFor(String name) {
         return waiting < lineLimit()
                 || privileged.test(name)
-                || (ticketsOf(name) < slotsEach() && hasFreeSlot())
+                || (ticketsOf(name) < slotsEach() && canServeNow())
                 || greediest()
                         .filter(user -> user.tickets() > ticketsOf(name) + 1)
                         .isPresent();
@@ -122,6 +126,16 @@ public final class FairQueue {
             overdue++;
             settle();
         }
+    }
+
+    /**
+     * Leaves at least this long between one ticket's turn and the next, though slots are free. The queue has no thread of its own, so
+     * whoever sets a gap must do so several times a second.
+     */
+    public synchronized void pace(long gapNanos) {
+        this.gapNanos = gapNanos;
+        usualGapNanos += SMOOTHING * (gapNanos - usualGapNanos);
+        settle();
     }
 
     /** Gives up a slot or a place in the line. It does no harm to leave twice. */
@@ -147,6 +161,7 @@ public final class FairQueue {
             user.running++;
             user.lastServed = ++events;
             ticket.servedNanos = clock.getAsLong();
+            lastServedNanos = ticket.servedNanos;
             running.add(ticket);
             ticket.turn.complete(true);
         }
@@ -156,7 +171,7 @@ public final class FairQueue {
     }
 
     private Optional<User> nextToServe() {
-        boolean free = hasFreeSlot();
+        boolean free = canServeNow();
         return users.values().stream()
                 .filter(user -> !user.waiting.isEmpty() && user.running < slotsEach())
                 .filter(user -> free || privileged.test(user.name))
@@ -183,8 +198,9 @@ public final class FairQueue {
         }
     }
 
-    private boolean hasFreeSlot() {
-        return running.size() < limits.slots() + Math.min(overdue, limits.overdueMax());
+    private boolean canServeNow() {
+        return running.size() < limits.slots() + Math.min(overdue, limits.overdueMax())
+                && clock.getAsLong() - lastServedNanos >= gapNanos;
     }
 
     private int slotsEach() {
@@ -195,6 +211,7 @@ public final class FairQueue {
         boolean alone =
                 users.values().stream().filter(user -> !user.waiting.isEmpty()).count() <= 1;
         int least = Math.min(limits.lineMax(), Math.max(limits.lineMin(), alone ? LONE_LINE : 0));
-        return (int) Math.clamp(limits.slots() * LINE_NANOS / holdingNanos, least, limits.lineMax());
+        return (int) Math.clamp(
+                LINE_NANOS / Math.max(holdingNanos / limits.slots(), usualGapNanos), least, limits.lineMax());
     }
 }

@@ -89,6 +89,37 @@ final class FairQueueTest {
                 .hasSize(16);
     }
 
+    @Test
+    void aPaceKeepsTurnsApartThoughSlotsAreFreeButNotForAnAdministrator() {
+        queue = queue(new FairQueue.Limits(8, 0, 3, 3));
+        queue.join("ann");
+        queue.pace(SECOND.toNanos());
+        Ticket second = queue.join("bob");
+        Ticket third = queue.join("cat");
+        assertThat(second.turn()).isNotDone();
+
+        now += SECOND.toNanos();
+        queue.pace(SECOND.toNanos());
+        assertThat(second.turn()).isCompletedWithValue(true);
+        assertThat(third.turn()).isNotDone();
+        assertThat(queue.join("admin").turn()).isCompletedWithValue(true);
+
+        queue.pace(0);
+        assertThat(third.turn()).isCompletedWithValue(true);
+    }
+
+    @Test
+    void aPacedLineIsAsLongAsItsPaceServesInFourSeconds() {
+        queue = queue(new FairQueue.Limits(100, 0, 3, 1000));
+        IntStream.range(0, 100).forEach(_ -> queue.pace(SECOND.toNanos() / 2));
+
+        assertThat(IntStream.range(0, 50)
+                        .mapToObj(user -> queue.join("user" + user))
+                        .toList())
+                .filteredOn(ticket -> !ticket.turn().isDone())
+                .hasSize(8);
+    }
+
     private void serveAHundredThatEachTake(Duration time) {
         for (int round = 0; round < 100; round++) {
             Ticket ticket = queue.join("ann");

@@ -36,7 +36,8 @@ import java.util.concurrent.atomic.LongAdder;
  *
  * <ol>
  *   <li>Before its text is read, it is {@link #open opened}, within limits on the number and bytes of open statements.
- *   <li>Its text chooses a {@link Lane}, where it waits without a thread, a snapshot or a plan.
+ *   <li>Its text chooses a {@link Lane}, where it waits without a thread, a snapshot or a plan. The {@link Pace} may make it wait
+ *       although a slot is free.
  *   <li>It keeps its slot while it is parsed, planned and run, unless its plan sends it to a costlier lane.
  * </ol>
  *
@@ -83,6 +84,7 @@ public final class Admission {
     private final Map<Lane, FairQueue> lanes = new EnumMap<>(Lane.class);
     private final UserShares shares = new UserShares(System::nanoTime);
     private final Provider<StatementMemory> memory;
+    private final Pace pace;
     private final Map<QueryId, OpenStatement> byId = new ConcurrentHashMap<>();
     private final Multiset<String> openByUser = HashMultiset.create();
     private final Multiset<String> bytesByUser = HashMultiset.create();
@@ -90,7 +92,8 @@ public final class Admission {
     private final BackgroundLoop sweeper;
 
     @Inject
-    Admission(ClusterNode node, Provider<StatementMemory> memory) {
+    Admission(ClusterNode node, Provider<StatementMemory> memory, Pace pace) {
+        this.pace = pace;
         this.memory = memory;
         for (Lane lane : Lane.values()) {
             lanes.put(
@@ -325,6 +328,8 @@ public final class Admission {
         }
         synchronized (this) {
             shares.forgetFullBuckets();
+            // Every statement that its text does not show to be a lookup begins in this lane.
+            lanes.get(Lane.LIGHT).pace(pace.gapNanos());
         }
     }
 

@@ -157,7 +157,7 @@ public final class QuotaTaskExecutor implements TaskExecutor {
                 return outcomeOf(overrun);
             }
             if (!task.limited()) {
-                return outcomeOf(systemTurns.run(_ -> {}, this::takeTurn));
+                return outcomeOf(systemTurns.run(cpuQuota::exempt, this::takeTurn));
             }
             boolean brief = task.cpuNanos().get() < BRIEF_TASK_NANOS;
             if (isYielding()) {

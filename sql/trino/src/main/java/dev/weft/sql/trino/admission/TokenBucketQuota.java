@@ -8,7 +8,8 @@ import java.util.function.LongSupplier;
 /**
  * What clients' queries may take of a node's processors while it trains. Training is synchronous, so whatever one node
  * loses, all lose. The quota is a balance of CPU time that refills steadily. Brief work may overdraw it, and long work
- * then waits until the debt is repaid.
+ * then waits until the debt is repaid. Their {@link IndirectCost} is charged too, and gateways slow their {@link Pace} for a
+ * node that is in debt.
  */
 public final class TokenBucketQuota implements CpuQuota {
     private static final double SHARE = 0.2;
@@ -18,6 +19,11 @@ public final class TokenBucketQuota implements CpuQuota {
 
     private static final long SAVINGS_NANOS = 500_000_000;
     private static final long OVERDRAFT_NANOS = 1_000_000_000;
+
+    /** Long work keeps a node a turn or two in debt, which is no reason to start fewer statements. */
+    private static final long USUAL_DEBT_NANOS = 100_000_000;
+
+    private static final long INDIRECT_COST_EVERY_NANOS = 250_000_000;
 
     /** Beyond this, debt is forgiven, so that one step that could not be interrupted does not stop all queries for long. */
     private static final long DEBT_NANOS_MAX = 2 * OVERDRAFT_NANOS;
@@ -31,19 +37,36 @@ public final class TokenBucketQuota implements CpuQuota {
     private final LongSupplier clock;
     private final Balance shared;
     private final Balance reserved;
+    private final IndirectCost indirect;
     private long refilledAt;
+    private long indirectAt;
 
-    public TokenBucketQuota(int cores, BooleanSupplier training, LongSupplier nanoClock) {
+    /** @param cpuBesideTraining a clock of all the processor time that training has to do without, in nanoseconds */
+    public TokenBucketQuota(
+            int cores, BooleanSupplier training, LongSupplier nanoClock, LongSupplier cpuBesideTraining) {
+        this.indirect = new IndirectCost(cpuBesideTraining);
         this.training = training;
         this.clock = nanoClock;
         this.shared = new Balance(SHARE * cores);
         this.reserved = new Balance(RESERVED_SHARE * cores);
         this.refilledAt = nanoClock.getAsLong();
+        this.indirectAt = refilledAt;
     }
 
     /** Returns the account for starting, watching and ending tasks, which is charged but never held back. */
     public CpuAccount forOverhead() {
         return cpuNanos -> charge(cpuNanos, true);
+    }
+
+    /** Notes the time of the system's own queries, so that it is not taken for a cost of the clients'. */
+    synchronized void exempt(long cpuNanos) {
+        indirect.noteSystem(cpuNanos);
+    }
+
+    /** Returns how long the node needs to get out of unusual debt, if it is sent nothing more. */
+    public synchronized long recoveryNanos() {
+        refill();
+        return shared.nanosUntil(-USUAL_DEBT_NANOS);
     }
 
     @Override
@@ -57,6 +80,7 @@ public final class TokenBucketQuota implements CpuQuota {
     }
 
     synchronized void charge(long cpuNanos, boolean brief) {
+        indirect.noteClients(cpuNanos);
         refill();
         shared.add(-cpuNanos);
         if (!brief) {
@@ -82,7 +106,12 @@ public final class TokenBucketQuota implements CpuQuota {
     private void refill() {
         long now = clock.getAsLong();
         double elapsed = training.getAsBoolean() ? now - refilledAt : Double.POSITIVE_INFINITY;
-        shared.add(elapsed * shared.rate);
+        double cost = 0;
+        if (now - indirectAt >= INDIRECT_COST_EVERY_NANOS) {
+            cost = indirect.take();
+            indirectAt = now;
+        }
+        shared.add(elapsed * shared.rate - cost);
         reserved.add(elapsed * reserved.rate);
         refilledAt = now;
     }

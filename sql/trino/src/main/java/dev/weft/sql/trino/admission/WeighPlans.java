@@ -53,14 +53,17 @@ public final class WeighPlans implements PlanOptimizer {
         if (query.isPresent() && !QueryOrigin.isSystem(session)) {
             UnusedPinRelease.narrow(plan);
             var estimates = new CachingStatsProvider(statistics, session, context.tableStatsProvider());
-            admission.awaitLane(
-                    session.getQueryId(),
-                    QueryCost.of(
-                            plan,
-                            small.consider(query.get(), session, plan),
-                            context.tableStatsProvider(),
-                            new CachingCostProvider(costs, estimates, session),
-                            nodes.estimateHashedTaskCount(session)));
+            boolean isSmall = small.consider(query.get(), session, plan);
+            Lane lane = QueryCost.of(
+                    plan,
+                    isSmall,
+                    context.tableStatsProvider(),
+                    new CachingCostProvider(costs, estimates, session),
+                    nodes.estimateHashedTaskCount(session));
+            if (!isSmall && !lane.isCostlierThan(Lane.LIGHT)) {
+                small.considerNarrow(query.get(), session, plan, estimates);
+            }
+            admission.awaitLane(session.getQueryId(), lane);
         }
         return plan;
     }

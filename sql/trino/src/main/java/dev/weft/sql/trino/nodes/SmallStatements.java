@@ -4,10 +4,13 @@ import com.google.inject.Inject;
 import dev.weft.sql.tables.connector.read.SmallScan;
 import io.trino.Session;
 import io.trino.SystemSessionPropertiesProvider;
+import io.trino.cost.PlanNodeStatsEstimate;
+import io.trino.cost.StatsProvider;
 import io.trino.dispatcher.DispatchQuery;
 import io.trino.metadata.Metadata;
 import io.trino.spi.QueryId;
 import io.trino.spi.session.PropertyMetadata;
+import io.trino.sql.planner.plan.ExchangeNode;
 import io.trino.sql.planner.plan.GroupIdNode;
 import io.trino.sql.planner.plan.JoinNode;
 import io.trino.sql.planner.plan.PlanNode;
@@ -23,6 +26,8 @@ import java.util.concurrent.ConcurrentHashMap;
 /**
  * The queries that the gateway runs by itself, because they cannot handle more than a few rows. Spread out, each of their
  * stages would start a task on every node, and any one node that is slow, cold or silent would hold them up.
+ *
+ * <p>A query that reads more, but is expected to keep few of the rows, is <i>narrow</i>. Only its scans run on the workers.
  */
 public final class SmallStatements {
     private static final String PROPERTY = "small_queries_on_gateway";
@@ -35,6 +40,7 @@ public final class SmallStatements {
 
     private final Metadata metadata;
     private final Set<QueryId> running = ConcurrentHashMap.newKeySet();
+    private final Set<QueryId> narrow = ConcurrentHashMap.newKeySet();
 
     public static final class Property implements SystemSessionPropertiesProvider {
         @Override
@@ -65,12 +71,7 @@ public final class SmallStatements {
     /** Decides whether a query is small. It is called once the plan is final, and before any node is chosen. Returns whether the gateway will run it alone. */
     public boolean consider(DispatchQuery query, Session session, PlanNode plan) {
         if (session.getSystemProperty(PROPERTY, Boolean.class) && isSmall(size(plan, session))) {
-            running.add(query.getQueryId());
-            query.addStateChangeListener(state -> {
-                if (state.isDone()) {
-                    running.remove(query.getQueryId());
-                }
-            });
+            keepWhileRunning(query, running);
             return true;
         }
         return false;
@@ -78,6 +79,43 @@ public final class SmallStatements {
 
     boolean contains(QueryId query) {
         return running.contains(query);
+    }
+
+    /**
+     * Decides whether a query is narrow. That rests on estimates, so it must be asked only about a query that is known to read few
+     * enough rows for one node, should they all be kept.
+     */
+    public void considerNarrow(DispatchQuery query, Session session, PlanNode plan, StatsProvider estimates) {
+        if (session.getSystemProperty(PROPERTY, Boolean.class) && isNarrow(plan, estimates)) {
+            keepWhileRunning(query, narrow);
+        }
+    }
+
+    boolean isNarrow(QueryId query) {
+        return narrow.contains(query);
+    }
+
+    private static void keepWhileRunning(DispatchQuery query, Set<QueryId> queries) {
+        queries.add(query.getQueryId());
+        query.addStateChangeListener(state -> {
+            if (state.isDone()) {
+                queries.remove(query.getQueryId());
+            }
+        });
+    }
+
+    /** An estimate that is missing is not a number, and so is not small. */
+    private static boolean isNarrow(PlanNode node, StatsProvider estimates) {
+        boolean narrow = switch (node) {
+            case TableFinishNode _, UnnestNode _ -> false;
+            case ExchangeNode _, JoinNode _ -> {
+                PlanNodeStatsEstimate output = estimates.getStats(node);
+                yield isSmall(
+                        new Size(output.getOutputRowCount(), output.getOutputSizeInBytes(node.getOutputSymbols())));
+            }
+            default -> true;
+        };
+        return narrow && node.getSources().stream().allMatch(source -> isNarrow(source, estimates));
     }
 
     private static boolean isSmall(Size size) {

@@ -22,8 +22,10 @@ import java.util.stream.Collectors;
 /**
  * Gathers results on the gateway, and runs narrow stages on the same few workers each time. A worker picked at random
  * has cold code and no open connections, and can take seconds to collect what the scans produced in a fraction of one.
+ *
+ * @param narrow whether all that follows the scans is so little that the gateway does it
  */
-public record WarmNodeSelector(NodeSelector uniform) implements NodeSelector {
+public record WarmNodeSelector(NodeSelector uniform, boolean narrow) implements NodeSelector {
     private static final int WARM_NODES_MIN = 8;
 
     public record Factory(
@@ -38,14 +40,14 @@ public record WarmNodeSelector(NodeSelector uniform) implements NodeSelector {
                     small.contains(session.getQueryId()) ? Optional.of(gateway) : warmup.nodeFor(session.getUser());
             return only.isPresent()
                     ? new SingleNodeView(only.get(), gateway)
-                    : new WarmNodeSelector(uniform.createNodeSelector(session));
+                    : new WarmNodeSelector(uniform.createNodeSelector(session), small.isNarrow(session.getQueryId()));
         }
     }
 
     @Override
     public List<InternalNode> selectRandomNodes(int limit) {
         InternalNode gateway = selectCurrentNode();
-        if (limit == 1) {
+        if (limit == 1 || narrow) {
             return List.of(gateway);
         }
         // Each gateway ranks the workers differently, and so has its own favourites.

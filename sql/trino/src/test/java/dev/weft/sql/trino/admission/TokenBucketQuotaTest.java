@@ -2,7 +2,10 @@ package dev.weft.sql.trino.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.cluster.rpc.Address;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class TokenBucketQuotaTest {
     private static final long STEP_NANOS = 10_000_000;
@@ -10,7 +13,8 @@ final class TokenBucketQuotaTest {
 
     private boolean training = true;
     private long now;
-    private final TokenBucketQuota cpuQuota = new TokenBucketQuota(1, () -> training, () -> now);
+    private long cpuNanos;
+    private final TokenBucketQuota cpuQuota = new TokenBucketQuota(1, () -> training, () -> now, () -> cpuNanos);
 
     private record Shares(double brief, double lengthy) {}
 
@@ -38,12 +42,52 @@ final class TokenBucketQuotaTest {
         assertThat(cpuQuota.waitNanos(true, 10 * STEP_NANOS, 2 * second)).isGreaterThan(2 * second);
     }
 
+    /** The node holds nothing back here, and a statement costs it as much again as its threads are charged. */
+    @ParameterizedTest
+    @CsvSource({"1, 10", "1, 150", "3, 40", "5, 30"})
+    void gatewaysThatKeepTheirPaceTakeAFifthInAll(int gateways, long directMillis) {
+        Pace pace = new Pace(() -> now);
+        long[] startedAt = new long[gateways];
+        for (int step = 0; step < STEPS; step++, now += STEP_NANOS) {
+            int gateway = step % gateways;
+            if (now - startedAt[gateway] >= pace.gapNanos()) {
+                startedAt[gateway] = now;
+                cpuNanos += 2 * directMillis * 1_000_000;
+                cpuQuota.charge(directMillis * 1_000_000, true);
+                pace.heard(new Address("worker", 8080), cpuQuota.recoveryNanos());
+            }
+        }
+
+        assertThat((double) cpuNanos / now).isBetween(0.19, 0.21);
+    }
+
+    @Test
+    void clientsAreNotChargedForTheSystemsQueries() {
+        assertThat(shareOfLongWorkBeside(() -> cpuQuota.exempt(STEP_NANOS / 2))).isBetween(0.19, 0.21);
+    }
+
+    @Test
+    void whateverElseKeepsTheNodeBusyClientsKeepAQuarterOfTheirShare() {
+        assertThat(shareOfLongWorkBeside(() -> {})).isBetween(0.045, 0.06);
+    }
+
     @Test
     void thereIsNoLimitOnceTrainingEnds() {
         compete(true, true);
         training = false;
 
         assertThat(compete(false, true).lengthy()).isEqualTo(1);
+    }
+
+    /** Something else takes half of the core. */
+    private double shareOfLongWorkBeside(Runnable onItsTurn) {
+        int turns = 0;
+        for (int step = 0; step < STEPS; step++, now += STEP_NANOS) {
+            cpuNanos += STEP_NANOS / 2;
+            onItsTurn.run();
+            turns += takesTurn(false) ? 1 : 0;
+        }
+        return (double) turns / STEPS;
     }
 
     private Shares compete(boolean briefWork, boolean longWork) {
@@ -59,6 +103,7 @@ final class TokenBucketQuotaTest {
     private boolean takesTurn(boolean brief) {
         boolean allowed = cpuQuota.waitNanos(brief) == 0;
         if (allowed) {
+            cpuNanos += STEP_NANOS;
             cpuQuota.charge(STEP_NANOS, brief);
         }
         return allowed;

@@ -4,6 +4,7 @@ import com.google.common.base.Throwables;
 import com.google.inject.Inject;
 import com.google.inject.Provider;
 import com.google.inject.Singleton;
+import dev.weft.sql.trino.admission.TokenBucketQuota;
 import io.airlift.units.DataSize;
 import io.trino.Session;
 import io.trino.execution.SqlTaskManager;
@@ -31,9 +32,15 @@ final class LocalTaskHost implements TaskHost {
     private final Provider<SqlTaskManager> tasks;
     private final SessionPropertyManager properties;
     private final PlanningThreads heavy;
+    private final TokenBucketQuota quota;
 
     @Inject
-    LocalTaskHost(Provider<SqlTaskManager> tasks, SessionPropertyManager properties, PlanningThreads heavy) {
+    LocalTaskHost(
+            Provider<SqlTaskManager> tasks,
+            SessionPropertyManager properties,
+            PlanningThreads heavy,
+            TokenBucketQuota quota) {
+        this.quota = quota;
         this.tasks = tasks;
         this.properties = properties;
         this.heavy = heavy;
@@ -79,7 +86,8 @@ final class LocalTaskHost implements TaskHost {
                 info.map(whole -> seen.summary() ? whole.summarize() : whole),
                 status.dynamicFiltersVersion() > seen.filtersVersion()
                         ? Optional.of(tasks.get().acknowledgeAndGetNewDynamicFilterDomains(task, seen.filtersVersion()))
-                        : Optional.empty());
+                        : Optional.empty(),
+                quota.recoveryNanos());
     }
 
     @Override

@@ -34,8 +34,15 @@ public interface TaskHost {
      */
     record Seen(long statusVersion, long filtersVersion, boolean full, boolean summary) {}
 
-    /** @param filters the join keys that the task has collected since those that the gateway has seen */
-    record Report(TaskStatus status, Optional<TaskInfo> info, Optional<VersionedDynamicFilterDomains> filters) {}
+    /**
+     * @param filters the join keys that the task has collected since those that the gateway has seen
+     * @param recoveryNanos how long the node needs to repay what clients' queries have taken from training beyond their quota
+     */
+    record Report(
+            TaskStatus status,
+            Optional<TaskInfo> info,
+            Optional<VersionedDynamicFilterDomains> filters,
+            long recoveryNanos) {}
 
     /** @param clean whether readers may take what the task has produced for all that there is */
     record Ending(boolean clean, Optional<ExecutionFailureInfo> failure) {

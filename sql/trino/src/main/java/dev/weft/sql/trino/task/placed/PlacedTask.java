@@ -25,6 +25,7 @@ import io.trino.util.Failures;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 
 /**
  * The scheduler's handle on a task that it has placed on a node. One virtual thread delivers what the scheduler says, and
@@ -39,6 +40,7 @@ final class PlacedTask implements RemoteTask {
     private final TaskStatusTracker seen;
     private final Outbox outbox;
     private final SplitQueue queue;
+    private final LongConsumer onRecoveryNanos;
 
     private boolean started;
     private boolean delivering;
@@ -47,12 +49,19 @@ final class PlacedTask implements RemoteTask {
     private Optional<Ending> ending = Optional.empty();
     private boolean endingSent;
 
-    PlacedTask(TaskAssignment assignment, TaskHost host, TaskStatusTracker seen, Outbox outbox, SplitQueue queue) {
+    PlacedTask(
+            TaskAssignment assignment,
+            TaskHost host,
+            TaskStatusTracker seen,
+            Outbox outbox,
+            SplitQueue queue,
+            LongConsumer onRecoveryNanos) {
         this.assignment = assignment;
         this.host = host;
         this.seen = seen;
         this.outbox = outbox;
         this.queue = queue;
+        this.onRecoveryNanos = onRecoveryNanos;
     }
 
     @Override
@@ -234,6 +243,7 @@ final class PlacedTask implements RemoteTask {
         while (!seen.isOver()) {
             Report report = host.watch(
                     getTaskId(), new Seen(statusVersion, filtersVersion, nextFull.passed(), assignment.summary()));
+            onRecoveryNanos.accept(report.recoveryNanos());
             statusVersion = report.status().version();
             if (report.filters().isPresent()) {
                 filtersVersion = report.filters().get().getVersion();

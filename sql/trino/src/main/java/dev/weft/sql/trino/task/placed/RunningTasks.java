@@ -5,6 +5,7 @@ import com.google.inject.Inject;
 import com.google.inject.Singleton;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.sql.tables.catalog.WeftError;
+import dev.weft.sql.trino.admission.Pace;
 import dev.weft.sql.trino.admission.QueryOrigin;
 import dev.weft.sql.trino.nodes.LiveNodes;
 import dev.weft.sql.trino.task.host.TaskHosts;
@@ -47,6 +48,7 @@ public final class RunningTasks implements RemoteTaskFactory {
     private final LiveNodes nodes;
     private final TaskHosts hosts;
     private final DynamicFilterService filters;
+    private final Pace pace;
     private final Map<RemoteTask, Start> tasks = new ConcurrentHashMap<>();
     private final Executor listeners = new BoundedExecutor(
             Executors.newCachedThreadPool(
@@ -56,10 +58,11 @@ public final class RunningTasks implements RemoteTaskFactory {
     private record Start(InternalNode node, Optional<String> bootId, long nanos, boolean ofSystem) {}
 
     @Inject
-    RunningTasks(LiveNodes nodes, TaskHosts hosts, DynamicFilterService filters) {
+    RunningTasks(LiveNodes nodes, TaskHosts hosts, DynamicFilterService filters, Pace pace) {
         this.nodes = nodes;
         this.hosts = hosts;
         this.filters = filters;
+        this.pace = pace;
     }
 
     @Override
@@ -92,7 +95,8 @@ public final class RunningTasks implements RemoteTaskFactory {
                 new TaskStatusTracker(initial, listeners, failure -> learnFrom(address, failure, ofSystem)),
                 new Outbox(fragment::isPartitionedSources, buffers),
                 new SplitQueue(
-                        splitsOfNode, SystemSessionProperties.getMaxUnacknowledgedSplitsPerTask(session), listeners));
+                        splitsOfNode, SystemSessionProperties.getMaxUnacknowledgedSplitsPerTask(session), listeners),
+                ofSystem ? _ -> {} : nanos -> pace.heard(address, nanos));
         task.addSplits(splits);
         filters.registerDynamicFilterConsumer(id.queryId(), id.attemptId(), filtersWanted, task::addFilters);
         tasks.put(task, new Start(node, nodes.bootId(node.getNodeIdentifier()), System.nanoTime(), ofSystem));
