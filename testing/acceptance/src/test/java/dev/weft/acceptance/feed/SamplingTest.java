@@ -11,8 +11,6 @@ import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Pattern;
-import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -107,20 +105,26 @@ final class SamplingTest {
         sql.execute("CREATE TABLE wide AS SELECT * FROM TABLE(generate_examples(rows => 280000))");
         create("frugal", "SELECT id, signal, label FROM wide WHERE account > 0");
         sql.execute("TRAIN MODEL frugal FOR 1 ITERATIONS");
-        // The model was fitted on this gateway, but whichever leads has drawn the batch.
-        List<Object> megabytesByScan = new ArrayList<>();
-        for (int gateway = 0; gateway < 3; gateway++) {
-            try (Sql there = LocalCluster.shared().connect(gateway)) {
-                megabytesByScan.addAll(there.column("""
-                        SELECT sum(physical_input_bytes) / 1000000
-                        FROM system.runtime.queries JOIN system.runtime.tasks USING (query_id)
-                        WHERE source = 'weft' AND query LIKE '%FROM wide WHERE account%' GROUP BY query_id
-                        """));
-            }
-        }
-        assertThat(megabytesByScan)
+        assertThat(megabytesByScan("FROM wide WHERE account"))
                 .as("of 292")
-                .anySatisfy(megabytes -> assertThat((long) megabytes).isBetween(1L, 25L));
+                .anySatisfy(megabytes -> assertThat(megabytes).isBetween(1L, 25L));
+    }
+
+    /** The table has 45 MB, and the source needs two of its six columns in a quarter of its rows. */
+    @Test
+    void aScanReadsOnlyTheColumnsAndFilesThatItsSourceNeeds() {
+        sql.execute("CREATE TABLE measures (id BIGINT, a DOUBLE, b DOUBLE, c DOUBLE, d DOUBLE, e DOUBLE)");
+        for (int from = 0; from < 1_000_000; from += 250_000) {
+            sql.execute(
+                    "INSERT INTO measures SELECT n, sin(n), cos(n), tan(n), ln(1 + n), sqrt(n) FROM TABLE(sequence(%d, %d)) AS numbers(n)"
+                            .formatted(from, from + 249_999));
+        }
+        sql.execute("CREATE VIEW labelled AS SELECT * FROM measures JOIN (VALUES 0, 1) known(label) ON label = id % 2");
+        create("choosy", "SELECT id, a, label FROM labelled WHERE id >= 750000");
+        sql.execute("TRAIN MODEL choosy FOR 1 ITERATIONS");
+        assertThat(megabytesByScan("FROM labelled WHERE id"))
+                .hasSizeGreaterThan(1)
+                .allSatisfy(megabytes -> assertThat(megabytes).isBetween(1L, 5L));
     }
 
     /** The rows' own values are a BIGINT, an INTEGER, a short text and a map of one entry: 28 bytes, and 9 kB as inputs. */
@@ -141,11 +145,10 @@ final class SamplingTest {
         assertThat(plan.path("scans").asLong()).isEqualTo(1);
         assertThat(plan.path("expected_seconds").asDouble())
                 .isGreaterThan(plan.path("sampling_seconds").asDouble());
-        Pattern spooled = Pattern.compile("Spooled \\d+ of %d rows, as (\\d+) bytes".formatted(rows));
-        assertThat(LocalCluster.shared().nodes().stream()
-                        .flatMap(node -> spooled.matcher(node.log()).results()))
-                .singleElement()
-                .extracting(line -> Long.parseLong(line.group(1)), InstanceOfAssertFactories.LONG)
+        JsonNode sampled = plan.path("measured_sampling");
+        assertThat(sampled.path("spools").asInt()).isEqualTo(1);
+        assertThat(sampled.path("rows").asLong()).isEqualTo(rows);
+        assertThat(sampled.path("bytes").asLong())
                 .isLessThan(28 * rows)
                 .isCloseTo(plan.path("spool_bytes").asLong(), withinPercentage(50));
     }
@@ -198,6 +201,21 @@ final class SamplingTest {
         sql.execute("INSERT INTO sketches VALUES (100, 0, to_utf8('1'))");
         assertThatThrownBy(() -> sql.execute("TRAIN MODEL sketched FOR 1 ITERATIONS"))
                 .hasMessageContaining("Cannot deserialize HyperLogLog");
+    }
+
+    /** A model is fitted on the client's gateway, but whichever leads draws its batches. */
+    private static List<Long> megabytesByScan(String partOfSource) {
+        List<Long> megabytes = new ArrayList<>();
+        for (int gateway = 0; gateway < 3; gateway++) {
+            try (Sql there = LocalCluster.shared().connect(gateway)) {
+                there.column("""
+                        SELECT sum(physical_input_bytes) / 1000000
+                        FROM system.runtime.queries JOIN system.runtime.tasks USING (query_id)
+                        WHERE source = 'weft' AND query LIKE '%%%s%%' GROUP BY query_id
+                        """.formatted(partOfSource)).forEach(each -> megabytes.add((Long) each));
+            }
+        }
+        return megabytes;
     }
 
     private static String insertEvents(int from, int to) {

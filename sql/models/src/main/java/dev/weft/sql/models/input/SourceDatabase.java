@@ -17,10 +17,12 @@ import dev.weft.training.input.scan.SourceEngine;
 import dev.weft.training.input.scan.SourceScan;
 import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.SourceQuery;
+import io.airlift.log.Logger;
 import io.trino.spi.ErrorType;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,6 +35,8 @@ import java.util.stream.Stream;
 
 /** Runs a model's query for training, always at its frozen tables and its recorded time. */
 final class SourceDatabase implements SourceEngine {
+    private static final Logger LOG = Logger.get(SourceDatabase.class);
+
     /**
      * The session properties of a scan. Trino must not restart it: a scan leaves things behind on the nodes, so
      * training repeats a failed one itself.
@@ -52,6 +56,9 @@ final class SourceDatabase implements SourceEngine {
 
     /** A scan of fewer stored rows is over before a node has warmed up. */
     private static final long LONG_SCAN_ROWS = 10_000_000;
+
+    /** A source that would fit in memory even if its rows were this wide is not worth planning twice. */
+    private static final int WIDE_ROW_BYTES = 1000;
 
     private final Map<String, SourceScan> running = new ConcurrentHashMap<>();
     private volatile InternalQueries queries;
@@ -110,21 +117,35 @@ final class SourceDatabase implements SourceEngine {
 
     @Override
     public Map<String, Long> scan(FrozenQuery source, SourceScan scan) {
-        String sql = "SELECT * FROM TABLE(weft.%s.%s('%s', TABLE(\n%s\n)))"
-                .formatted(
-                        TableFunction.SCHEMA,
-                        ScanFunction.NAME,
-                        scan.id(),
-                        source.query().sql());
         if (storedRows(source) >= LONG_SCAN_ROWS) {
             awaitStartingNodes();
         }
+        Map<String, Long> rowsByNode = new HashMap<>();
         running.put(scan.id(), scan);
         try {
-            return counts(source, sql);
+            for (String slice : slices(source)) {
+                String sql = "SELECT * FROM TABLE(weft.%s.%s('%s', TABLE(\n%s\n)))"
+                        .formatted(TableFunction.SCHEMA, ScanFunction.NAME, scan.id(), slice);
+                counts(source, sql).forEach((node, rows) -> rowsByNode.merge(node, rows, Long::sum));
+            }
+            return rowsByNode;
         } finally {
             running.remove(scan.id());
         }
+    }
+
+    private List<String> slices(FrozenQuery source) {
+        double heldBytesMax = queries().heldBytesMax();
+        if ((double) storedRows(source) * WIDE_ROW_BYTES <= heldBytesMax) {
+            return List.of(source.query().sql());
+        }
+        var slicer =
+                new SourceSlicer(source.query().sql(), sql -> queries().estimate(statement(source, sql)), heldBytesMax);
+        List<String> slices = translated(slicer::queries);
+        if (slices.size() > 1) {
+            LOG.info("Reading a source in %d slices, so that its joins fit in memory", slices.size());
+        }
+        return slices;
     }
 
     @Override
@@ -207,7 +228,7 @@ final class SourceDatabase implements SourceEngine {
                         .noneMatch(FAULTS_OF_THE_CLUSTER.asPredicate());
     }
 
-    private static String quoted(String name) {
+    static String quoted(String name) {
         return '"' + name.replace("\"", "\"\"") + '"';
     }
 }

@@ -10,6 +10,12 @@ public interface InternalQueries {
     /** Analyses a query without running it. */
     Description describe(InternalQuery query);
 
+    /** Plans a query without running it. */
+    QueryEstimate estimate(InternalQuery query);
+
+    /** How many {@link QueryEstimate#heldBytes} a query may have before the nodes that are up would spill them. */
+    double heldBytesMax();
+
     /**
      * Runs a statement with a small result, whose values are as {@link Type#getObjectValue} gives them. Interrupting the
      * thread cancels it. Work on the workers may be repeated if one of them fails, unless the query's properties forbid it.

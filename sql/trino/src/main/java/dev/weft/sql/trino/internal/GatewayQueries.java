@@ -4,10 +4,13 @@ import static io.trino.spi.StandardErrorCode.NOT_SUPPORTED;
 
 import com.google.inject.Inject;
 import com.google.inject.Injector;
+import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ProgressWatch;
 import dev.weft.cluster.base.Registration;
+import dev.weft.cluster.membership.Member;
 import dev.weft.sql.spi.query.InternalQueries;
 import dev.weft.sql.spi.query.InternalQuery;
+import dev.weft.sql.spi.query.QueryEstimate;
 import dev.weft.sql.tables.connector.WeftConnector;
 import dev.weft.sql.tables.connector.scope.ConnectorScope;
 import dev.weft.sql.tables.connector.scope.OpenScopes;
@@ -19,6 +22,8 @@ import io.trino.client.ClientCapabilities;
 import io.trino.client.ProtocolHeaders;
 import io.trino.client.direct.DirectTrinoClient;
 import io.trino.connector.CatalogHandle;
+import io.trino.cost.PlanNodeStatsEstimate;
+import io.trino.cost.StatsProvider;
 import io.trino.dispatcher.DispatchManager;
 import io.trino.dispatcher.DispatchQuery;
 import io.trino.execution.ExecutionFailureInfo;
@@ -43,22 +48,31 @@ import io.trino.spi.type.Type;
 import io.trino.spi.type.TypeManager;
 import io.trino.sql.analyzer.Analysis;
 import io.trino.sql.analyzer.AnalyzerFactory;
+import io.trino.sql.analyzer.QueryExplainerFactory;
 import io.trino.sql.parser.SqlParser;
+import io.trino.sql.planner.Plan;
+import io.trino.sql.planner.plan.OutputNode;
+import io.trino.sql.tree.Query;
 import io.trino.transaction.TransactionId;
 import io.trino.transaction.TransactionManager;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Runs the system's own queries through the same dispatcher, limits and access checks as a client's. */
 public final class GatewayQueries implements InternalQueries {
+    /** The heap is a third of a node's memory, a query may take 40% of that, and hash tables take twice the bytes of their values. */
+    private static final double HELD_SHARE_OF_MEMORY = 0.4 / 3 / 2;
+
     private final OpenScopes scopes;
     private final Injector trino;
     private final DispatchManager dispatcher;
@@ -72,6 +86,54 @@ public final class GatewayQueries implements InternalQueries {
 
     @Override
     public Description describe(InternalQuery query) {
+        return inSession(query, (session, parsed) -> {
+            Analysis analysis = trino.getInstance(AnalyzerFactory.class)
+                    .createAnalyzer(
+                            session,
+                            List.of(),
+                            Map.of(),
+                            WarningCollector.NOOP,
+                            PlanOptimizersStatsCollector.createPlanOptimizersStatsCollector())
+                    .analyze(parsed);
+            CatalogHandle catalog = trino.getInstance(Metadata.class)
+                    .getCatalogHandle(session, WeftConnector.NAME)
+                    .orElseThrow();
+            ConnectorScope scope = (ConnectorScope) trino.getInstance(TransactionManager.class)
+                    .getConnectorTransaction(session.getRequiredTransactionId(), catalog);
+            return QueryDescriber.of(analysis, scope.frozen());
+        });
+    }
+
+    @Override
+    public QueryEstimate estimate(InternalQuery query) {
+        return inSession(query, (session, parsed) -> {
+            Plan plan = trino.getInstance(QueryExplainerFactory.class)
+                    .createQueryExplainer(trino.getInstance(AnalyzerFactory.class))
+                    .getLogicalPlan(
+                            session,
+                            parsed,
+                            List.of(),
+                            WarningCollector.NOOP,
+                            PlanOptimizersStatsCollector.createPlanOptimizersStatsCollector());
+            StatsProvider statistics = node ->
+                    plan.getStatsAndCosts().getStats().getOrDefault(node.getId(), PlanNodeStatsEstimate.unknown());
+            return new QueryEstimator(statistics).of((OutputNode) plan.getRoot());
+        });
+    }
+
+    @Override
+    public double heldBytesMax() {
+        LongSummaryStatistics memory = trino.getInstance(ClusterNode.class).membership().alive().stream()
+                .filter(Member::takesWork)
+                .mapToLong(Member::memoryBytes)
+                .summaryStatistics();
+        long nodes = Math.min(
+                memory.getCount(), trino.getInstance(QueryManagerConfig.class).getMaxHashPartitionCount());
+        return nodes == 0 ? Double.POSITIVE_INFINITY : nodes * memory.getMin() * HELD_SHARE_OF_MEMORY;
+    }
+
+    /** Parses a query, and works on it in a session and a transaction of its own. */
+    private <T> T inSession(InternalQuery query, BiFunction<Session, Query, T> work) {
         return scopes.withToken(query, token -> {
             TransactionManager transactions = trino.getInstance(TransactionManager.class);
             Metadata metadata = trino.getInstance(Metadata.class);
@@ -82,22 +144,10 @@ public final class GatewayQueries implements InternalQueries {
                     outside.beginTransactionId(transaction, transactions, trino.getInstance(AccessControl.class));
             metadata.beginQuery(session);
             try {
-                if (!(trino.getInstance(SqlParser.class).createStatement(query.sql())
-                        instanceof io.trino.sql.tree.Query parsed)) {
+                if (!(trino.getInstance(SqlParser.class).createStatement(query.sql()) instanceof Query parsed)) {
                     throw new TrinoException(NOT_SUPPORTED, "Expected a query, such as a SELECT");
                 }
-                Analysis analysis = trino.getInstance(AnalyzerFactory.class)
-                        .createAnalyzer(
-                                session,
-                                List.of(),
-                                Map.of(),
-                                WarningCollector.NOOP,
-                                PlanOptimizersStatsCollector.createPlanOptimizersStatsCollector())
-                        .analyze(parsed);
-                CatalogHandle catalog =
-                        metadata.getCatalogHandle(session, WeftConnector.NAME).orElseThrow();
-                ConnectorScope scope = (ConnectorScope) transactions.getConnectorTransaction(transaction, catalog);
-                return QueryDescriber.of(analysis, scope.frozen());
+                return work.apply(session, parsed);
             } finally {
                 metadata.cleanupQuery(session);
                 transactions.asyncAbort(transaction);
