@@ -15,8 +15,8 @@ public final class Pace {
     /** The news of a statement's cost comes late, and a pace that followed it in full would lurch between bursts and halts. */
     private static final int DAMPING = 4;
 
-    /** Whatever keeps a node in debt, the line keeps moving. */
-    private static final long GAP_NANOS_MAX = 2_000_000_000;
+    /** Whatever keeps a node in debt, the shortest line is served within eight seconds. */
+    private static final long GAP_NANOS_MAX = 1_500_000_000;
 
     private final LongSupplier clock;
     private final Map<Address, Long> recoveredAt = new ConcurrentHashMap<>();
