@@ -27,4 +27,6 @@ The filter goes by tokens and treats every property that it does not know as sec
 - Our own task transport had always sent an empty map of table credentials, which Iceberg requires.
 - Trino starts a write on one node and adds others as the data grows. For a copy, each node should write what it reads, so that scaling is off.
 - Trino asks for Glacier's restore status in every listing, and S3Proxy refuses the whole request for it. `PlainListings` removes the question.
+- `SHOW TABLES` listed every subfolder, and so also a table whose write had failed with its gateway, though nobody could read it. The first test that killed a gateway found this.
+  The listing now looks into each subfolder, as far as the first file that makes a table.
 - The engine checks only the right to create a table for `CREATE OR REPLACE`, which would have let anyone with that right destroy any table.

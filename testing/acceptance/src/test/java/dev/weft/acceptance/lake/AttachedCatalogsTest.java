@@ -32,6 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Iceberg tables and folders of Parquet, on a real S3 server and on a shared folder. DuckDB is the other program. */
 final class AttachedCatalogsTest {
     private static final String ORDERS = "SELECT count(*), sum(orderkey), count(DISTINCT comment) FROM ";
+    private static final String MANY_ORDERS = "SELECT orderkey, comment FROM tpch.sf1.orders";
     private static final String EVERY_TYPE = """
             SELECT true b, 7 i, BIGINT '9007199254740993' l, REAL '0.1' r, 1e-300 d, DECIMAL '-1.25' p, DECIMAL '12345678901234567890.123' q,
                    'é' v, X'00ff' x, DATE '1960-01-01' dt, TIMESTAMP '2026-03-01 10:00:00.123456' t, TIMESTAMP '2026-03-01 10:00:00.123 UTC' z,
@@ -202,6 +203,65 @@ final class AttachedCatalogsTest {
         worker.restart();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"parquet_s3", "iceberg_s3"})
+    void aCopyToS3OutlivesAWorker(String catalog) throws SQLException {
+        String table = catalog + ".main.outliving";
+        killWorkerDuring("CREATE TABLE %s AS %s".formatted(table, MANY_ORDERS));
+
+        List<Object> expected = sql.rows(ORDERS + "(" + MANY_ORDERS + ")").getFirst();
+        assertThat(otherGateway.rows(ORDERS + table)).containsExactly(expected);
+        assertThat(duckDb(ORDERS + dataFiles(catalog, "outliving")))
+                .as("what a program sees that reads every file")
+                .isEqualTo(expected.toString());
+    }
+
+    @Test
+    void changesToAnIcebergTableOutliveAWorkerAndAreMadeOnce() {
+        String table = "iceberg_s3.main.changing";
+        sql.execute("CREATE TABLE %s (orderkey bigint, comment varchar, merges integer)".formatted(table));
+
+        killWorkerDuring("INSERT INTO %s SELECT *, 0 FROM (%s)".formatted(table, MANY_ORDERS));
+        killWorkerDuring("""
+                MERGE INTO %s t USING (%s) s ON t.orderkey = s.orderkey
+                WHEN MATCHED AND s.orderkey %% 10 = 0 THEN UPDATE SET merges = merges + 1""".formatted(table, MANY_ORDERS));
+
+        assertThat(otherGateway.rows(ORDERS + table)).isEqualTo(sql.rows(ORDERS + "(" + MANY_ORDERS + ")"));
+        assertThat(otherGateway.column("SELECT DISTINCT merges - if(orderkey % 10 = 0, 1, 0) FROM " + table))
+                .containsExactly(0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"parquet_disk", "iceberg_disk"})
+    void aCopyWhoseGatewayDiesLeavesNoTableAndCanBeMadeAgain(String catalog) throws SQLException {
+        String table = catalog + ".main.orphan";
+        String statement = "CREATE TABLE %s AS %s".formatted(table, MANY_ORDERS);
+        Path folder = dir.resolve(catalog.replace("_disk", "/orphan"));
+        LocalNode gateway = cluster.node(2);
+        Sql doomed = cluster.connect(gateway.index());
+        var copy = CompletableFuture.runAsync(() -> doomed.execute(statement), Thread::startVirtualThread);
+        Await.until("the gateway is writing", () -> copy.isDone() || hasOpen(gateway, folder));
+        gateway.kill();
+        assertThat(copy).as("the copy, when the gateway died").isNotDone();
+        gateway.restart();
+        assertThatThrownBy(copy::join).hasCauseInstanceOf(Sql.Failure.class);
+        doomed.close();
+        Await.until(
+                "the other nodes have stopped writing",
+                () -> cluster.nodes().stream().noneMatch(node -> hasOpen(node, folder)));
+
+        assertThat(sql.column("SHOW TABLES FROM %s.main".formatted(catalog))).doesNotContain("orphan");
+        if (catalog.startsWith("iceberg")) {
+            fails(statement, "if a failed statement left those files, delete the folder");
+            Command.run("rm", "-r", folder.toString()).orThrow();
+        }
+        sql.execute(statement);
+
+        List<Object> expected = sql.rows(ORDERS + "(" + MANY_ORDERS + ")").getFirst();
+        assertThat(otherGateway.rows(ORDERS + table)).containsExactly(expected);
+        assertThat(duckDb(ORDERS + dataFiles(catalog, "orphan"))).isEqualTo(expected.toString());
+    }
+
     @Test
     void aBucketThatCannotBeUsedGivesOneLineAndChangesNothing() throws IOException {
         fails(
@@ -248,6 +308,27 @@ final class AttachedCatalogsTest {
                                 cluster.dir().toString())
                         .out())
                 .isEmpty();
+    }
+
+    /** Kills the worker once it has read some of the statement's rows, and starts it again when the statement has succeeded. */
+    private static void killWorkerDuring(String statement) {
+        LocalNode worker = cluster.node(3);
+        String rowsRead = """
+                SELECT coalesce(sum(t.processed_input_rows), 0)
+                FROM system.runtime.tasks t JOIN system.runtime.queries q USING (query_id) JOIN system.runtime.nodes n USING (node_id)
+                WHERE q.query = '%s' AND url_extract_port(n.http_uri) = %d""".formatted(statement, worker.port());
+        var write = CompletableFuture.runAsync(() -> sql.execute(statement), Thread::startVirtualThread);
+        try (Sql watcher = cluster.connect(0)) {
+            Await.until("the worker has read rows", () -> write.isDone() || watcher.longValue(rowsRead) > 0);
+        }
+        worker.kill();
+        assertThat(write).as("the write, when the worker died").isNotDone();
+        write.join();
+        worker.restart();
+    }
+
+    private static boolean hasOpen(LocalNode node, Path folder) {
+        return Command.run("ls", "-l", "/proc/" + node.pid() + "/fd").out().contains(folder.toString());
     }
 
     private static String attachS3(String name, String kind, String location, String secretKey) {

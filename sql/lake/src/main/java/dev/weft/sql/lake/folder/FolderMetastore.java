@@ -28,9 +28,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.Gatherers;
 
 /** Tells Trino's connectors what a metastore would, by looking at a folder. It has one schema, and keeps nothing of its own. */
 public abstract class FolderMetastore implements HiveMetastore {
+    private static final int LISTINGS_AT_ONCE = 16;
+
     protected final LakeFolder folder;
 
     protected FolderMetastore(LakeFolder folder) {
@@ -56,9 +59,14 @@ public abstract class FolderMetastore implements HiveMetastore {
         return List.of(LakeFolder.SCHEMA);
     }
 
+    /** Leaves out the subfolders that hold no table, such as that of a write which is under way or has failed. */
     @Override
     public List<TableInfo> getTables(String schema) {
-        return tablesIn(schema).keySet().stream()
+        return tablesIn(schema).entrySet().stream()
+                .gather(Gatherers.mapConcurrent(
+                        LISTINGS_AT_ONCE,
+                        subfolder -> Optional.of(subfolder.getKey()).filter(_ -> mayHoldTable(subfolder.getValue()))))
+                .flatMap(Optional::stream)
                 .map(name -> new TableInfo(new SchemaTableName(schema, name), TableInfo.ExtendedRelationType.TABLE))
                 .toList();
     }
@@ -80,6 +88,18 @@ public abstract class FolderMetastore implements HiveMetastore {
 
     /** Completes the description of the table in a subfolder, or returns nothing if there is none. */
     protected abstract Optional<Table> describe(Location location, Table.Builder table);
+
+    /** Whether a subfolder has any file that makes a table. It is much cheaper than {@link #describe}. */
+    protected abstract boolean holdsTable(Location location);
+
+    /** A subfolder that cannot be listed counts as a table, so that whoever reads it is told what is wrong. */
+    private boolean mayHoldTable(Location location) {
+        try {
+            return holdsTable(location);
+        } catch (TrinoException _) {
+            return true;
+        }
+    }
 
     private Map<String, Location> tablesIn(String schema) {
         return schema.equals(LakeFolder.SCHEMA) ? folder.tables() : Map.of();

@@ -41,6 +41,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
@@ -113,13 +114,23 @@ public final class LakeFolder implements AutoCloseable {
 
     /** Visits every file below a folder, with its path from there. */
     public void walk(Location folder, BiConsumer<String, FileEntry> visitor) {
+        anyFile(folder, (path, entry) -> {
+            visitor.accept(path, entry);
+            return false;
+        });
+    }
+
+    /** Whether any file below a folder passes a test, which is given its path from there. The listing stops at the first. */
+    public boolean anyFile(Location folder, BiPredicate<String, FileEntry> test) {
         String prefix = folder.path().replaceFirst("/*$", "/");
-        reach(() -> {
+        return reach(() -> {
             for (FileIterator found = files.listFiles(folder); found.hasNext(); ) {
                 FileEntry entry = found.next();
-                visitor.accept(entry.location().path().substring(prefix.length()), entry);
+                if (test.test(entry.location().path().substring(prefix.length()), entry)) {
+                    return true;
+                }
             }
-            return null;
+            return false;
         });
     }
 

@@ -45,6 +45,13 @@ final class IcebergMetastore extends FolderMetastore {
         });
     }
 
+    @Override
+    protected boolean holdsTable(Location location) {
+        return folder.anyFile(
+                location.appendPath("metadata"),
+                (name, _) -> VERSION.matcher(name).matches());
+    }
+
     /** Publishing the table's first version has already created it. A view would have nowhere to be kept. */
     @Override
     public void createTable(Table table, PrincipalPrivileges privileges) {

@@ -73,6 +73,11 @@ final class ParquetMetastore extends FolderMetastore {
         return Optional.of(table.setPartitionColumns(keys).build());
     }
 
+    @Override
+    protected boolean holdsTable(Location location) {
+        return TableFiles.anyCommitted(folder, location);
+    }
+
     /** A partition's name is its path, exactly as it is spelt. The connector does the filtering. */
     @Override
     public Optional<List<String>> getPartitionNamesByFilter(

@@ -66,13 +66,22 @@ final class TableFiles {
                                 + " holds an Iceberg, Delta or Hudi table, whose files may have deleted rows; it cannot be read as plain Parquet");
             }
             boolean committed = unseen.remove(path) || !wholeTable || !isOwn(path);
-            if (committed && entry.length() > 0 && Stream.of(path.split("/")).noneMatch(LakeFolder::isHidden)) {
+            if (committed && isData(path, entry)) {
                 visitor.accept(path, entry);
             }
         });
         if (!unseen.isEmpty()) {
             throw refusal(location + " lacks the file " + Collections.min(unseen) + ", which " + MANIFEST + " lists");
         }
+    }
+
+    /** Whether a table's folder has a manifest, or data that another program wrote. */
+    static boolean anyCommitted(LakeFolder folder, Location table) {
+        return folder.anyFile(table, (path, entry) -> path.equals(MANIFEST) || !isOwn(path) && isData(path, entry));
+    }
+
+    private static boolean isData(String path, FileEntry entry) {
+        return entry.length() > 0 && Stream.of(path.split("/")).noneMatch(LakeFolder::isHidden);
     }
 
     static FileIterator iterate(LakeFolder folder, Location location) {
