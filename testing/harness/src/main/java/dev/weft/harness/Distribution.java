@@ -18,8 +18,12 @@ public final class Distribution {
     }
 
     public static Command weft(List<String> arguments, Map<String, String> environment) {
+        return run(launcher(), arguments, environment);
+    }
+
+    static Command run(Path launcher, List<String> arguments, Map<String, String> environment) {
         return Command.run(
-                Stream.concat(Stream.of(launcher().toString()), arguments.stream())
+                Stream.concat(Stream.of(launcher.toString()), arguments.stream())
                         .toList(),
                 environment);
     }

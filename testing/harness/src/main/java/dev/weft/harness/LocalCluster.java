@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 public final class LocalCluster implements AutoCloseable {
     private static LocalCluster shared;
 
+    private final Path launcher;
     private final Path dir;
     private final PortRange ports;
     private final int gateways;
@@ -28,6 +29,7 @@ public final class LocalCluster implements AutoCloseable {
     private volatile int size;
 
     private LocalCluster(Builder builder) {
+        launcher = builder.launcher;
         dir = newFolder();
         ports = PortRange.claim(builder.nodes);
         size = builder.nodes;
@@ -112,7 +114,7 @@ public final class LocalCluster implements AutoCloseable {
         List<String> words = new ArrayList<>(List.of(
                 command, "--server", server(awakeGateways().getFirst().index()).toString()));
         words.addAll(List.of(arguments));
-        return Distribution.weft(words, Map.of());
+        return Distribution.run(launcher, words, Map.of());
     }
 
     /** Adds workers, starts any node that is down, and returns when all serve. */
@@ -165,7 +167,7 @@ public final class LocalCluster implements AutoCloseable {
         words.addAll(List.of("--nodes=" + size, "--gateways=" + gateways, "--port=" + port()));
         words.addAll(options);
         words.addAll(List.of(more));
-        Distribution.weft(words, environment).orThrow();
+        Distribution.run(launcher, words, environment).orThrow();
     }
 
     @Override
@@ -195,12 +197,19 @@ public final class LocalCluster implements AutoCloseable {
     public static final class Builder {
         private final int nodes;
         private final List<String> options = new ArrayList<>();
+        private Path launcher = Distribution.launcher();
         private int gateways;
         private Map<String, String> environment = Map.of();
 
         private Builder(int nodes) {
             this.nodes = nodes;
             this.gateways = nodes < 3 ? 1 : 3;
+        }
+
+        /** Runs the nodes and the commands with another copy's {@code bin/weft}. */
+        public Builder launcher(Path launcher) {
+            this.launcher = launcher;
+            return this;
         }
 
         public Builder gateways(int gateways) {
