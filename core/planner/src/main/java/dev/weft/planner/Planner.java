@@ -21,7 +21,7 @@ public final class Planner {
     /** A state or a batch of this size is still planned for, to find out how much memory it lacks. */
     private static final long ALWAYS_PLANNED_BYTES = 256L << 30;
 
-    /** A matrix of up to this size is never refused as absurd, whatever memory the nodes have. */
+    /** A matrix that is neither state nor a part of the batch may always have this size, and be planned for. */
     private static final long QUICKLY_PLANNED_BYTES = 4L << 30;
 
     private Planner() {}

@@ -30,7 +30,7 @@ public final class LongStatements extends QueryPreparer {
     private static final long BUDGET_BYTES = Runtime.getRuntime().maxMemory() / 3;
     private static final long SHORT_BYTES = 512 << 10;
 
-    /** A transaction outlives its statements, and so escapes their limits. Each running statement has one too. */
+    /** The most open transactions. One outlives its statements, and so escapes their limits. Each statement has one. */
     private static final int TRANSACTIONS_MAX = 2000;
 
     private static final long PATIENCE_NANOS = MINUTES.toNanos(1);

@@ -18,7 +18,7 @@ import java.util.function.Supplier;
  * 300 MB for it, for which a small node that has been at work has no room. The library still writes every sentence.
  */
 final class OffHeapTextPool extends TextPool {
-    /** The size of the text and the length of a sentence are both given by the TPC-H specification. */
+    /** The size of the text and its seed are both given by the TPC-H specification. */
     private static final int TEXT_BYTES = 300 << 20;
 
     private static final long SEED = 933_588_178;
