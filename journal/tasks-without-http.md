@@ -2,7 +2,7 @@
 
 **The problem.** Four targets were missed on real machines, and they looked unrelated.
 
-- In the [analysts' benchmark](../docs/analysts.md#the-benchmark), the lookups' p99 was 1,135 ms, because of its burst of 100 identical ones.
+- In the [analysts' benchmark](../docs/benchmarks.md#analysts), the lookups' p99 was 1,135 ms, because of its burst of 100 identical ones.
 - A trivial aggregate on 400 training workers took 1.27 s.
 - Reads stalled for up to 16.6 s after a pause, and for as long as a link was broken or a clock far off.
 - Scans that were under way when nodes were killed took up to 48 s.

@@ -15,7 +15,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Runs the {@code sql} blocks of each document, from top to bottom, in a schema of the document's own.
+ * Runs the {@code sql} blocks of each document, from top to bottom, in a schema of the document's own. It also runs
+ * the statements that an example in Python passes to SQLAlchemy's {@code text}.
  *
  * <ul>
  *   <li>{@code <!-- not run: why -->} on the line above a block leaves it out.
@@ -24,7 +25,8 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 final class DocumentsTest {
     private static final Pattern GIVEN_OR_BLOCK = Pattern.compile(
-            "(?ms)^<!-- given: (?<given>[\\w, ]+) -->|^(?<skip><!-- not run[^\\n]*\\n+)?```sql\\n(?<sql>.*?)^```");
+            "(?ms)^<!-- given: (?<given>[\\w, ]+) -->|^(?<skip><!-- not run[^\\n]*\\n+)?```sql\\n(?<sql>.*?)^```"
+                    + "|\\btext\\((?<quotes>\"\"\"|\")(?<python>.*?)\\k<quotes>\\)");
     private static final Pattern END_OF_STATEMENT = Pattern.compile("(?m);[ \\t]*(--.*)?$");
 
     @ParameterizedTest(name = "{0}")
@@ -66,6 +68,8 @@ final class DocumentsTest {
                 for (String name : match.group("given").split(", *")) {
                     scripts.add(Resources.toString(Resources.getResource("givens/" + name + ".sql"), UTF_8));
                 }
+            } else if (match.group("python") != null) {
+                scripts.add(match.group("python"));
             } else if (match.group("skip") == null) {
                 scripts.add(match.group("sql"));
             }
