@@ -164,10 +164,6 @@ public record ModelOptions(
         if (options.sampleWeight.isPresent() && options.label.isEmpty()) {
             throw invalid("Option 'sample_weight' needs a label");
         }
-        if (options.validation.filter(ValidationOptions::scansForEachCheck).isPresent()
-                && (options.sampleWeight.isPresent() || options.quantile() > 0)) {
-            throw invalid("Option 'holdout_rows' must be above 0 for a model with a quantile or a sample_weight");
-        }
         return options;
     }
 

@@ -133,10 +133,17 @@ public final class ExactSum {
     }
 
     public double dividedBy(long count) {
-        return isFinite()
-                ? exact().divide(BigDecimal.valueOf(count), MathContext.DECIMAL128)
-                        .doubleValue()
-                : nonFiniteValue();
+        return dividedBy(BigDecimal.valueOf(count));
+    }
+
+    /** The result is NaN if the divisor is 0. */
+    public double dividedBy(ExactSum divisor) {
+        BigDecimal exact = divisor.exact();
+        return exact.signum() == 0 ? Double.NaN : dividedBy(exact);
+    }
+
+    private double dividedBy(BigDecimal divisor) {
+        return isFinite() ? exact().divide(divisor, MathContext.DECIMAL128).doubleValue() : nonFiniteValue();
     }
 
     @JsonValue

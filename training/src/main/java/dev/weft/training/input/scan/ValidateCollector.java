@@ -4,6 +4,7 @@ import com.google.common.base.Throwables;
 import dev.weft.cluster.base.Json;
 import dev.weft.training.encoding.FeatureEncoder;
 import dev.weft.training.encoding.LabelEncoder;
+import dev.weft.training.encoding.SampleWeights;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.scoring.Scorer;
 import dev.weft.training.scoring.Scorers;
@@ -24,7 +25,7 @@ final class ValidateCollector implements ScanCollector {
     ValidateCollector(SourceScan.Validate validate, Scorers scorers) {
         threads = scorers.threads();
         scorer = scorers.of(validate.subject());
-        total = Metrics.empty(scorer.target().orElseThrow());
+        total = Metrics.empty(scorer.target().orElseThrow(), validate.subject().model().options().quantile());
     }
 
     @Override
@@ -32,12 +33,13 @@ final class ValidateCollector implements ScanCollector {
         var exampleReader = new ExampleReader(scorer.encoding(), columns);
         var features = new FeatureEncoder(scorer.encoding(), columns);
         var labels = new LabelEncoder(scorer.target().orElseThrow(), columns);
+        var weights = new SampleWeights(scorer.encoding(), columns);
         return rows -> {
             int[] held = IntStream.range(0, rows.size())
                     .filter(row -> exampleReader.isHeldOut(rows, row))
                     .toArray();
             await(threads.submit(() -> scorer.score(
-                    features, rows, held, (index, prediction) -> add(labels.actual(rows, held[index]), prediction))));
+                    features, rows, held, (index, prediction) -> add(labels.actual(rows, held[index]), prediction, weights.of(rows, held[index])))));
         };
     }
 
@@ -54,8 +56,8 @@ final class ValidateCollector implements ScanCollector {
         }
     }
 
-    private synchronized void add(double label, double[] prediction) {
-        total.add(label, prediction);
+    private synchronized void add(double label, double[] prediction, double weight) {
+        total.add(label, prediction, weight);
     }
 
     @Override

@@ -26,14 +26,18 @@ public final class ClassifierMetrics implements Metrics {
 
     private static final int NO_GUESS = -1;
 
+    /** For each class, the weight of the rows that have it. */
     @JsonProperty
-    private long[] actual;
+    private ExactSum[] actualWeights;
 
     @JsonProperty
-    private long[] predicted;
+    private ExactSum[] predictedWeights;
 
     @JsonProperty
-    private long[] correct;
+    private ExactSum[] correctWeights;
+
+    @JsonProperty
+    private ExactSum unknownWeight = new ExactSum();
 
     @JsonProperty
     private long[][] confusion;
@@ -58,9 +62,9 @@ public final class ClassifierMetrics implements Metrics {
     private ClassifierMetrics() {}
 
     ClassifierMetrics(int classes) {
-        actual = new long[classes];
-        predicted = new long[classes];
-        correct = new long[classes];
+        actualWeights = zeros(classes);
+        predictedWeights = zeros(classes);
+        correctWeights = zeros(classes);
         int detailed = classes <= DETAILED_CLASSES_MAX ? classes : 0;
         confusion = new long[detailed][detailed];
         int ranked = detailed == 2 ? 1 : detailed;
@@ -70,7 +74,7 @@ public final class ClassifierMetrics implements Metrics {
     }
 
     @Override
-    public void add(double label, double[] probabilities) {
+    public void add(double label, double[] probabilities, double weight) {
         if (Double.isNaN(label)) {
             skippedRows++;
             return;
@@ -78,24 +82,25 @@ public final class ClassifierMetrics implements Metrics {
         rows++;
         int guess = Probabilities.areKnown(probabilities) ? Probabilities.likeliest(probabilities) : NO_GUESS;
         if (guess != NO_GUESS) {
-            predicted[guess]++;
+            predictedWeights[guess].add(weight);
         }
         if (label == LabelEncoder.UNKNOWN_CLASS) {
             unknownLabels++;
+            unknownWeight.add(weight);
             return;
         }
         int truth = (int) label;
-        actual[truth]++;
-        correct[truth] += guess == truth ? 1 : 0;
-        losses.add(logLoss(probabilities[truth]));
+        actualWeights[truth].add(weight);
+        correctWeights[truth].add(guess == truth ? weight : 0);
+        losses.addProduct(logLoss(probabilities[truth]), weight);
         if (guess == NO_GUESS) {
             return;
         }
         if (confusion.length > 0) {
             confusion[truth][guess]++;
         }
-        int firstRanked = actual.length - rankings.size();
-        for (int ranked = firstRanked; ranked < actual.length; ranked++) {
+        int firstRanked = actualWeights.length - rankings.size();
+        for (int ranked = firstRanked; ranked < actualWeights.length; ranked++) {
             rankings.get(ranked - firstRanked).add(probabilities[ranked], ranked == truth);
         }
     }
@@ -103,12 +108,13 @@ public final class ClassifierMetrics implements Metrics {
     @Override
     public void add(Metrics metrics) {
         ClassifierMetrics other = (ClassifierMetrics) metrics;
-        addTo(actual, other.actual);
-        addTo(predicted, other.predicted);
-        addTo(correct, other.correct);
+        addTo(actualWeights, other.actualWeights);
+        addTo(predictedWeights, other.predictedWeights);
+        addTo(correctWeights, other.correctWeights);
         IntStream.range(0, confusion.length).forEach(row -> addTo(confusion[row], other.confusion[row]));
         IntStream.range(0, rankings.size()).forEach(index -> rankings.get(index).add(other.rankings.get(index)));
         losses.add(other.losses);
+        unknownWeight.add(other.unknownWeight);
         rows += other.rows;
         unknownLabels += other.unknownLabels;
         skippedRows += other.skippedRows;
@@ -130,7 +136,9 @@ public final class ClassifierMetrics implements Metrics {
     }
 
     public double accuracy() {
-        return (double) Arrays.stream(correct).sum() / rows();
+        ExactSum all = total(actualWeights);
+        all.add(unknownWeight);
+        return total(correctWeights).dividedBy(all);
     }
 
     @Override
@@ -143,7 +151,7 @@ public final class ClassifierMetrics implements Metrics {
     }
 
     public double logLoss() {
-        return rows() == unknownLabels ? Double.NaN : losses.dividedBy(rows() - unknownLabels);
+        return losses.dividedBy(total(actualWeights));
     }
 
     public double areaUnderCurve() {
@@ -154,15 +162,15 @@ public final class ClassifierMetrics implements Metrics {
     }
 
     public double precision() {
-        return overClasses(label -> share(correct[label], predicted[label]));
+        return overClasses(label -> share(correctWeights[label].value(), predictedWeights[label].value()));
     }
 
     public double recall() {
-        return overClasses(label -> share(correct[label], actual[label]));
+        return overClasses(label -> share(correctWeights[label].value(), actualWeights[label].value()));
     }
 
     public double f1() {
-        return overClasses(label -> share(2 * correct[label], actual[label] + predicted[label]));
+        return overClasses(label -> share(2 * correctWeights[label].value(), actualWeights[label].value() + predictedWeights[label].value()));
     }
 
     /** Counts by actual class, and then by predicted class. */
@@ -171,15 +179,29 @@ public final class ClassifierMetrics implements Metrics {
     }
 
     private double overClasses(IntToDoubleFunction measure) {
-        return IntStream.range(actual.length == 2 ? 1 : 0, actual.length)
-                .filter(label -> actual[label] + predicted[label] > 0)
+        return IntStream.range(actualWeights.length == 2 ? 1 : 0, actualWeights.length)
+                .filter(label -> actualWeights[label].value() + predictedWeights[label].value() > 0)
                 .mapToDouble(measure)
                 .average()
                 .orElse(Double.NaN);
     }
 
-    private static double share(long part, long whole) {
-        return whole == 0 ? 0 : (double) part / whole;
+    private static double share(double part, double whole) {
+        return whole == 0 ? 0 : part / whole;
+    }
+
+    private static ExactSum[] zeros(int count) {
+        return Stream.generate(ExactSum::new).limit(count).toArray(ExactSum[]::new);
+    }
+
+    private static ExactSum total(ExactSum[] parts) {
+        ExactSum total = new ExactSum();
+        Arrays.stream(parts).forEach(total::add);
+        return total;
+    }
+
+    private static void addTo(ExactSum[] totals, ExactSum[] parts) {
+        IntStream.range(0, totals.length).forEach(index -> totals[index].add(parts[index]));
     }
 
     private static void addTo(long[] totals, long[] counts) {

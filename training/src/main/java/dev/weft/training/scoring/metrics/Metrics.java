@@ -10,10 +10,11 @@ import dev.weft.training.encoding.PredictionTarget;
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "kind")
 @JsonSubTypes({@Type(ClassifierMetrics.class), @Type(RegressionMetrics.class)})
 public sealed interface Metrics permits ClassifierMetrics, RegressionMetrics {
-    static Metrics empty(PredictionTarget target) {
+    /** @param quantile as for {@link #lossOf} */
+    static Metrics empty(PredictionTarget target, double quantile) {
         return switch (target) {
             case PredictionTarget.Classes classes -> new ClassifierMetrics(classes.width());
-            case PredictionTarget.Quantity _ -> new RegressionMetrics();
+            case PredictionTarget.Quantity _ -> new RegressionMetrics(quantile);
         };
     }
 
@@ -26,13 +27,16 @@ public sealed interface Metrics permits ClassifierMetrics, RegressionMetrics {
         return switch (target) {
             case PredictionTarget.Classes _ -> ClassifierMetrics.logLoss(prediction[(int) label]);
             case PredictionTarget.Quantity _
-            when quantile > 0 -> Math.max(quantile * (label - prediction[0]), (1 - quantile) * (prediction[0] - label));
+            when quantile > 0 -> RegressionMetrics.pinballLoss(quantile, label, prediction[0]);
             case PredictionTarget.Quantity _ -> (prediction[0] - label) * (prediction[0] - label);
         };
     }
 
-    /** @param label as a {@link LabelEncoder} gives it */
-    void add(double label, double[] prediction);
+    /**
+     * @param label as a {@link LabelEncoder} gives it
+     * @param weight how much the row counts in every mean and share, except for the AUC
+     */
+    void add(double label, double[] prediction, double weight);
 
     /** @param other of the same model */
     void add(Metrics other);
@@ -42,6 +46,6 @@ public sealed interface Metrics permits ClassifierMetrics, RegressionMetrics {
 
     long skippedRows();
 
-    /** The log loss of a classifier, or the mean squared error of a regression. */
+    /** The weighted mean of {@link #lossOf}. */
     double loss();
 }

@@ -1,46 +1,73 @@
 package dev.weft.training.scoring.metrics;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
-import dev.weft.training.encoding.exact.Moments;
+import dev.weft.training.encoding.exact.ExactSum;
 
 /** The errors of a regression. */
 public final class RegressionMetrics implements Metrics {
     @JsonProperty
-    private Moments labels = new Moments();
+    private final double quantile;
 
     @JsonProperty
-    private Moments absoluteErrors = new Moments();
+    private WeightedMoments weightedLabels = new WeightedMoments();
+
+    @JsonProperty
+    private WeightedMoments weightedErrors = new WeightedMoments();
+
+    @JsonProperty
+    private ExactSum quantileLosses = new ExactSum();
+
+    /** The weight of the rows whose label is not above the prediction. */
+    @JsonProperty
+    private ExactSum covered = new ExactSum();
 
     @JsonProperty
     private double errorMax;
 
     @JsonProperty
+    private long rows;
+
+    @JsonProperty
     private long skippedRows;
 
+    @JsonCreator
+    RegressionMetrics(@JsonProperty("quantile") double quantile) {
+        this.quantile = quantile;
+    }
+
     @Override
-    public void add(double label, double[] prediction) {
+    public void add(double label, double[] prediction, double weight) {
         if (Double.isNaN(label)) {
             skippedRows++;
             return;
         }
+        rows++;
         double error = Math.abs(prediction[0] - label);
-        labels.add(label);
-        absoluteErrors.add(error);
+        weightedLabels.add(label, weight);
+        weightedErrors.add(error, weight);
         errorMax = Math.max(errorMax, error);
+        if (estimatesQuantile()) {
+            quantileLosses.addProduct(pinballLoss(quantile, label, prediction[0]), weight);
+            covered.add(label <= prediction[0] ? weight : 0);
+        }
     }
 
     @Override
     public void add(Metrics metrics) {
         RegressionMetrics other = (RegressionMetrics) metrics;
-        labels.add(other.labels);
-        absoluteErrors.add(other.absoluteErrors);
+        weightedLabels.add(other.weightedLabels);
+        weightedErrors.add(other.weightedErrors);
+        quantileLosses.add(other.quantileLosses);
+        covered.add(other.covered);
         errorMax = Math.max(errorMax, other.errorMax);
+        rows += other.rows;
         skippedRows += other.skippedRows;
     }
 
     @Override
     public long rows() {
-        return labels.count();
+        return rows;
     }
 
     @Override
@@ -50,15 +77,32 @@ public final class RegressionMetrics implements Metrics {
 
     @Override
     public double loss() {
-        return meanSquaredError();
+        return estimatesQuantile() ? quantileLoss() : meanSquaredError();
+    }
+
+    static double pinballLoss(double quantile, double label, double prediction) {
+        return Math.max(quantile * (label - prediction), (1 - quantile) * (prediction - label));
+    }
+
+    public boolean estimatesQuantile() {
+        return quantile > 0;
+    }
+
+    public double quantileLoss() {
+        return quantileLosses.dividedBy(weightedLabels.weights());
+    }
+
+    /** The share of labels that are not above their prediction, which for a good model is its quantile. */
+    public double coverage() {
+        return covered.dividedBy(weightedLabels.weights());
     }
 
     public double meanSquaredError() {
-        return rows() == 0 ? Double.NaN : absoluteErrors.squares().dividedBy(rows());
+        return weightedErrors.meanSquare();
     }
 
     public double meanAbsoluteError() {
-        return rows() == 0 ? Double.NaN : absoluteErrors.mean();
+        return weightedErrors.mean();
     }
 
     public double errorMax() {
@@ -67,7 +111,7 @@ public final class RegressionMetrics implements Metrics {
 
     /** The share of the label's variance that the model explains. */
     public double rSquared() {
-        double variance = rows() == 0 ? 0 : labels.variance(rows());
+        double variance = weightedLabels.variance();
         return variance == 0 ? Double.NaN : 1 - meanSquaredError() / variance;
     }
 }

@@ -6,6 +6,7 @@ import dev.weft.sql.spi.function.TwoStepHandle;
 import dev.weft.training.encoding.FeatureEncoder;
 import dev.weft.training.encoding.LabelEncoder;
 import dev.weft.training.encoding.PredictionTarget;
+import dev.weft.training.encoding.SampleWeights;
 import dev.weft.training.scoring.Scorer;
 import dev.weft.training.scoring.Scorers;
 import dev.weft.training.scoring.Scorers.Subject;
@@ -46,7 +47,7 @@ public final class EvaluateFunction extends ScoringFunction<EvaluateFunction.Han
 
     @Override
     TableFunctionAnalysis analyze(Subject subject, Function<List<String>, ScoringInput> inputs) {
-        ScoringInput input = labelled(subject, inputs);
+        ScoringInput input = labelled(subject, inputs, scorers.of(subject).encoding().sampleWeight());
         PredictionTarget target = scorers.of(subject).target().orElseThrow();
         Type labelType = engine.type(target.type());
         return TableFunctionAnalysis.builder()
@@ -88,7 +89,8 @@ public final class EvaluateFunction extends ScoringFunction<EvaluateFunction.Han
             var labels = new LabelEncoder(target(), handle.input().derived().columns());
             var features = new FeatureEncoder(
                     scorer.encoding(), handle.input().derived().columns());
-            scorer.score(features, rows, (row, prediction) -> metrics().add(labels.actual(rows, row), prediction));
+            var weights = new SampleWeights(scorer.encoding(), handle.input().derived().columns());
+            scorer.score(features, rows, (row, prediction) -> metrics().add(labels.actual(rows, row), prediction, weights.of(rows, row)));
         }
 
         @Override
@@ -101,7 +103,7 @@ public final class EvaluateFunction extends ScoringFunction<EvaluateFunction.Han
 
         private Metrics metrics() {
             if (metrics == null) {
-                metrics = Metrics.empty(target());
+                metrics = Metrics.empty(target(), subject.model().options().quantile());
             }
             return metrics;
         }

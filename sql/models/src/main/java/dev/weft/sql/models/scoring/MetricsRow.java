@@ -25,7 +25,7 @@ record MetricsRow(Subject subject, PredictionTarget target, Type labelType) {
     private record Cell(String name, Type type, Object value) {}
 
     Descriptor descriptor() {
-        List<Cell> cells = cells(Metrics.empty(target));
+        List<Cell> cells = cells(Metrics.empty(target, subject.model().options().quantile()));
         return Descriptor.descriptor(
                 cells.stream().map(Cell::name).toList(),
                 cells.stream().map(Cell::type).toList());
@@ -70,6 +70,10 @@ record MetricsRow(Subject subject, PredictionTarget target, Type labelType) {
                                 measure("max_error", regression.errorMax()),
                                 measure("r2", regression.rSquared()));
                 });
+        if (metrics instanceof RegressionMetrics regression && regression.estimatesQuantile()) {
+            cells.add(measure("quantile_loss", regression.quantileLoss()));
+            cells.add(measure("coverage", regression.coverage()));
+        }
         return cells;
     }
 

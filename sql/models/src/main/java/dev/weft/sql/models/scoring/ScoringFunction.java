@@ -38,6 +38,7 @@ import io.trino.spi.function.table.TableFunctionProcessorProvider;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -83,8 +84,8 @@ abstract class ScoringFunction<H extends ScoringFunction.ScoringHandle> extends 
     /** @param input finds the model's columns of the given names in the function's input */
     abstract TableFunctionAnalysis analyze(Subject subject, Function<List<String>, ScoringInput> input);
 
-    /** The input of a function that compares predictions with labels: the features, and then the label. */
-    final ScoringInput labelled(Subject subject, Function<List<String>, ScoringInput> inputs) {
+    /** The input of a function that compares predictions with labels: the features, the label, and perhaps the rows' weight. */
+    final ScoringInput labelled(Subject subject, Function<List<String>, ScoringInput> inputs, Optional<String> weight) {
         Scorer scorer = scorers.of(subject);
         PredictionTarget target = scorer.target()
                 .orElseThrow(() -> ModelException.invalid(
@@ -93,6 +94,7 @@ abstract class ScoringFunction<H extends ScoringFunction.ScoringHandle> extends 
         List<String> names = new ArrayList<>(
                 scorer.encoding().features().stream().map(Feature::column).toList());
         names.add(target.column());
+        weight.ifPresent(names::add);
         ScoringInput input = inputs.apply(names);
         FeatureEncoder.check(scorer.encoding(), input.derived().columns());
         LabelEncoder.check(target, input.derived().columns());
