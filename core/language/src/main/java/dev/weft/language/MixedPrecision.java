@@ -8,14 +8,17 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
- * A program whose training steps round the values that travel between nodes. It makes two changes to each step, and both
+ * A program whose training steps round the values that travel between nodes. It makes three changes to each step, and all
  * depend on the step alone, so the bits still do not depend on the layout.
  *
  * <ol>
  *   <li>An element-wise result that has a row for each example, and that a product reads, is rounded to bfloat16. These are the
  *       activations and the errors. All of its readers see the rounded value.
+ *   <li>So is a wide one that passes products by, to be added to their result, and a wide one that has been gated. These are the stream of
+ *       a residual network, and the errors that return to it.
  *   <li>A wide product that has a row for each example rounds its running sums after every 128th term.
  * </ol>
  *
@@ -62,6 +65,7 @@ final class MixedPrecision implements Program {
     private static Step rounded(Step step) {
         List<Operator> operators = step.operators();
         BitSet narrowed = operandsOfProducts(operators);
+        narrowed.or(skippingOrGated(operators));
         narrowed.andNot(partsOfTheBatch(operators));
         step.state().values().forEach(narrowed::clear);
         List<Operator> rounded = new ArrayList<>();
@@ -91,6 +95,40 @@ final class MixedPrecision implements Program {
                 .filter(Operator.Product.class::isInstance)
                 .forEach(product -> product.inputs().forEach(operands::set));
         return operands;
+    }
+
+    private static BitSet skippingOrGated(List<Operator> operators) {
+        BitSet found = new BitSet();
+        // The depth of a value is the most products that an example has passed on its way there.
+        int[] depths = new int[operators.size()];
+        for (int id = 0; id < depths.length; id++) {
+            Operator operator = operators.get(id);
+            if (!operator.shape().batched()) {
+                continue;
+            }
+            int deepest = operator.inputs().stream().mapToInt(input -> depths[input]).max().orElse(0);
+            depths[id] = deepest + (operator instanceof Operator.Product ? 1 : 0);
+            if (operator instanceof Operator.Apply apply && apply.shape().cols() >= ROUNDED_COLUMNS_MIN) {
+                if (apply.formula() instanceof Formula.Binary top && top.function() == Formula.BinaryFunction.GATE) {
+                    found.set(id);
+                }
+                addends(apply.formula())
+                        .map(apply.inputs()::get)
+                        .filter(input -> depths[input] < deepest && operators.get(input).shape().equals(apply.shape()))
+                        .forEach(found::set);
+            }
+        }
+        return found;
+    }
+
+    /** The inputs that a formula adds up just as they are. */
+    private static IntStream addends(Formula formula) {
+        return switch (formula) {
+            case Formula.Input(int index) -> IntStream.of(index);
+            case Formula.Binary(var function, var left, var right) when function == Formula.BinaryFunction.ADD ->
+                IntStream.concat(addends(left), addends(right));
+            default -> IntStream.empty();
+        };
     }
 
     /** Finds the operators that are made from the batch alone. Each node computes those for itself, so they never travel. */

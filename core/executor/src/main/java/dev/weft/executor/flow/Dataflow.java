@@ -305,7 +305,7 @@ public final class Dataflow {
         return switch (task.work()) {
             case Work.Send _, Work.Receive _, Work.Import _, Work.Export _, Work.Keep _, Work.ReportLoss _ -> 0;
             case Work.RequestVectors _, Work.LookUp _, Work.Scatter _ -> 0;
-            default -> task.granularity() == Granularity.GROUP ? 2 : 1;
+            default -> task.canWait() ? 2 : 1;
         };
     }
 }

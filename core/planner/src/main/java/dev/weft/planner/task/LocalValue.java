@@ -97,9 +97,11 @@ public final class LocalValue {
     /** Whether a row waits for this reader while other work goes on, as an activation waits for the backward pass. */
     public boolean waitsFor(Task reader) {
         TaskPosition made = lastWriter().origin();
-        return reader.granularity() == Granularity.GROUP
+        // Rows that are received have room for a backlog in any case, which also covers a slightly longer wait.
+        int productsPassed = lastWriter().work() instanceof Work.Receive ? 2 : 1;
+        return reader.canWait()
                 || reader.origin().phase() > made.phase()
-                || reader.origin().depth() > made.depth() + 1;
+                || reader.origin().depth() > made.depth() + productsPassed;
     }
 
     /** Whether the value is read or added to for each slice of the batch, itself or in a packed copy. */

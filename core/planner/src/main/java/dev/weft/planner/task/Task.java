@@ -36,6 +36,14 @@ public record Task(
         };
     }
 
+    /**
+     * Whether the task may wait until the node has nothing more urgent to do, as sums over the batch may. Plain sums of rows do not,
+     * since they take no time and their rows would have to be held for them, unless they continue another node's sums.
+     */
+    public boolean canWait() {
+        return granularity == Granularity.GROUP && !(work instanceof Work.Aggregate && !work.continues());
+    }
+
     public List<View> views() {
         List<View> views = new ArrayList<>(reads);
         write.ifPresent(views::add);
