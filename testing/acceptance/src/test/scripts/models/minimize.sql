@@ -156,6 +156,8 @@ SELECT abs(quantile_loss - pinball) < 1e-9 AS same_loss, coverage = covered AS s
 FROM TABLE(evaluate('ninetieth', TABLE(SELECT x, x + id % 100 / 100e0 AS noisy FROM points))), (
     SELECT avg(greatest(0.9e0 * (noisy - prediction), 0.1e0 * (prediction - noisy))) AS pinball, avg(if(noisy <= prediction, 1e0, 0)) AS covered
     FROM TABLE(predict('ninetieth', TABLE(SELECT x, x + id % 100 / 100e0 AS noisy FROM points))));
+> same_loss | same_coverage
+> true | true
 DROP MODEL ninetieth;
 
 -- The held-out loss is the quantile's too: for noise that is uniform from 0 to 1, the best is 0.9 * 0.1 / 2.
@@ -183,9 +185,16 @@ SELECT round(prediction, 2) AS prediction FROM TABLE(predict('trusting', TABLE(S
 -- evaluate counts rows by their weights too: three errors of 2 for each of 6, and none of 992.
 SELECT row_count, round(mse, 1) AS mse, round(mae, 1) AS mae, abs(r2) < 1e-3 AS explains_nothing, round(max_error) AS max_error
 FROM TABLE(evaluate('trusting', TABLE(votes)));
+> row_count | mse | mae | explains_nothing | max_error
+> 300 | 12.0 | 3.0 | true | 992.0
 SELECT round(mae) AS mae FROM TABLE(evaluate('trusting', TABLE(SELECT one, amount, 1 AS trust FROM votes)));
+> mae
+> 333.0
 SELECT mse FROM TABLE(evaluate('trusting', TABLE(SELECT * FROM votes WHERE trust = 0)));
+> mse
+> NULL
 SELECT mse FROM TABLE(evaluate('trusting', TABLE(SELECT one, amount FROM votes)));
+> ERROR: The model needs a column 'trust', but there are only: one, amount
 INSERT INTO votes VALUES (301, 1, 5, -1);
 > changed: 1
 TRAIN MODEL trusting FOR 1 EPOCH;
@@ -209,10 +218,14 @@ SELECT round(holdout_loss, 1) AS holdout_loss FROM trusting.versions WHERE versi
 > 0.7
 SELECT round(log_loss, 1) AS log_loss, accuracy, recall
 FROM TABLE(evaluate('trusting', TABLE(SELECT one, amount, if(amount < 1000, 2.5, 0) AS trust FROM votes WHERE id <= 300)));
+> log_loss | accuracy | recall
+> 0.7 | 0.5 | 0.5
 ALTER MODEL trusting SET (holdout_rows = 0, validate_every = 1);
 -- quiet
 TRAIN MODEL trusting FOR 1 ITERATION;
 SELECT round(holdout_loss, 1) AS holdout_loss FROM trusting.history WHERE iteration = 201;
+> holdout_loss
+> 0.7
 DROP MODEL trusting;
 
 -- With the provisional update, a change waits for one iteration. A run may stop in the middle of a step.

@@ -106,7 +106,10 @@ final class MixedPrecision implements Program {
             if (!operator.shape().batched()) {
                 continue;
             }
-            int deepest = operator.inputs().stream().mapToInt(input -> depths[input]).max().orElse(0);
+            int deepest = operator.inputs().stream()
+                    .mapToInt(input -> depths[input])
+                    .max()
+                    .orElse(0);
             depths[id] = deepest + (operator instanceof Operator.Product ? 1 : 0);
             if (operator instanceof Operator.Apply apply && apply.shape().cols() >= ROUNDED_COLUMNS_MIN) {
                 if (apply.formula() instanceof Formula.Binary top && top.function() == Formula.BinaryFunction.GATE) {
@@ -114,7 +117,8 @@ final class MixedPrecision implements Program {
                 }
                 addends(apply.formula())
                         .map(apply.inputs()::get)
-                        .filter(input -> depths[input] < deepest && operators.get(input).shape().equals(apply.shape()))
+                        .filter(input -> depths[input] < deepest
+                                && operators.get(input).shape().equals(apply.shape()))
                         .forEach(found::set);
             }
         }
@@ -125,8 +129,8 @@ final class MixedPrecision implements Program {
     private static IntStream addends(Formula formula) {
         return switch (formula) {
             case Formula.Input(int index) -> IntStream.of(index);
-            case Formula.Binary(var function, var left, var right) when function == Formula.BinaryFunction.ADD ->
-                IntStream.concat(addends(left), addends(right));
+            case Formula.Binary(var function, var left, var right)
+            when function == Formula.BinaryFunction.ADD -> IntStream.concat(addends(left), addends(right));
             default -> IntStream.empty();
         };
     }

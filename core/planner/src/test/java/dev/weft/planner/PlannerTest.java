@@ -38,6 +38,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class PlannerTest {
@@ -155,25 +156,66 @@ final class PlannerTest {
     }
 
     /** The nodes where a block's sums end also pass the stream on, in both directions, so they move the most. */
-    @ParameterizedTest(name = "{0} nodes")
-    @ValueSource(ints = {400, 1000})
-    void residualBlocksWithNormalisationAndClippingAddLittleTraffic(int nodes) {
+    @ParameterizedTest(name = "{0} nodes, {1}")
+    @CsvSource({"400, FLOAT32", "1000, FLOAT32", "400, MIXED", "1000, MIXED"})
+    void residualBlocksWithNormalisationAndClippingAddLittleTraffic(int nodes, Precision precision) {
+        Estimate residual =
+                plan(precision.applyTo(residual(24_482)), workers(nodes)).estimate();
+        assertThat(residual.savings()).as("spilled or recomputed").isEmpty();
+        assertThat((double) residual.networkBytes())
+                .isLessThan(1.2
+                        * plan(precision.applyTo(FULL), workers(nodes))
+                                .estimate()
+                                .networkBytes());
+        assertThat(residual.maxFanIn()).isLessThanOrEqualTo(50);
+        assertThat(residual.nodes())
+                .extracting(NodeLoad::bytesMoved)
+                .allMatch(bytes -> bytes <= 1.5 * 2 * residual.networkBytes() / nodes);
+    }
+
+    /** A plan that gives anything up for memory cannot shift its borders, and the nodes of the stream would then set the pace. */
+    @ParameterizedTest
+    @EnumSource
+    void aResidualNetworkFitsTheRackAndIsEvenlySpread(Precision precision) {
+        Plan plan = plan(precision.applyTo(residual(6110)), Collections.nCopies(25, withBudget(1400)));
+
+        assertThat(plan.layout().thrift()).isEqualTo(MemoryPolicy.NONE);
+        assertThat(plan.estimate().busiestSeconds())
+                .isLessThan(1.1 * plan.estimate().meanSeconds());
+    }
+
+    @Test
+    void slackHidesAPartOfTheRoundTrip() {
+        Program provisional = ProgramCompiler.bind(
+                StandardNetwork.forwardPass(new Options(
+                        StandardNetwork.Task.CLASSIFICATION,
+                        Collections.nCopies(11, 24_482),
+                        Activation.RELU,
+                        Optimizer.SGD,
+                        0,
+                        0,
+                        false)),
+                new Signature(4096, 256, 16, 1, Map.of("learning_rate", 0.01)),
+                ProgramCompiler.PLAIN_DESCENT.withProvisionalUpdate());
+        List<Machine> machines = Collections.nCopies(400, new Machine(WORKER.flops(), 4, 4 * WORKER.memoryBytes()));
+        Plan exact = plan(FULL, machines);
+        Plan overlapped = plan(provisional, machines);
+
+        assertThat(exact.layout().slack()).isZero();
+        assertThat(overlapped.layout().slack()).isEqualTo(1);
+        assertThat(2 * overlapped.seconds()).isLessThan(0.95 * exact.seconds());
+    }
+
+    private static Program residual(int width) {
         Options options = new Options(
                 StandardNetwork.Task.CLASSIFICATION,
-                Collections.nCopies(11, 24_482),
+                Collections.nCopies(11, width),
                 Activation.RELU,
                 0,
                 false,
                 new NetworkDesign(2, NetworkDesign.Normalization.LAYER, NetworkDesign.InitialWeights.AUTO, 0),
                 new Optimization(Optimizer.SGD, 0, 1, Optimization.RateSchedule.CONSTANT));
-        Estimate residual = plan(bind(options, 8192), workers(nodes)).estimate();
-        assertThat(residual.savings()).as("spilled or recomputed").isEmpty();
-        assertThat((double) residual.networkBytes())
-                .isLessThan(1.2 * plan(FULL, workers(nodes)).estimate().networkBytes());
-        assertThat(residual.maxFanIn()).isLessThanOrEqualTo(50);
-        assertThat(residual.nodes())
-                .extracting(NodeLoad::bytesMoved)
-                .allMatch(bytes -> bytes <= 1.5 * 2 * residual.networkBytes() / nodes);
+        return bind(options, 8192);
     }
 
     @Test

@@ -32,6 +32,7 @@ import dev.weft.planner.layout.Machine;
 import dev.weft.planner.layout.MemoryPolicy;
 import dev.weft.planner.layout.TileRebalancer;
 import dev.weft.planner.schedule.FrameScheduler;
+import dev.weft.tensor.Summation;
 import dev.weft.tensor.wire.MatrixCodec;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -104,13 +105,15 @@ final class ExecutorTest {
                         0.01,
                         pick(random, 0.0, 0.1),
                         new RateSchedule(2, 3, DecayShape.COSINE, 0.1)));
-        check(
-                bind(
-                        StandardNetwork.text(options),
-                        pick(random, 1, 64, 300, 1100),
-                        pick(random, 13, 70),
-                        1 + (options.task() == Task.CLASSIFICATION ? 4 : 0)),
-                random);
+        Program program = bind(
+                StandardNetwork.text(options),
+                pick(random, 1, 64, 300, 1100),
+                pick(random, 13, 70),
+                1 + (options.task() == Task.CLASSIFICATION ? 4 : 0));
+        check(program, random);
+        if (stream >= Summation.SEGMENT) {
+            check(Precision.MIXED.applyTo(program), random);
+        }
     }
 
     /** Two iterations are under way at once, and the later one's work can go first. */

@@ -1,5 +1,6 @@
 package dev.weft.language.compile;
 
+import dev.weft.language.KeyedUpdate;
 import dev.weft.language.Operator;
 import dev.weft.language.Slot;
 import dev.weft.language.Step;
@@ -9,25 +10,58 @@ import dev.weft.tensor.Matrix;
 import dev.weft.tensor.elementwise.Elementwise;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 
 /** Evaluates iteration 1 in float64, where differences of the loss keep enough digits to check a gradient. */
 final class Float64Interpreter {
-    private final List<double[][]> values = new ArrayList<>();
+    /** Tables over all keys are dense here, with this many keys. */
+    static final int KEYS = 4;
 
-    Float64Interpreter(Step step, Map<Slot, double[][]> state, Run.Batch batch) {
+    private final List<double[][]> values = new ArrayList<>();
+    private final Step step;
+    private final Map<Slot, double[][]> state;
+    private final List<double[][]> keys;
+
+    /** @param keys for each sparse input, the weight of each key in each example */
+    Float64Interpreter(Step step, Map<Slot, double[][]> state, Run.Batch batch, List<double[][]> keys) {
+        this.step = step;
+        this.state = state;
+        this.keys = keys;
         for (Operator operator : step.operators()) {
-            values.add(Run.table(operator.shape().rows(), operator.shape().cols(), cells(operator, state, batch)));
+            int rows = operator.shape().keyed() ? KEYS : operator.shape().rows();
+            values.add(Run.table(rows, operator.shape().cols(), cells(operator, batch)));
         }
+    }
+
+    /** A slot of version 1. The rule of a keyed table is applied to every key, whether the batch has it or not. */
+    double[][] next(Slot slot) {
+        if (step.state().containsKey(slot)) {
+            return valueOf(step.state().get(slot));
+        }
+        KeyedUpdate update = step.updates().stream()
+                .filter(candidate -> candidate.table().has(slot))
+                .findFirst()
+                .orElseThrow();
+        Map<Slot, double[][]> given = new HashMap<>(state);
+        for (KeyedUpdate.Operand operand : update.operands()) {
+            double[][] value = valueOf(operand.operator());
+            given.put(
+                    KeyedUpdate.slotOf(update.operands().indexOf(operand)),
+                    operand.isScattered()
+                            ? Run.table(KEYS, value[0].length, product(transposed(keys.get(operand.input())), value))
+                            : value);
+        }
+        return new Float64Interpreter(update.rule(), given, Run.Batch.NONE, List.of()).next(slot);
     }
 
     double[][] valueOf(int operator) {
         return values.get(operator);
     }
 
-    private Run.Cell cells(Operator operator, Map<Slot, double[][]> state, Run.Batch batch) {
+    private Run.Cell cells(Operator operator, Run.Batch batch) {
         return switch (operator) {
             case Operator.Read read -> (row, col) -> state.get(read.slot())[row][col];
             case Operator.Batch given ->
@@ -39,26 +73,32 @@ final class Float64Interpreter {
                 (row, col) -> col + offset >= 0 && col + offset < valueOf(input)[0].length
                         ? valueOf(input)[row][col + offset]
                         : 0;
-            case Operator.Product product -> {
-                double[][] left = oriented(product.left(), product.transposeLeft());
-                double[][] right = oriented(product.right(), product.transposeRight());
-                yield (row, col) -> IntStream.range(0, right.length)
-                        .mapToDouble(inner -> left[row][inner] * right[inner][col])
-                        .sum();
-            }
+            case Operator.Lookup lookup -> product(keys.get(lookup.input()), state.get(lookup.slot()));
+            case Operator.Product product ->
+                product(
+                        oriented(product.left(), product.transposeLeft()),
+                        oriented(product.right(), product.transposeRight()));
             case Operator.Reduce reduce -> {
                 double[][] lines = oriented(reduce.input(), reduce.over() == Operator.Axis.ROWS);
                 yield (row, col) -> Arrays.stream(lines[row + col])
                         .reduce(reduce.fold() == Fold.SUM ? Double::sum : Math::max)
                         .orElseThrow();
             }
-            default -> throw new IllegalArgumentException("not supported in float64: " + operator);
         };
     }
 
     private double[][] oriented(int operator, boolean transposed) {
-        double[][] value = valueOf(operator);
-        return transposed ? Run.table(value[0].length, value.length, (row, col) -> value[col][row]) : value;
+        return transposed ? transposed(valueOf(operator)) : valueOf(operator);
+    }
+
+    private static double[][] transposed(double[][] value) {
+        return Run.table(value[0].length, value.length, (row, col) -> value[col][row]);
+    }
+
+    private static Run.Cell product(double[][] left, double[][] right) {
+        return (row, col) -> IntStream.range(0, right.length)
+                .mapToDouble(inner -> left[row][inner] * right[inner][col])
+                .sum();
     }
 
     private double evaluate(Operator.Apply apply, Formula formula, int row, int col) {

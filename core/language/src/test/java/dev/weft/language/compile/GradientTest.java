@@ -1,57 +1,89 @@
 package dev.weft.language.compile;
 
+import static dev.weft.language.compile.Float64Interpreter.KEYS;
 import static dev.weft.language.compile.RandomForwardPass.BATCH;
 import static dev.weft.language.compile.RandomForwardPass.FEATURES;
 import static dev.weft.language.compile.RandomForwardPass.LABELS;
+import static dev.weft.language.compile.RandomForwardPass.SPARSE_INPUTS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import dev.weft.language.ExtraInputs;
+import dev.weft.language.KeyedTable;
 import dev.weft.language.Precision;
 import dev.weft.language.Program;
 import dev.weft.language.Signature;
 import dev.weft.language.Slot;
 import dev.weft.language.Step;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class GradientTest {
     private static final int PROGRAMS = Integer.getInteger("gradient.programs", 300);
     private static final Signature SIGNATURE = new Signature(BATCH, FEATURES, LABELS, 7, Map.of("learning_rate", 0.5));
+    private static final Signature SPARSE_SIGNATURE = new Signature(
+            BATCH,
+            FEATURES,
+            LABELS,
+            7,
+            Map.of(),
+            new ExtraInputs(
+                    Collections.nCopies(SPARSE_INPUTS, new ExtraInputs.Keys(Optional.empty(), KEYS)), List.of()));
     private static final double NUDGE = 1e-7;
 
     /**
      * The slopes on the two sides of a point differ only at a kink, as where relu gives 0 to abs. Such elements are counted,
      * and must be rare.
      */
-    @Test
-    void theGradientsOfRandomProgramsMatchFiniteDifferencesInFloat64() {
+    @ParameterizedTest(name = "with sparse inputs: {0}")
+    @ValueSource(booleans = {false, true})
+    void theGradientsOfRandomProgramsMatchFiniteDifferencesInFloat64(boolean sparse) {
         int elements = 0;
         int kinks = 0;
-        for (int seed = 0; seed < PROGRAMS; seed++) {
-            String text = RandomForwardPass.text(seed, seed % 4 == 3);
-            Program program = ProgramCompiler.bind(text, SIGNATURE);
+        for (int seed = 0; seed < (sparse ? PROGRAMS / 3 : PROGRAMS); seed++) {
+            boolean secondOrder = seed % 4 == 3;
+            String text = sparse
+                    ? RandomForwardPass.withSparseInputs(seed, secondOrder)
+                    : RandomForwardPass.text(seed, secondOrder);
+            Program program = ProgramCompiler.bind(text, sparse ? SPARSE_SIGNATURE : SIGNATURE);
             Step step = program.step(1);
             Map<Slot, double[][]> state = new Run(program).state();
-            Run.Batch batch = batch(new Random(seed));
-            Float64Interpreter derived = new Float64Interpreter(step, state, batch);
-            double loss = loss(step, state, batch);
+            Random random = new Random(seed);
+            Run.Batch batch = batch(random);
+            List<double[][]> keys = Stream.generate(
+                            () -> Run.table(BATCH, KEYS, (_, _) -> random.nextInt(2) * random.nextDouble(0.5, 2)))
+                    .limit(SPARSE_INPUTS)
+                    .toList();
+            assertThat(program.keyedTables().isEmpty()).isNotEqualTo(sparse);
+            for (KeyedTable table : program.keyedTables()) {
+                table.slots().forEach(slot -> state.put(slot, Run.random(random, KEYS, table.widthOf(slot), 1)));
+            }
+            Float64Interpreter derived = new Float64Interpreter(step, state, batch, keys);
+            double loss = loss(step, state, batch, keys);
             for (Slot slot : state.keySet()) {
                 double[][] values = state.get(slot);
+                double[][] gradient = derived.next(slot);
                 for (int row = 0; row < values.length; row++) {
                     for (int col = 0; col < values[row].length; col++) {
                         double value = values[row][col];
                         values[row][col] = value + NUDGE;
-                        double above = (loss(step, state, batch) - loss) / NUDGE;
+                        double above = (loss(step, state, batch, keys) - loss) / NUDGE;
                         values[row][col] = value - NUDGE;
-                        double below = (loss - loss(step, state, batch)) / NUDGE;
+                        double below = (loss - loss(step, state, batch, keys)) / NUDGE;
                         values[row][col] = value;
                         elements++;
                         if (Math.abs(above - below) > 1e-3 * (1 + Math.abs(above))) {
                             kinks++;
                             continue;
                         }
-                        assertThat(derived.valueOf(step.state().get(slot))[row][col])
+                        assertThat(gradient[row][col])
                                 .as("%s at %d, %d in program %d:%n%s", slot, row, col, seed, text)
                                 .isCloseTo((above + below) / 2, within(2e-6 * (1 + Math.abs(above))));
                     }
@@ -133,8 +165,8 @@ final class GradientTest {
                 "w[0] AS (zero_blocks(1, 4)), w[i:1...] AS (GRADIENT(total(" + expression + "), w[i-1]))", SIGNATURE);
         Step step = program.step(1);
         Slot slot = step.state().firstEntry().getKey();
-        return new Float64Interpreter(step, Map.of(slot, new double[][] {{-2, 0, 3, 3}}), Run.Batch.NONE)
-                .valueOf(step.state().get(slot))[0];
+        return new Float64Interpreter(step, Map.of(slot, new double[][] {{-2, 0, 3, 3}}), Run.Batch.NONE, List.of())
+                .next(slot)[0];
     }
 
     private static void assertPrintsToTheSameBits(String text) {
@@ -160,8 +192,9 @@ final class GradientTest {
         }
     }
 
-    private static double loss(Step step, Map<Slot, double[][]> state, Run.Batch batch) {
-        return new Float64Interpreter(step, state, batch).valueOf(step.result().orElseThrow())[0][0];
+    private static double loss(Step step, Map<Slot, double[][]> state, Run.Batch batch, List<double[][]> keys) {
+        return new Float64Interpreter(step, state, batch, keys)
+                .valueOf(step.result().orElseThrow())[0][0];
     }
 
     private static Run.Batch batch(Random random) {

@@ -14,6 +14,7 @@ final class RandomForwardPass {
     static final int BATCH = 4;
     static final int FEATURES = 3;
     static final int LABELS = 2;
+    static final int SPARSE_INPUTS = 2;
 
     private static final List<Integer> WIDTHS = List.of(1, 2, 3, 5);
 
@@ -55,6 +56,7 @@ final class RandomForwardPass {
     private final Random random;
     private final List<String> definitions = new ArrayList<>();
     private final List<Table> tables = new ArrayList<>(List.of(new Table("features[i]", BATCH, FEATURES)));
+    private final List<String> firstLayer = new ArrayList<>();
     private int parameters;
 
     private RandomForwardPass(long seed) {
@@ -66,8 +68,31 @@ final class RandomForwardPass {
         return new RandomForwardPass(seed).write(secondOrder);
     }
 
+    /** The same, but the first layer also reads vectors of keys, and the later ones may. Two inputs may share their vectors. */
+    static String withSparseInputs(long seed, boolean secondOrder) {
+        RandomForwardPass pass = new RandomForwardPass(seed);
+        pass.lookUpVectors();
+        return pass.write(secondOrder);
+    }
+
+    private void lookUpVectors() {
+        boolean shared = random.nextBoolean();
+        int width = pick(WIDTHS);
+        for (int input = 1; input <= SPARSE_INPUTS; input++) {
+            String family = shared ? "e1" : "e" + input;
+            if (input == 1 || !shared) {
+                definitions.add("%s[0] AS (zero_blocks(key_space, %d))".formatted(family, width));
+                definitions.add("%1$s[i:1...] AS (GRADIENT(cost[i], %1$s[i-1]))".formatted(family));
+            }
+            Table found = define("matmul(keys[i][%d], %s[i-1])".formatted(input, family), BATCH, width);
+            firstLayer.add(
+                    "matmul(%s, %s)".formatted(pick(UNARY).formatted(found.reference), parameter(width, LABELS)));
+        }
+    }
+
     private String write(boolean secondOrder) {
-        Table last = define("matmul(features[i], " + parameter(FEATURES, LABELS) + ")", BATCH, LABELS);
+        firstLayer.add("matmul(features[i], " + parameter(FEATURES, LABELS) + ")");
+        Table last = define(String.join(" + ", firstLayer), BATCH, LABELS);
         List<String> losses = new ArrayList<>(List.of("mean(cross_entropy(" + last.reference + ", labels[i]))"));
         for (int count = 3 + random.nextInt(6); count > 0; count--) {
             last = grow(random.nextInt(3) == 0 ? pick(tables) : last);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.weft.language.Operator;
+import dev.weft.language.Precision;
 import dev.weft.language.Program;
 import dev.weft.language.Signature;
 import dev.weft.language.Slot;
@@ -22,6 +23,7 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -148,10 +150,35 @@ final class StandardNetworkTest {
         assertSameBits(options, bind(options, ROWS, 0.05), derived);
     }
 
+    /** The stream is wide enough to be rounded, so the printed program must have the same points of rounding. */
+    @ParameterizedTest
+    @CsvSource({"NONE, RELU, 0", "LAYER, RELU, 0", "LAYER, RELU, 0.2", "RMS, RELU, 0", "RMS, GELU, 0.2"})
+    void aMixedResidualNetworkPrintsAsJoinsThatTrainToTheSameBits(
+            NetworkDesign.Normalization normalization, Activation activation, double dropout) {
+        Options options = new Options(
+                Task.CLASSIFICATION,
+                Collections.nCopies(5, 130),
+                activation,
+                dropout,
+                false,
+                new NetworkDesign(2, normalization, NetworkDesign.InitialWeights.AUTO, 0),
+                ProgramCompiler.PLAIN_DESCENT);
+        String derived = ProgramCompiler.derived(
+                StandardNetwork.forwardPass(options), signature(ROWS, 0.05), options.optimization());
+        assertSameBits(
+                options,
+                Precision.MIXED.applyTo(bind(options, ROWS, 0.05)),
+                Precision.MIXED.applyTo(ProgramCompiler.bind(derived, signature(ROWS, 0.05))));
+    }
+
     private static void assertSameBits(Options options, Program program, String other) {
+        assertSameBits(options, program, ProgramCompiler.bind(other, signature(ROWS, 0.05)));
+    }
+
+    private static void assertSameBits(Options options, Program program, Program other) {
         Random random = new Random(1);
         Run run = new Run(program);
-        Run twin = new Run(ProgramCompiler.bind(other, signature(ROWS, 0.05)));
+        Run twin = new Run(other);
         for (int iteration = 1; iteration <= 5; iteration++) {
             Run.Batch batch = batch(options, random, ROWS, 1);
             assertThat(run.step(batch)).isEqualTo(twin.step(batch));

@@ -132,7 +132,7 @@ public final class Estimator {
                 } else {
                     tally.arithmetic += seconds;
                 }
-                tally.deferred += task.canWait() && layout.replicas() == 1 ? seconds : 0;
+                tally.deferred += task.granularity() == Granularity.GROUP && layout.replicas() == 1 ? seconds : 0;
                 // A sum that passes from replica to replica leaves each only when all its rows are in.
                 boolean whole = task.granularity() == Granularity.GROUP && layout.replicas() > 1;
                 if (whole || task.granularity() != Granularity.GROUP) {

@@ -25,7 +25,9 @@ final class ValidateCollector implements ScanCollector {
     ValidateCollector(SourceScan.Validate validate, Scorers scorers) {
         threads = scorers.threads();
         scorer = scorers.of(validate.subject());
-        total = Metrics.empty(scorer.target().orElseThrow(), validate.subject().model().options().quantile());
+        total = Metrics.empty(
+                scorer.target().orElseThrow(),
+                validate.subject().model().options().quantile());
     }
 
     @Override
@@ -39,7 +41,11 @@ final class ValidateCollector implements ScanCollector {
                     .filter(row -> exampleReader.isHeldOut(rows, row))
                     .toArray();
             await(threads.submit(() -> scorer.score(
-                    features, rows, held, (index, prediction) -> add(labels.actual(rows, held[index]), prediction, weights.of(rows, held[index])))));
+                    features,
+                    rows,
+                    held,
+                    (index, prediction) ->
+                            add(labels.actual(rows, held[index]), prediction, weights.of(rows, held[index])))));
         };
     }
 

@@ -170,7 +170,8 @@ public final class ClassifierMetrics implements Metrics {
     }
 
     public double f1() {
-        return overClasses(label -> share(2 * correctWeights[label].value(), actualWeights[label].value() + predictedWeights[label].value()));
+        return overClasses(label -> share(
+                2 * correctWeights[label].value(), actualWeights[label].value() + predictedWeights[label].value()));
     }
 
     /** Counts by actual class, and then by predicted class. */

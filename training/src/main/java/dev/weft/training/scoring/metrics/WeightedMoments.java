@@ -39,7 +39,8 @@ record WeightedMoments(ExactSum weights, ExactSum sum, ExactSum squares) {
         if (!squares.isFinite() || total.signum() == 0) {
             return Double.NaN;
         }
-        BigDecimal scatter = squares.exact().multiply(total).subtract(sum.exact().pow(2));
+        BigDecimal scatter =
+                squares.exact().multiply(total).subtract(sum.exact().pow(2));
         return Math.max(0, scatter.divide(total.pow(2), MathContext.DECIMAL128).doubleValue());
     }
 }

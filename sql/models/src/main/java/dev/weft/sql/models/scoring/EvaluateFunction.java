@@ -47,7 +47,8 @@ public final class EvaluateFunction extends ScoringFunction<EvaluateFunction.Han
 
     @Override
     TableFunctionAnalysis analyze(Subject subject, Function<List<String>, ScoringInput> inputs) {
-        ScoringInput input = labelled(subject, inputs, scorers.of(subject).encoding().sampleWeight());
+        ScoringInput input =
+                labelled(subject, inputs, scorers.of(subject).encoding().sampleWeight());
         PredictionTarget target = scorers.of(subject).target().orElseThrow();
         Type labelType = engine.type(target.type());
         return TableFunctionAnalysis.builder()
@@ -89,8 +90,12 @@ public final class EvaluateFunction extends ScoringFunction<EvaluateFunction.Han
             var labels = new LabelEncoder(target(), handle.input().derived().columns());
             var features = new FeatureEncoder(
                     scorer.encoding(), handle.input().derived().columns());
-            var weights = new SampleWeights(scorer.encoding(), handle.input().derived().columns());
-            scorer.score(features, rows, (row, prediction) -> metrics().add(labels.actual(rows, row), prediction, weights.of(rows, row)));
+            var weights = new SampleWeights(
+                    scorer.encoding(), handle.input().derived().columns());
+            scorer.score(
+                    features,
+                    rows,
+                    (row, prediction) -> metrics().add(labels.actual(rows, row), prediction, weights.of(rows, row)));
         }
 
         @Override
