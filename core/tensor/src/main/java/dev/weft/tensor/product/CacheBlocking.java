@@ -16,7 +16,6 @@ import dev.weft.tensor.raw.Raw;
 import dev.weft.tensor.raw.Scratch;
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
@@ -70,13 +69,11 @@ final class CacheBlocking {
     private static final ProductKernel SHORT = ProductKernel.of(SHORT_ROWS, PANEL / LANES, 1, false, Rounds.AT_THE_END);
     private static final ProductKernel NARROW = ProductKernel.of(NARROW_ROWS, 1, 1, false, Rounds.AT_THE_END);
 
-    private static final long ZEROS = Arena.global()
+    static final long ZEROS = Arena.global()
             .allocate((long) STREAMS * STREAM_BYTES, Matrix.ALIGNMENT)
             .address();
     private static final long SINK =
             Arena.global().allocate(LINE_BYTES, LINE_BYTES).address();
-    /** For each length of significand, the two vectors with which a {@link ProductKernel} rounds to it. */
-    private static final long ROUNDINGS = roundings();
 
     private static final Scratch EDGE = new Scratch();
 
@@ -117,7 +114,30 @@ final class CacheBlocking {
             long a = left.data().address() + Packing.leftOffset(left.outer(), k, top);
             Span terms = new Span(firstTerm + k, firstTerm + Math.min(k + DEPTH, left.inner()));
             boolean resume = accumulate || k > 0;
-            for (int col = first; col < last; col += PANEL) {
+            int col = first;
+            if (last - first >= ZeroSkipping.COLS && ZeroSkipping.DENSITY_MAX > 0) {
+                ZeroSkipping skipping = new ZeroSkipping(a, height, terms);
+                long end = right.data().address() + Packing.rightBytes(right.inner(), right.outer());
+                for (; skipping.pays() && col + ZeroSkipping.COLS <= last; col += ZeroSkipping.COLS) {
+                    long next = col + ZeroSkipping.COLS < last
+                            ? panelAt(k, col + ZeroSkipping.COLS)
+                            : k + DEPTH < left.inner()
+                                    ? panelAt(k + DEPTH, first)
+                                    : panelAt(0, col + ZeroSkipping.COLS);
+                    Raw.ALL.set(
+                            Raw.INT,
+                            SINK,
+                            skipping.multiply(
+                                    panelAt(k, col),
+                                    next,
+                                    end,
+                                    out + (long) (col - first) * Float.BYTES,
+                                    stride,
+                                    resume,
+                                    summation));
+                }
+            }
+            for (; col < last; col += PANEL) {
                 long b = panelAt(k, col);
                 long next = col + PANEL < last
                         ? panelAt(k, col + PANEL)
@@ -139,23 +159,6 @@ final class CacheBlocking {
     /** Returns where the sums are next rounded, or the end of the terms if that comes first. */
     private int nextStop(int from, Span terms) {
         return summation.rounds() ? Math.min(terms.to(), (from / SEGMENT + 1) * SEGMENT) : terms.to();
-    }
-
-    private long roundingAfter(int terms) {
-        return ROUNDINGS + 2L * VECTOR_BYTES * summation.bitsAfter(terms);
-    }
-
-    private static long roundings() {
-        MemorySegment table =
-                Arena.global().allocate(2L * VECTOR_BYTES * (Summation.FLOAT32_BITS + 1), Matrix.ALIGNMENT);
-        for (int bits = Summation.BFLOAT16_BITS; bits <= Summation.FLOAT32_BITS; bits++) {
-            int unit = 1 << (Summation.FLOAT32_BITS - bits);
-            for (int lane = 0; lane < LANES; lane++) {
-                table.setAtIndex(Raw.INT, 2L * LANES * bits + lane, unit / 2);
-                table.setAtIndex(Raw.INT, 2L * LANES * bits + LANES + lane, -unit);
-            }
-        }
-        return table.address();
     }
 
     private void panel(long a, int height, long b, Span terms, long next, long c, long stride, boolean resume) {
@@ -202,7 +205,7 @@ final class CacheBlocking {
         long ahead = readsAhead ? next : ZEROS;
         long step = readsAhead ? Math.ceilDiv(TALL_STEPS * PANEL_ROW_BYTES, STREAMS * Math.max(1, tall)) : 0;
         int rubbish = 0;
-        long rounding = roundingAfter(terms.to());
+        long rounding = Roundings.after(terms.to(), summation);
         for (int row = 0; row < tall * TALL_ROWS; row += TALL_ROWS) {
             long to = c + row * stride;
             if (resume && row % FETCH_ROWS == 0) {
@@ -229,7 +232,7 @@ final class CacheBlocking {
             long done = term - terms.from();
             long start = b + done * PANEL_ROW_BYTES;
             long end = start + (long) (stop - term) * PANEL_ROW_BYTES;
-            long rounding = roundingAfter(stop);
+            long rounding = Roundings.after(stop, summation);
             boolean resumes = resume || done > 0;
             for (int row = 0; row < height; ) {
                 long rows = a + (long) row * LEFT_ROW_BYTES + done * Float.BYTES;
@@ -277,7 +280,17 @@ final class CacheBlocking {
             for (long row = 0; row < height; row += NARROW_ROWS) {
                 long tile = copy + row * PANEL_ROW_BYTES;
                 long rows = a + row * LEFT_ROW_BYTES + done * Float.BYTES;
-                NARROW.run(rows, start, end, tile, PANEL_ROW_BYTES, tile, PANEL_ROW_BYTES, 0, 0, roundingAfter(stop));
+                NARROW.run(
+                        rows,
+                        start,
+                        end,
+                        tile,
+                        PANEL_ROW_BYTES,
+                        tile,
+                        PANEL_ROW_BYTES,
+                        0,
+                        0,
+                        Roundings.after(stop, summation));
             }
         }
     }

@@ -109,7 +109,7 @@ final class KernelWriter {
         return keepAddress();
     }
 
-    private int keepAddress() {
+    int keepAddress() {
         int slot = code.allocateLocal(TypeKind.LONG);
         code.loadConstant(Raw.ADDRESS_MASK).land().lstore(slot);
         return slot;
@@ -119,6 +119,18 @@ final class KernelWriter {
     int rowAddress(int base, int index, int stride) {
         code.lload(base).lload(stride).loadConstant((long) index).lmul().ladd();
         return keepAddress();
+    }
+
+    /** Returns a new variable for {@code address + index * bytes}, where the index is a small long variable and the size is a power of two. */
+    int element(int address, int index, int bytes) {
+        int slot = code.allocateLocal(TypeKind.LONG);
+        code.lload(address)
+                .lload(index)
+                .loadConstant(Integer.numberOfTrailingZeros(bytes))
+                .lshl()
+                .ladd()
+                .lstore(slot);
+        return slot;
     }
 
     /**
@@ -135,6 +147,11 @@ final class KernelWriter {
     /** Moves an {@link #address} by the long on the stack. */
     void advance(int address) {
         code.lload(address).ladd().loadConstant(Raw.ADDRESS_MASK).land().lstore(address);
+    }
+
+    void advanceByVariable(int address, int bytes) {
+        code.lload(bytes);
+        advance(address);
     }
 
     void advance(int address, long bytes) {
@@ -179,6 +196,13 @@ final class KernelWriter {
         code.getstatic(RAW, "ALIGNED_INT", VAR_HANDLE);
         memory().lload(address).loadConstant(offset).ladd();
         code.invokevirtual(VAR_HANDLE, "getOpaque", MethodTypeDesc.of(CD_int, SEGMENT, CD_long));
+    }
+
+    /** Reads a long at an {@link #address} that is a multiple of eight, in the manner of {@link #pushInt}. */
+    void pushLong(int address) {
+        code.getstatic(RAW, "ALIGNED_LONG", VAR_HANDLE);
+        memory().lload(address).loadConstant((long) -Long.BYTES).land();
+        code.invokevirtual(VAR_HANDLE, "getOpaque", MethodTypeDesc.of(CD_long, SEGMENT, CD_long));
     }
 
     /** Loads consecutive vectors of ints, from a fixed address, into new variables. */
@@ -229,6 +253,14 @@ final class KernelWriter {
         code.aload(kept).invokevirtual(INT_VECTOR, "and", binary);
         code.invokevirtual(INT_VECTOR, "reinterpretAsFloats", MethodTypeDesc.of(FLOAT_VECTOR));
         code.astore(vector);
+    }
+
+    /** Turns -0 into +0 in some variables, by adding +0. */
+    void dropSignsOfZeros(int[] vectors) {
+        for (int vector : vectors) {
+            code.aload(vector).fconst_0().invokevirtual(FLOAT_VECTOR, "add", MethodTypeDesc.of(FLOAT_VECTOR, CD_float));
+            code.astore(vector);
+        }
     }
 
     /** Stops the JIT from moving later loads ahead of earlier ones. On x86 this takes no instruction. */

@@ -15,7 +15,7 @@ interface ProductKernel {
      * @param from the tile's values so far
      * @param to where they go, last row first, so that a stride of 0 keeps only the first row
      * @param ahead memory that a kernel which reads ahead touches, in several streams and {@code aheadStep} further in each round
-     * @param rounding two vectors of ints, for a kernel that rounds: what it adds to the bits of a sum, and the bits that it keeps
+     * @param rounding the {@link Roundings}, for a kernel that rounds
      * @return rubbish, which keeps the JIT from dropping those reads
      */
     int run(
@@ -85,33 +85,25 @@ interface ProductKernel {
                 int segmentEnd = writer.address(right);
                 writer.advance(segmentEnd, (long) Summation.SEGMENT * Packing.PANEL_ROW_BYTES);
                 writer.repeatUntil(right, segmentEnd, someSteps);
-                writeRounding(writer, sums);
+                Roundings.write(writer, code.parameterSlot(9), sums);
             });
         } else {
             writer.repeatUntil(right, end, someSteps);
         }
         if (rounds == Rounds.AT_THE_END) {
-            writeRounding(writer, sums);
+            Roundings.write(writer, code.parameterSlot(9), sums);
         }
         for (int row = sums.length - 1; row >= 0; row--) {
             int to = writer.rowAddress(code.parameterSlot(5), row, code.parameterSlot(6));
+            if (rounds != Rounds.NEVER) {
+                writer.dropSignsOfZeros(sums[row]);
+            }
             for (int vector = 0; vector < sums[row].length; vector++) {
                 code.aload(sums[row][vector]);
                 writer.store(to, vector * VECTOR_BYTES);
             }
         }
         code.iload(rubbish).ireturn();
-    }
-
-    private static void writeRounding(KernelWriter writer, int[][] sums) {
-        // Constants that were loaded before the loop would take two of its registers.
-        writer.keepLoadsInOrder();
-        int[] constants = writer.loadIntVectors(writer.address(writer.code.parameterSlot(9)), 2);
-        for (int[] row : sums) {
-            for (int sum : row) {
-                writer.round(sum, constants[0], constants[1]);
-            }
-        }
     }
 
     /** sums[row][vector] += left[row] * right[vector] */

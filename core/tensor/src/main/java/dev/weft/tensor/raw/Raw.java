@@ -28,6 +28,7 @@ public final class Raw {
     public static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED;
     public static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED;
     public static final VarHandle ALIGNED_INT = ValueLayout.JAVA_INT.varHandle();
+    public static final VarHandle ALIGNED_LONG = ValueLayout.JAVA_LONG.varHandle();
 
     public static final VectorSpecies<Float> FLOATS = FloatVector.SPECIES_PREFERRED;
     public static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
