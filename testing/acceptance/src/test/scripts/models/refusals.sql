@@ -36,7 +36,7 @@ CREATE MODEL refused WITH (label = 'above', dropout = 1) AS SELECT * FROM points
 CREATE MODEL refused WITH (label = 'above', batch_size = 0) AS SELECT * FROM points;
 > ERROR: Option 'batch_size' must be a whole number from 1 to 1048576
 CREATE MODEL refused WITH (label = 'above', geometry = 'blocks = 4') AS SELECT * FROM points;
-> ERROR: Option geometry has no part 'blocks'; its parts are block, nodes, layout and micro_batch
+> ERROR: Option geometry has no part 'blocks'; its parts are block, nodes, layout, micro_batch and skip_zeros
 CREATE MODEL refused WITH (label = 'x', task = 'regression', class_weights = MAP(ARRAY['a'], ARRAY[2])) AS SELECT * FROM points;
 > ERROR: Option 'class_weights' needs a classification with a label
 CREATE MODEL refused AS SELECT * FROM points;

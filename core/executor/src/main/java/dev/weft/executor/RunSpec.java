@@ -10,6 +10,7 @@ import java.util.List;
  * @param id the same on all nodes, and never used again: nodes of different runs do not hear each other
  * @param peers in the order of {@link Layout#machines}, this node included
  * @param fromVersion the committed version to continue, or -1 to make version 0 first
+ * @param skipsZeros whether products may leave out the terms that are zero, which changes no bit
  */
 public record RunSpec(
         String id,
@@ -19,7 +20,8 @@ public record RunSpec(
         List<Peer> peers,
         long fromVersion,
         int threads,
-        long memoryBytes) {
+        long memoryBytes,
+        boolean skipsZeros) {
 
     /**
      * The last iteration that is sure to run with the first shares, so that a node can plan that far while it waits for

@@ -4,7 +4,7 @@ package dev.weft.tensor;
  * How a product's running sums are rounded on their way along the inner index.
  *
  * <p>After every {@link #SEGMENT}th term, counted from the start of the whole index, a sum is rounded to a significand of
- * {@code bits} bits, with ties away from zero. Those points do not depend on where the index is cut between nodes, so a
+ * {@code bits} bits, with ties away from zero. One that rounds to zero becomes +0. Those points do not depend on where the index is cut between nodes, so a
  * cut anywhere gives the same bits. A cut at one of them has short numbers to send.
  *
  * @param bits of the significand, including its leading one: 8 is bfloat16, and 24 changes nothing

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.weft.tensor.calibration.KernelCalibration;
 import dev.weft.tensor.product.Packed;
 import dev.weft.tensor.product.Products;
+import java.lang.foreign.ValueLayout;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,6 +82,76 @@ final class ProductsTest {
             }
             assertBits(c, expected::get);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1,1,128,24", "9,64,128,8", "67,531,601,24", "45,700,150,10", "533,260,300,12", "13,1300,1100,9"})
+    void skippingZerosChangesNoBitWhereverTheSumIsCut(int m, int k, int n, int bits) {
+        Matrix values = Samples.normal(m, k, 1);
+        // Every fifth row is all zeros, and one slab is too dense to be worth skipping in.
+        Matrix a = Samples.of(
+                m,
+                k,
+                (row, col) ->
+                        col / 512 == 1 || row % 5 < 4 && values.get(row, col) < -0.1 ? values.get(row, col) : -0f);
+        Matrix b = Samples.normal(k, n, 2);
+        Matrix dense = Matrix.zeros(m, n);
+        Products.multiply(a, false, b, false, dense, false, new Summation(bits), 0);
+
+        for (int step : new int[] {k, 3, 100, 128, 383, 640}) {
+            Matrix c = Samples.rubbish(m, n);
+            for (int from = 0; from < k; from += step) {
+                continueSkippingZeros(a, b, new Span(from, Math.min(k, from + step)), c, new Summation(bits));
+            }
+            assertBits(c, dense::get);
+        }
+    }
+
+    @Test
+    void zeroTimesInfinityIsNotSkipped() {
+        Matrix a = Matrix.zeros(8, 600);
+        Matrix b = Samples.normal(600, 130, 1);
+        b.set(599, 127, Float.NEGATIVE_INFINITY);
+        Matrix c = Matrix.zeros(8, 130);
+        continueSkippingZeros(a, b, Span.of(600), c, Summation.FLOAT32);
+        assertThat(c.get(7, 127)).isNaN();
+    }
+
+    /** Proves that the other tests of skipping meet that kernel: only it can miss a NaN that is planted after the operand was checked. */
+    @Test
+    void zerosAreReallySkipped() {
+        Packed left = Products.packLeft(Matrix.zeros(8, 64), false, Samples.dirty(Products.leftBytes(8, 64)));
+        Packed right = Products.skippingZeros(
+                Products.packRight(Samples.normal(64, 130, 1), false, Samples.dirty(Products.rightBytes(64, 130))));
+        right.data().setAtIndex(ValueLayout.JAVA_FLOAT, 64, Float.NaN);
+        Matrix c = Matrix.zeros(8, 130);
+        Products.multiply(left, Span.of(8), right, Span.of(130), c, false);
+        assertThat(c.get(0, 0)).isZero();
+    }
+
+    /** If this sum became -0, the zeros after it would turn it into +0 only where they are not skipped. */
+    @ParameterizedTest
+    @CsvSource({"128", "256"})
+    void aSumThatRoundsToZeroIsPositive(int k) {
+        float least = 0x1p-50f;
+        float next = Math.nextUp(least);
+        Matrix a = Samples.of(9, k, (_, col) -> col == 0 ? least : col == 1 ? next : 0);
+        Matrix b = Samples.of(k, 150, (row, _) -> row == 0 ? Math.nextUp(next) : row == 1 ? -next : -1);
+        assertThat(chain(a, 0, b, 0, 0)).isEqualTo(-0x1p-146f);
+        Matrix c = Samples.rubbish(9, 150);
+        continueSkippingZeros(a, b, Span.of(k), c, new Summation(8));
+        assertBits(c, (_, _) -> 0);
+    }
+
+    private static void continueSkippingZeros(Matrix a, Matrix b, Span terms, Matrix c, Summation summation) {
+        Span rows = Span.of(c.rows());
+        Span cols = Span.of(c.cols());
+        Packed left = Products.packLeft(
+                a.window(new Rect(rows, terms)), false, Samples.dirty(Products.leftBytes(c.rows(), terms.length())));
+        Packed right = Products.packRight(
+                b.window(new Rect(terms, cols)), false, Samples.dirty(Products.rightBytes(terms.length(), c.cols())));
+        Products.multiply(
+                left, rows, Products.skippingZeros(right), cols, c, terms.from() > 0, summation, terms.from());
     }
 
     @Test

@@ -7,6 +7,7 @@ import dev.weft.tensor.Formula.UnaryFunction;
 import dev.weft.tensor.calibration.KernelCalibration;
 import dev.weft.tensor.elementwise.Elementwise;
 import dev.weft.tensor.fold.Fingerprint;
+import dev.weft.tensor.product.Packed;
 import dev.weft.tensor.product.Products;
 import dev.weft.tensor.wire.MatrixCodec;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -75,8 +77,23 @@ final class SameBitsTest {
             }
             Matrix sums = Matrix.zeros(ROWS, COLS);
             Products.multiply(x, false, square, true, sums, false, new Summation(10), 2 * Summation.SEGMENT - COLS);
+            requireSameBitsWithoutZeros(apply(new Formula.Unary(UnaryFunction.RELU, new Formula.Input(0)), x), square);
             Matrix rounded = apply(new Formula.Unary(UnaryFunction.BFLOAT16, new Formula.Input(0)), x);
             return Long.toHexString(sent(z, x, digest)) + " " + Long.toHexString(sent(sums, x, sent(rounded, x, 0)));
+        }
+
+        private static void requireSameBitsWithoutZeros(Matrix a, Matrix b) {
+            Packed left = Products.packLeft(a, false, Samples.dirty(Products.leftBytes(ROWS, COLS)));
+            Packed right = Products.packRight(b, false, Samples.dirty(Products.rightBytes(COLS, COLS)));
+            Set<Long> fingerprints = new TreeSet<>();
+            for (Packed operand : List.of(right, Products.skippingZeros(right))) {
+                Matrix c = Matrix.zeros(ROWS, COLS);
+                Products.multiply(left, Span.of(ROWS), operand, Span.of(COLS), c, false, new Summation(10), 0);
+                fingerprints.add(Fingerprint.of(c, 0, 0, 0));
+            }
+            if (fingerprints.size() > 1) {
+                throw new AssertionError("skipping zeros changed the bits");
+            }
         }
 
         private static long sent(Matrix values, Matrix someGate, long digest) {

@@ -69,6 +69,23 @@ final class WarmUpTest {
                 Packed right = Products.packRight(w, false, bytes(Products.rightBytes(1101, cols)));
                 Runnable product = () -> Products.multiply(left, Span.of(rows), right, Span.of(cols), z, rows % 3 == 0);
                 check("a product of %d x %d".formatted(rows, cols), product);
+                Packed sparse = Products.packLeft(
+                        Samples.of(rows, 1101, (row, col) -> Math.max(0, x.get(row, col) - row % 4)),
+                        false,
+                        bytes(Products.leftBytes(rows, 1101)));
+                for (Summation summation : List.of(Summation.FLOAT32, new Summation(9))) {
+                    check(
+                            "skipping zeros in %d x %d".formatted(rows, cols),
+                            () -> Products.multiply(
+                                    sparse,
+                                    Span.of(rows),
+                                    Products.skippingZeros(right),
+                                    Span.of(cols),
+                                    z,
+                                    rows % 3 == 0,
+                                    summation,
+                                    0));
+                }
                 checkTheRest(z, Samples.normal(rows, cols, 3));
             }
         }

@@ -15,6 +15,7 @@ import java.util.StringJoiner;
 import java.util.concurrent.Callable;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
 
@@ -86,6 +87,12 @@ final class Training implements Callable<Integer> {
 
     @Option(names = "--geometry", description = "Such as 'layout = grid'.")
     String geometry = "";
+
+    @Option(
+            names = "--skip-zeros",
+            description =
+                    "Let products leave out zeros, as they do for users. Skipped work earns no goodput, so no share of peak is given.")
+    boolean skipZeros;
 
     @Option(
             names = "--commit-every",
@@ -207,7 +214,7 @@ final class Training implements Callable<Integer> {
             if (prepareOnly) {
                 return 0;
             }
-            timed("CREATE MODEL", () -> sql.execute(createModel(table)));
+            timed("CREATE MODEL", () -> sql.execute(createModel(table, !skipZeros && !isOlder(sql))));
             String goal = iterations > 0 ? iterations + " ITERATIONS" : "INTERVAL '" + seconds + "' SECOND";
             String options = commitEvery > 0 ? " WITH (commit_every = " + commitEvery + ")" : "";
             double elapsed = timed(
@@ -225,7 +232,15 @@ final class Training implements Callable<Integer> {
         }
     }
 
-    private String createModel(String table) {
+    /** An older cluster, which a comparison may run against, has no table of iterations, and skips no zeros. */
+    private static boolean isOlder(Sql sql) {
+        return !sql.column("SHOW TABLES FROM system").contains("iterations");
+    }
+
+    private String createModel(String table, boolean forbidsSkipping) {
+        String parts = Stream.of(geometry, forbidsSkipping ? "skip_zeros = false" : "")
+                .filter(part -> !part.isEmpty())
+                .collect(Collectors.joining(", "));
         int widest = hidden.stream().max(Integer::compare).orElse(Workload.INPUTS);
         // A step's effect on the output grows with the width.
         double rate = learningRate > 0 ? learningRate : (optimizer.startsWith("adam") ? 0.1 : 6.0) / widest;
@@ -241,7 +256,7 @@ final class Training implements Callable<Integer> {
                 rate,
                 batch,
                 seed,
-                (geometry.isEmpty() ? "" : ", geometry = '" + geometry + "'")
+                (parts.isEmpty() ? "" : ", geometry = '" + parts + "'")
                         + (terms > 0 ? ", embed = ARRAY['account', 'terms']" : "")
                         + (precision.equals("float32") ? "" : ", precision = '" + precision + "'"),
                 modelOptions.stream().map(option -> ", " + option).collect(Collectors.joining()),
@@ -274,6 +289,7 @@ final class Training implements Callable<Integer> {
                 firstLoss,
                 lastLoss);
         figures.put("precision", precision);
+        figures.put("skip_zeros", skipZeros);
         figures.put("seed", seed);
         figures.put("workers", workers);
         figures.put("parameters", parameters);
@@ -309,13 +325,12 @@ final class Training implements Callable<Integer> {
         return 0;
     }
 
-    /** An older cluster, which a comparison may run against, has no table of iterations. */
     private void reportTime(Sql sql, long done) {
         figures.put(
                 "bytes_per_iteration",
                 sql.doubleValue("SELECT coalesce(sum(bytes_per_iteration), 0) FROM system.traffic WHERE model = '"
                         + model + "'"));
-        if (!sql.column("SHOW TABLES FROM system").contains("iterations")) {
+        if (isOlder(sql)) {
             return;
         }
         List<String> parts = List.of("arithmetic", "links", "slowest_node", "round_trip");
@@ -377,10 +392,9 @@ final class Training implements Callable<Integer> {
     private void rate(String key, String label, double rate, long parameters) {
         double gigaflops = 6e-9 * parameters * rate;
         figures.put("samples_per_second_" + key, rate);
-        figures.put("share_" + key, peakGigaflops > 0 ? gigaflops / peakGigaflops : null);
-        String share = peakGigaflops > 0
-                ? String.format(Locale.ROOT, ", %.1f%% of peak", 100 * gigaflops / peakGigaflops)
-                : "";
+        boolean counts = peakGigaflops > 0 && !skipZeros;
+        figures.put("share_" + key, counts ? gigaflops / peakGigaflops : null);
+        String share = counts ? String.format(Locale.ROOT, ", %.1f%% of peak", 100 * gigaflops / peakGigaflops) : "";
         System.out.printf(Locale.ROOT, "%s: %.1f samples/s, %.0f GFLOP/s%s%n", label, rate, gigaflops, share);
     }
 

@@ -117,7 +117,8 @@ final class PanelCache {
             Matrix weights = Matrix.allocate(
                     temporary, key.rect().rows().length(), key.rect().cols().length());
             tile.read(store, key.rect(), weights);
-            return Products.packRight(weights, key.transposed(), arena.allocate(bytes, Matrix.ALIGNMENT));
+            return Products.skippingZeros(
+                    Products.packRight(weights, key.transposed(), arena.allocate(bytes, Matrix.ALIGNMENT)));
         }
     }
 

@@ -75,7 +75,7 @@ public final class FrameExecution {
         }
         pinnedBlocks.add(block, false);
         // The block may have been to disk, and come back to another place.
-        return new Packed(block.memory(), packed.outer(), packed.inner(), packed.side());
+        return packed.at(block.memory());
     }
 
     public synchronized void setPacked(Access access, MemoryPool.Block block, Packed packed) {

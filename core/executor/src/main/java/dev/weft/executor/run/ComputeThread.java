@@ -1,6 +1,7 @@
 package dev.weft.executor.run;
 
 import dev.weft.executor.RunCallbacks;
+import dev.weft.executor.RunSpec;
 import dev.weft.executor.flow.BlockMessage;
 import dev.weft.executor.flow.Dataflow.Access;
 import dev.weft.executor.flow.FrameExecution;
@@ -38,6 +39,7 @@ final class ComputeThread {
     private final RunCallbacks runCallbacks;
     private final RunMeter meter;
     private final MatrixCodec.Effort effort;
+    private final boolean skipsZeros;
     private final PinnedBlocks pinnedBlocks = new PinnedBlocks();
     private final Map<Operator.Apply, Elementwise> formulas = new IdentityHashMap<>();
 
@@ -48,14 +50,15 @@ final class ComputeThread {
             KeyExchange keys,
             RunCallbacks runCallbacks,
             RunMeter meter,
-            MatrixCodec.Effort effort) {
+            RunSpec spec) {
         this.readyQueue = readyQueue;
         this.pool = pool;
         this.links = links;
         this.keys = keys;
         this.runCallbacks = runCallbacks;
         this.meter = meter;
-        this.effort = effort;
+        this.effort = spec.layout().wire();
+        this.skipsZeros = spec.skipsZeros();
     }
 
     void work(ReadyQueue.Lane lane) throws InterruptedException {
@@ -211,7 +214,7 @@ final class ComputeThread {
         Packed packed = pack.left()
                 ? Products.packLeft(matrix, pack.transpose(), block.memory())
                 : Products.packRight(matrix, pack.transpose(), block.memory());
-        frameExecution.setPacked(target, block, packed);
+        frameExecution.setPacked(target, block, skipsZeros && !pack.left() ? Products.skippingZeros(packed) : packed);
     }
 
     private void compute(ReadyOperation readyOperation, Operator.Apply apply) {

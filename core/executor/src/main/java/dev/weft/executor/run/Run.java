@@ -146,14 +146,7 @@ public final class Run implements BlockExecutor.Running, AutoCloseable {
     }
 
     private ComputeThread worker() {
-        return new ComputeThread(
-                readyQueue,
-                pool,
-                links,
-                keys,
-                runCallbacks,
-                meter,
-                spec.layout().wire());
+        return new ComputeThread(readyQueue, pool, links, keys, runCallbacks, meter, spec);
     }
 
     /** Plans frame after frame. It stays a frame ahead of the compute threads, as far as the layout is known. */

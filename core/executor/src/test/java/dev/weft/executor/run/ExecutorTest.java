@@ -450,7 +450,7 @@ final class ExecutorTest {
                 .limit(nodes)
                 .toList();
         Geometry geometry =
-                new Geometry(block, nodes, pick(random, Geometry.Strategy.values()), pick(random, 0, 16, 50));
+                new Geometry(block, nodes, pick(random, Geometry.Strategy.values()), pick(random, 0, 16, 50), true);
         Layout planned =
                 Planner.plan(program, geometry, machines, LinkCosts.LOOPBACK).layout();
         return new Layout(

@@ -135,8 +135,8 @@ final class Rehearsal {
         try {
             List<Run> runs = new ArrayList<>();
             for (int node = 0; node < layout.nodeCount(); node++) {
-                RunSpec spec =
-                        new RunSpec(id, program, layout, node, peers, fromVersion, threads, budgets.applyAsLong(node));
+                RunSpec spec = new RunSpec(
+                        id, program, layout, node, peers, fromVersion, threads, budgets.applyAsLong(node), true);
                 runs.add(executors.get(node).start(spec, recorder));
                 List.of(retilings).forEach(runs.getLast()::retile);
                 runs.getLast()

@@ -253,7 +253,11 @@ final class ShortOfMemoryTest {
 
     private static Geometry anyGeometry(Random random, int nodes) {
         return new Geometry(
-                pick(random, 7, 16, 128), nodes, pick(random, Geometry.Strategy.values()), pick(random, 0, 16, 50));
+                pick(random, 7, 16, 128),
+                nodes,
+                pick(random, Geometry.Strategy.values()),
+                pick(random, 0, 16, 50),
+                true);
     }
 
     private static Program anyProgram(Random random) {

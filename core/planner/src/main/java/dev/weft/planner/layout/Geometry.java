@@ -4,14 +4,15 @@ import java.util.Locale;
 import java.util.StringJoiner;
 
 /**
- * How a model is cut up. None of it changes a bit of the result.
+ * How a model is cut up and computed. None of it changes a bit of the result.
  *
  * @param block the rows and columns of a stored block
  * @param nodes how many nodes compute, or 0 for as many as help
  * @param microBatch the rows that flow through the nodes together, or 0 for the planner's choice
+ * @param skipZeros whether products leave out the terms that are zero, wherever that is faster
  */
-public record Geometry(int block, int nodes, Strategy layout, int microBatch) {
-    public static final Geometry DEFAULT = new Geometry(128, 0, Strategy.AUTO, 0);
+public record Geometry(int block, int nodes, Strategy layout, int microBatch, boolean skipZeros) {
+    public static final Geometry DEFAULT = new Geometry(128, 0, Strategy.AUTO, 0, true);
 
     /** The longest side of a block, which keeps a stored block within 4 MB. */
     private static final int BLOCK_MAX = 1000;
@@ -42,6 +43,7 @@ public record Geometry(int block, int nodes, Strategy layout, int microBatch) {
         int block = DEFAULT.block;
         int nodes = 0;
         int microBatch = 0;
+        boolean skipZeros = DEFAULT.skipZeros;
         Strategy layout = Strategy.AUTO;
         for (String part : text.isBlank() ? new String[0] : text.split(",")) {
             String[] pair = part.split("=", 2);
@@ -52,16 +54,17 @@ public record Geometry(int block, int nodes, Strategy layout, int microBatch) {
                 case "nodes" -> nodes = positive(name, value);
                 case "micro_batch" -> microBatch = positive(name, value);
                 case "layout" -> layout = strategy(value);
+                case "skip_zeros" -> skipZeros = truth(name, value);
                 default ->
-                    throw new IllegalArgumentException(
-                            "geometry has no part '" + name + "'; its parts are block, nodes, layout and micro_batch");
+                    throw new IllegalArgumentException("geometry has no part '" + name
+                            + "'; its parts are block, nodes, layout, micro_batch and skip_zeros");
             }
         }
-        return new Geometry(block, nodes, layout, microBatch);
+        return new Geometry(block, nodes, layout, microBatch, skipZeros);
     }
 
     public Geometry withNodes(int count) {
-        return new Geometry(block, count, layout, microBatch);
+        return new Geometry(block, count, layout, microBatch, skipZeros);
     }
 
     private static int positive(String name, String value) {
@@ -69,6 +72,13 @@ public record Geometry(int block, int nodes, Strategy layout, int microBatch) {
             throw new IllegalArgumentException("geometry: " + name + " must be a positive whole number");
         }
         return Integer.parseInt(value);
+    }
+
+    private static boolean truth(String name, String value) {
+        if (!value.matches("(?i)true|false")) {
+            throw new IllegalArgumentException("geometry: " + name + " must be true or false");
+        }
+        return Boolean.parseBoolean(value);
     }
 
     private static Strategy strategy(String value) {
@@ -91,6 +101,9 @@ public record Geometry(int block, int nodes, Strategy layout, int microBatch) {
         }
         if (microBatch > 0) {
             text.add("micro_batch = " + microBatch);
+        }
+        if (!skipZeros) {
+            text.add("skip_zeros = false");
         }
         return text.toString();
     }

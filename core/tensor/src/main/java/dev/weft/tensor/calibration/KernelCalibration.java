@@ -6,6 +6,7 @@ import dev.weft.tensor.Formula;
 import dev.weft.tensor.Formula.BinaryFunction;
 import dev.weft.tensor.Formula.UnaryFunction;
 import dev.weft.tensor.Matrix;
+import dev.weft.tensor.Rect;
 import dev.weft.tensor.Span;
 import dev.weft.tensor.Summation;
 import dev.weft.tensor.elementwise.Elementwise;
@@ -114,7 +115,13 @@ public final class KernelCalibration {
             shallow.run();
             rounding.run();
         });
-        exercises.add(() -> Products.packLeft(x, false, buffer));
+        exercises.add(productThatSkipsZeros());
+        Matrix halfZeros = apply(new Formula.Unary(UnaryFunction.RELU, NORMAL), 17, 150);
+        Matrix wholeVectors = x.window(Rect.of(17, 128));
+        exercises.add(() -> {
+            Products.packLeft(halfZeros, false, buffer);
+            Products.packLeft(wholeVectors, false, buffer);
+        });
         exercises.add(() -> Products.packRight(x, false, buffer));
         exercises.add(() -> Products.packRight(x, true, buffer));
         exercises.add(() -> Fingerprint.of(x, 0, 0, 0));
@@ -173,6 +180,25 @@ public final class KernelCalibration {
         Packed right = Products.packRight(filled(k, n), false, bytes(Products.rightBytes(k, n)));
         Matrix c = Matrix.zeros(m, n);
         return () -> Products.multiply(left, Span.of(m), right, Span.of(n), c, accumulate, summation, 0);
+    }
+
+    /** The left operand is a triangle, so that the kernels meet rows with many terms, with one, and with none. */
+    private static Runnable productThatSkipsZeros() {
+        int m = 9;
+        int k = Summation.SEGMENT;
+        int n = 128;
+        Matrix triangle = Matrix.zeros(m, k);
+        for (int row = 0; row < m; row++) {
+            for (int col = 0; col < row; col++) {
+                triangle.set(row, col, 1);
+                triangle.set(row, k - 1 - col, 1);
+            }
+        }
+        Packed left = Products.packLeft(triangle, false, bytes(Products.leftBytes(m, k)));
+        Packed right =
+                Products.skippingZeros(Products.packRight(filled(k, n), false, bytes(Products.rightBytes(k, n))));
+        Matrix c = Matrix.zeros(m, n);
+        return () -> Products.multiply(left, Span.of(m), right, Span.of(n), c, false, new Summation(9), 0);
     }
 
     private static Matrix apply(Formula formula, int rows, int cols) {

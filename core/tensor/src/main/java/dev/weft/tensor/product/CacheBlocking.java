@@ -69,7 +69,7 @@ final class CacheBlocking {
     private static final ProductKernel SHORT = ProductKernel.of(SHORT_ROWS, PANEL / LANES, 1, false, Rounds.AT_THE_END);
     private static final ProductKernel NARROW = ProductKernel.of(NARROW_ROWS, 1, 1, false, Rounds.AT_THE_END);
 
-    static final long ZEROS = Arena.global()
+    private static final long ZEROS = Arena.global()
             .allocate((long) STREAMS * STREAM_BYTES, Matrix.ALIGNMENT)
             .address();
     private static final long SINK =
@@ -115,33 +115,17 @@ final class CacheBlocking {
             Span terms = new Span(firstTerm + k, firstTerm + Math.min(k + DEPTH, left.inner()));
             boolean resume = accumulate || k > 0;
             int col = first;
-            if (last - first >= ZeroSkipping.COLS && ZeroSkipping.DENSITY_MAX > 0) {
-                ZeroSkipping skipping = new ZeroSkipping(a, height, terms);
-                long end = right.data().address() + Packing.rightBytes(right.inner(), right.outer());
-                for (; skipping.pays() && col + ZeroSkipping.COLS <= last; col += ZeroSkipping.COLS) {
-                    long next = col + ZeroSkipping.COLS < last
-                            ? panelAt(k, col + ZeroSkipping.COLS)
-                            : k + DEPTH < left.inner()
-                                    ? panelAt(k + DEPTH, first)
-                                    : panelAt(0, col + ZeroSkipping.COLS);
-                    Raw.ALL.set(
-                            Raw.INT,
-                            SINK,
-                            skipping.multiply(
-                                    panelAt(k, col),
-                                    next,
-                                    end,
-                                    out + (long) (col - first) * Float.BYTES,
-                                    stride,
-                                    resume,
-                                    summation));
+            if (right.skipsZeros() && last - first >= NonZeroTerms.COLS) {
+                NonZeroTerms nonZeros = new NonZeroTerms(a, height, terms);
+                for (; nonZeros.areFew() && col + NonZeroTerms.COLS <= last; col += NonZeroTerms.COLS) {
+                    long next = panelAfter(k, col + NonZeroTerms.COLS, first, last);
+                    long c = out + (long) (col - first) * Float.BYTES;
+                    use(nonZeros.multiply(panelAt(k, col), next, rightEnd(), c, stride, resume, summation));
                 }
             }
             for (; col < last; col += PANEL) {
                 long b = panelAt(k, col);
-                long next = col + PANEL < last
-                        ? panelAt(k, col + PANEL)
-                        : k + DEPTH < left.inner() ? panelAt(k + DEPTH, first) : panelAt(0, col + PANEL);
+                long next = panelAfter(k, col + PANEL, first, last);
                 long c = out + (long) (col - first) * Float.BYTES;
                 if (last - col >= PANEL) {
                     panel(a, height, b, terms, next, c, stride, resume);
@@ -154,6 +138,20 @@ final class CacheBlocking {
 
     private long panelAt(int k, int col) {
         return right.data().address() + Packing.rightOffset(right.inner(), right.outer(), k, col);
+    }
+
+    /** Returns the panel that is needed next, once a block's columns up to {@code col} are done with the slab at {@code k}. */
+    private long panelAfter(int k, int col, int first, int last) {
+        return col < last ? panelAt(k, col) : k + DEPTH < left.inner() ? panelAt(k + DEPTH, first) : panelAt(0, col);
+    }
+
+    private long rightEnd() {
+        return right.data().address() + Packing.rightBytes(right.inner(), right.outer());
+    }
+
+    /** The JIT would drop the reads ahead if their result were not used. */
+    private static void use(int rubbish) {
+        Raw.ALL.set(Raw.INT, SINK, rubbish);
     }
 
     /** Returns where the sums are next rounded, or the end of the terms if that comes first. */
@@ -200,8 +198,8 @@ final class CacheBlocking {
         // Two middle tiles are faster than a tall and a short one.
         int tall = Math.max(0, height / TALL_ROWS - (height % TALL_ROWS == SHORT_ROWS ? 1 : 0));
         // The tall tiles share the reading of the next panel. If they must not, they read zeros instead.
-        long end = right.data().address() + Packing.rightBytes(right.inner(), right.outer());
-        boolean readsAhead = height >= READING_AHEAD_ROWS_MIN && next + (long) (STREAMS + 1) * STREAM_BYTES <= end;
+        boolean readsAhead =
+                height >= READING_AHEAD_ROWS_MIN && next + (long) (STREAMS + 1) * STREAM_BYTES <= rightEnd();
         long ahead = readsAhead ? next : ZEROS;
         long step = readsAhead ? Math.ceilDiv(TALL_STEPS * PANEL_ROW_BYTES, STREAMS * Math.max(1, tall)) : 0;
         int rubbish = 0;
@@ -219,8 +217,7 @@ final class CacheBlocking {
                     : TALL.run(rows, b, b + bytes, from, fromStride, to, stride, ahead, step, rounding);
             ahead += step * (terms.length() / TALL_STEPS);
         }
-        // The JIT would drop the reads ahead if their result were not used.
-        Raw.ALL.set(Raw.INT, SINK, rubbish);
+        use(rubbish);
         long done = (long) tall * TALL_ROWS;
         lowTiles(a + done * LEFT_ROW_BYTES, (int) (height - done), b, terms, c + done * stride, stride, resume);
     }

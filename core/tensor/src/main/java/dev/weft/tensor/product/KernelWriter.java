@@ -109,7 +109,7 @@ final class KernelWriter {
         return keepAddress();
     }
 
-    int keepAddress() {
+    private int keepAddress() {
         int slot = code.allocateLocal(TypeKind.LONG);
         code.loadConstant(Raw.ADDRESS_MASK).land().lstore(slot);
         return slot;

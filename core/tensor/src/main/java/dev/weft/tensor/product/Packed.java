@@ -7,11 +7,17 @@ import java.lang.foreign.MemorySegment;
  *
  * @param outer the rows of a left operand, or the columns of a right one
  * @param inner the length of the index that the product sums over
+ * @param skipsZeros whether products with this right operand may leave out the left one's zeros; see {@link Products#skippingZeros}
  */
-public record Packed(MemorySegment data, int outer, int inner, Side side) {
+public record Packed(MemorySegment data, int outer, int inner, Side side, boolean skipsZeros) {
     public enum Side {
         LEFT,
         RIGHT
+    }
+
+    /** Returns the same operand, after its bytes have been moved. */
+    public Packed at(MemorySegment moved) {
+        return new Packed(moved, outer, inner, side, skipsZeros);
     }
 
     /**

@@ -5,6 +5,7 @@ import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Rect;
 import dev.weft.tensor.Span;
 import dev.weft.tensor.Summation;
+import dev.weft.tensor.fold.Folds;
 import dev.weft.tensor.raw.Raw;
 import dev.weft.tensor.raw.Scratch;
 import java.lang.foreign.MemorySegment;
@@ -49,7 +50,7 @@ public final class Products {
         int k = transpose ? a.rows() : a.cols();
         Packing.left(Raw.address(a), Raw.strideBytes(a), transpose, m, k, Raw.address(into, leftBytes(m, k)));
         Reference.reachabilityFence(a);
-        return new Packed(into, m, k, Packed.Side.LEFT);
+        return new Packed(into, m, k, Packed.Side.LEFT, false);
     }
 
     /** Packs {@code b}, or its transpose, into aligned memory of at least {@link #rightBytes}. */
@@ -58,7 +59,24 @@ public final class Products {
         int n = transpose ? b.rows() : b.cols();
         Packing.right(Raw.address(b), Raw.strideBytes(b), transpose, k, n, Raw.address(into, rightBytes(k, n)));
         Reference.reachabilityFence(b);
-        return new Packed(into, n, k, Packed.Side.RIGHT);
+        return new Packed(into, n, k, Packed.Side.RIGHT, false);
+    }
+
+    /**
+     * Returns a right operand whose products leave out the left operand's zeros wherever that is faster. They have the same bits, provided that
+     * the sums which they continue are those of earlier terms. An operand with an infinity or a NaN is returned as it is, since zero times that is NaN.
+     */
+    public static Packed skippingZeros(Packed right) {
+        for (int k = 0; k < right.inner(); k += Packing.DEPTH) {
+            // A last panel that is not full is always left to the dense kernels, and has rubbish in it.
+            int panels = right.outer() / Packing.PANEL;
+            int values = Math.min(Packing.DEPTH, right.inner() - k) * Packing.PANEL;
+            MemorySegment slab = right.data().asSlice(Packing.rightOffset(right.inner(), right.outer(), k, 0));
+            if (!Folds.allFinite(new Matrix(slab, panels, values, values))) {
+                return right;
+            }
+        }
+        return new Packed(right.data(), right.outer(), right.inner(), right.side(), true);
     }
 
     /**

@@ -42,16 +42,18 @@ interface ZeroSkippingKernel {
             long aheadStep,
             long rounding);
 
-    static ZeroSkippingKernel of(int rows, int panels, int linesAhead, boolean rounds) {
+    static ZeroSkippingKernel of(int panels, int linesAhead, boolean rounds) {
         return KernelWriter.implement(
                 ZeroSkippingKernel.class,
                 "ZeroSkippingKernel" + (rounds ? "Rounding" : ""),
-                writer -> write(writer, rows, panels, linesAhead, rounds));
+                writer -> write(writer, panels, linesAhead, rounds));
     }
 
-    private static void write(KernelWriter writer, int rows, int panels, int linesAhead, boolean rounds) {
+    private static void write(KernelWriter writer, int panels, int linesAhead, boolean rounds) {
         CodeBuilder code = writer.code;
-        int tile = writer.address(code.parameterSlot(0));
+        int masks = writer.address(code.parameterSlot(0));
+        int left = writer.address(code.parameterSlot(2));
+        int row = writer.address(code.parameterSlot(5));
         int ahead = writer.address(code.parameterSlot(7));
         int panelStride = code.parameterSlot(4);
         int[] right = new int[panels];
@@ -60,28 +62,8 @@ interface ZeroSkippingKernel {
         }
         int rubbish = code.allocateLocal(TypeKind.INT);
         code.iconst_0().istore(rubbish);
-        writer.repeatUntil(tile, code.parameterSlot(1), () -> {
-            int[] left = new int[rows];
-            int[] to = new int[rows];
-            int[][] sums = new int[rows][];
-            for (int row = 0; row < rows; row++) {
-                int number = code.allocateLocal(TypeKind.LONG);
-                writer.pushInt(writer.alignedAddress(tile), Long.BYTES + (long) row * Integer.BYTES);
-                code.i2l().lstore(number);
-                code.lload(number)
-                        .loadConstant((long) LEFT_ROW_BYTES)
-                        .lmul()
-                        .lload(code.parameterSlot(2))
-                        .ladd();
-                left[row] = writer.alignedAddress(writer.keepAddress());
-                code.lload(number)
-                        .lload(code.parameterSlot(6))
-                        .lmul()
-                        .lload(code.parameterSlot(5))
-                        .ladd();
-                to[row] = writer.keepAddress();
-                sums[row] = writer.loadVectors(to[row], 0, panels * PANEL / LANES);
-            }
+        writer.repeatUntil(masks, code.parameterSlot(1), () -> {
+            int[] sums = writer.loadVectors(row, 0, panels * PANEL / LANES);
             for (int panel = 0; panel < panels; panel++) {
                 int touched = writer.alignedAddress(writer.rowAddress(ahead, panel, panelStride));
                 for (int line = 0; line < linesAhead; line++) {
@@ -89,62 +71,29 @@ interface ZeroSkippingKernel {
                     code.iload(rubbish).ixor().istore(rubbish);
                 }
             }
-            int touch = Integer.getInteger("v.touch", 0);
-            for (int row = 0; touch > 0 && row < rows; row++) {
-                int number = code.allocateLocal(TypeKind.LONG);
-                writer.pushInt(
-                        writer.alignedAddress(tile), ZeroSkipping.TILE_BYTES + Long.BYTES + (long) row * Integer.BYTES);
-                code.i2l().lstore(number);
-                if ((touch & 1) > 0) {
-                    code.lload(number)
-                            .loadConstant((long) LEFT_ROW_BYTES)
-                            .lmul()
-                            .lload(code.parameterSlot(2))
-                            .ladd();
-                    int at = writer.alignedAddress(writer.keepAddress());
-                    for (int line = 0; line < ZeroSkipping.TERMS * 4; line += 64) {
-                        writer.pushInt(at, line);
-                        code.iload(rubbish).ixor().istore(rubbish);
-                    }
-                }
-                if ((touch & 2) > 0) {
-                    code.lload(number)
-                            .lload(code.parameterSlot(6))
-                            .lmul()
-                            .lload(code.parameterSlot(5))
-                            .ladd();
-                    int at = writer.alignedAddress(writer.keepAddress());
-                    for (int line = 0; line < ZeroSkipping.COLS * 4; line += 64) {
-                        writer.pushInt(at, line);
-                        code.iload(rubbish).ixor().istore(rubbish);
-                    }
-                }
-            }
-            writeTerms(writer, sums, tile, left, right);
+            writeTerms(writer, sums, masks, writer.alignedAddress(left), right);
             if (rounds) {
                 Roundings.write(writer, code.parameterSlot(9), sums);
+                writer.dropSignsOfZeros(sums);
             }
-            for (int row = 0; row < rows; row++) {
-                if (rounds) {
-                    writer.dropSignsOfZeros(sums[row]);
-                }
-                for (int vector = 0; vector < sums[row].length; vector++) {
-                    code.aload(sums[row][vector]);
-                    writer.store(to[row], (long) vector * VECTOR_BYTES);
-                }
+            for (int vector = 0; vector < sums.length; vector++) {
+                code.aload(sums[vector]);
+                writer.store(row, (long) vector * VECTOR_BYTES);
             }
-            writer.advance(tile, ZeroSkipping.TILE_BYTES);
+            writer.advance(masks, Long.BYTES);
+            writer.advance(left, LEFT_ROW_BYTES);
+            writer.advanceByVariable(row, code.parameterSlot(6));
             writer.advanceByVariable(ahead, code.parameterSlot(8));
         });
         code.iload(rubbish).ireturn();
     }
 
-    /** For each bit of the tile's mask, lowest first: sums[row][vector] += left[row][bit] * right[bit][vector] */
-    private static void writeTerms(KernelWriter writer, int[][] sums, int tile, int[] left, int[] right) {
+    /** For each bit of the row's mask, lowest first: sums[vector] += left[bit] * right[bit][vector] */
+    private static void writeTerms(KernelWriter writer, int[] sums, int masks, int left, int[] right) {
         CodeBuilder code = writer.code;
         int mask = code.allocateLocal(TypeKind.LONG);
         int term = code.allocateLocal(TypeKind.LONG);
-        writer.pushLong(tile);
+        writer.pushLong(masks);
         code.lstore(mask);
         // A loop that the JIT can count, and knows to be short, needs no safepoint.
         int remaining = code.allocateLocal(TypeKind.INT);
@@ -153,26 +102,18 @@ interface ZeroSkippingKernel {
         Label top = code.newBoundLabel();
         code.lload(mask).invokestatic(CD_Long, "numberOfTrailingZeros", COUNT);
         code.loadConstant(0xff).iand().i2l().lstore(term);
-        code.lload(mask).lconst_1().lsub().lload(mask).land().lstore(mask);
-        int[] factors = new int[sums.length];
-        for (int row = 0; row < sums.length; row++) {
-            writer.pushBroadcast(writer.element(left[row], term, Float.BYTES), 0);
-            factors[row] = writer.keep();
-        }
+        writer.pushBroadcast(writer.element(left, term, Float.BYTES), 0);
+        int factor = writer.keep();
         int vectors = PANEL / LANES;
         for (int panel = 0; panel < right.length; panel++) {
-            int columns = writer.element(right[panel], term, PANEL_ROW_BYTES);
+            int[] columns = writer.loadVectors(writer.element(right[panel], term, PANEL_ROW_BYTES), 0, vectors);
             for (int vector = 0; vector < vectors; vector++) {
-                // The JIT would do all the loads first, and the registers cannot hold them beside the sums.
-                writer.keepLoadsInOrder();
-                int column = writer.loadVectors(columns, (long) vector * VECTOR_BYTES, 1)[0];
-                for (int row = 0; row < sums.length; row++) {
-                    code.aload(factors[row]).aload(column).aload(sums[row][panel * vectors + vector]);
-                    writer.fma();
-                    code.astore(sums[row][panel * vectors + vector]);
-                }
+                code.aload(factor).aload(columns[vector]).aload(sums[panel * vectors + vector]);
+                writer.fma();
+                code.astore(sums[panel * vectors + vector]);
             }
         }
+        code.lload(mask).lconst_1().lsub().lload(mask).land().lstore(mask);
         code.iinc(remaining, -1).iload(remaining).ifge(top);
     }
 }

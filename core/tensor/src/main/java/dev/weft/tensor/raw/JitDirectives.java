@@ -31,7 +31,7 @@ final class JitDirectives {
              "-dev/weft/tensor/wire/TightRows.*",
              "-dev/weft/tensor/wire/ShortValues.*",
              "-dev/weft/tensor/product/Packing.copy*",
-             "-dev/weft/tensor/product/ZeroSkipping.markNonZeros",
+             "-dev/weft/tensor/product/NonZeroTerms.markNonZeros",
              "-dev/weft/tensor/fold/Folds.*Row",
              "-dev/weft/tensor/raw/Raw.fillVectors"]""";
     private static final String DIRECTIVE = """

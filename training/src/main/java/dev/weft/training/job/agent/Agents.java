@@ -7,6 +7,7 @@ import dev.weft.executor.BlockExecutor;
 import dev.weft.executor.RunSpec;
 import dev.weft.executor.run.NodeExecutor;
 import dev.weft.language.Program;
+import dev.weft.planner.layout.Geometry;
 import dev.weft.store.Store;
 import dev.weft.training.input.Feeds;
 import dev.weft.training.job.protocol.AttemptAssignment;
@@ -121,7 +122,15 @@ public final class Agents implements AutoCloseable {
             throw new ClusterException("other jobs have taken its memory");
         }
         RunSpec spec = new RunSpec(
-                run.toString(), program, assignment.layout(), self, peers, assignment.fromVersion(), threads, free);
+                run.toString(),
+                program,
+                assignment.layout(),
+                self,
+                peers,
+                assignment.fromVersion(),
+                threads,
+                free,
+                Geometry.parse(assignment.model().options().geometry()).skipZeros());
         Agent agent = new Agent(cluster, store, feeds.reader(), assignment);
         try {
             agent.start(executor, spec, () -> close(run));
