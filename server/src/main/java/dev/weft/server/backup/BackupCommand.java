@@ -10,6 +10,7 @@ import dev.weft.server.cli.CommandException;
 import dev.weft.server.cli.Gateway;
 import dev.weft.server.cli.GatewayOptions;
 import dev.weft.sql.io.backup.BackupListing;
+import dev.weft.sql.io.backup.LostVersion;
 import dev.weft.store.FileRef;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -58,7 +59,12 @@ public final class BackupCommand implements Callable<Integer> {
                 var transfer = new BackupTransfer(gateway, "backups", "")) {
             Optional<Index> earlier = folder.index();
             BackupListing listing = Json.read(transfer.get("listing"), BackupListing.class);
-            earlier.ifPresent(index -> checkMayReplace(index.listing(), listing));
+            if (earlier.isPresent()) {
+                checkMayReplace(earlier.get().listing(), listing);
+            }
+            for (LostVersion lost : Json.read(transfer.get("lost"), LostVersion[].class)) {
+                listing = withoutUnlessSaved(listing, lost, earlier);
+            }
             for (List<FileRef> level = listing.roots(); !level.isEmpty(); level = unseenChildren(folder, level)) {
                 transfer.forEach(
                         level, file -> checksums.put(file.toString(), obtain(file, transfer, folder, earlier)));
@@ -77,6 +83,16 @@ public final class BackupCommand implements Callable<Integer> {
                     "%s holds a backup of another cluster (%s); choose a new folder, or add --replace"
                             .formatted(root, earlier.summary()));
         }
+    }
+
+    /** If the earlier backup has a lost version, that is its last copy, and it stays. */
+    private static BackupListing withoutUnlessSaved(BackupListing listing, LostVersion lost, Optional<Index> earlier) {
+        if (earlier.filter(index -> index.checksums().keySet().containsAll(listing.rootsOf(lost.key())))
+                .isPresent()) {
+            return listing;
+        }
+        System.err.printf("The backup leaves out an old version of model '%s'. %s.%n", lost.model(), lost.loss());
+        return listing.without(lost.key());
     }
 
     private List<FileRef> unseenChildren(BackupFolder folder, List<FileRef> files) throws IOException {

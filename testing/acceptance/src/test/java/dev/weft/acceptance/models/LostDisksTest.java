@@ -123,6 +123,43 @@ final class LostDisksTest {
         }
     }
 
+    /** A checkpoint that is not the latest never gets a third copy, so its files stay as they are. */
+    @Test
+    void aLostOldVersionFailsNoBackupAndStaysInOneThatHasIt(@TempDir Path earlier, @TempDir Path fresh)
+            throws IOException {
+        sql.execute("CREATE MODEL aged WITH (label = 'odd', hidden = ARRAY[8], keep_versions = 9) AS TABLE numbers");
+        try {
+            sql.execute("TRAIN MODEL aged TO VERSION 3 WITH (commit_every = 1)");
+            cluster.weft("backup", earlier.toString()).orThrow();
+            List<String> lost = files("aged", "version = 1");
+            for (String file : lost) {
+                for (Path copy : Copies.of(cluster, file)) {
+                    Files.delete(copy);
+                }
+            }
+
+            sql.execute("ALTER MODEL aged SET TAG wanted TO VERSION 1");
+            assertThatThrownBy(() -> cluster.weft("backup", fresh.toString()).orThrow())
+                    .hasMessageContaining("is lost");
+            sql.execute("ALTER MODEL aged DROP TAG wanted");
+            assertThat(cluster.weft("backup", fresh.toString()).orThrow().err())
+                    .contains("leaves out an old version of model 'aged'. Version 1 has lost every copy");
+            cluster.weft("backup", earlier.toString()).orThrow();
+            assertThat(earlier.resolve("files").resolve(lost.getFirst())).exists();
+
+            try (LocalCluster other = LocalCluster.of(2).threads(1).start();
+                    Sql restored = other.connect()) {
+                other.weft("restore", fresh.toString()).orThrow();
+                assertThat(restored.column("SELECT version FROM aged.versions"))
+                        .contains(2L, 3L)
+                        .doesNotContain(1L);
+                restored.execute("TRAIN MODEL aged TO VERSION 4");
+            }
+        } finally {
+            sql.execute("DROP MODEL aged");
+        }
+    }
+
     @Test
     void taggedVersionsAndTheEndsOfJobsGetTheThirdCopyToo() {
         sql.execute("CREATE MODEL lasting WITH (label = 'odd', hidden = ARRAY[8], keep_versions = 4) AS TABLE numbers");

@@ -52,12 +52,28 @@ public record BackupListing(
                 .toList();
     }
 
+    public List<String> rootsOf(String key) {
+        return records.stream()
+                .filter(record -> record.key().equals(key))
+                .flatMap(record -> record.roots().stream())
+                .toList();
+    }
+
     public BackupListing renamed(FileRefRewriter fileRefRewriter) {
         return new BackupListing(
                 cluster,
                 revision,
                 takenAt,
                 records.stream().map(fileRefRewriter::of).toList(),
+                copies);
+    }
+
+    public BackupListing without(String key) {
+        return new BackupListing(
+                cluster,
+                revision,
+                takenAt,
+                records.stream().filter(record -> !record.key().equals(key)).toList(),
                 copies);
     }
 
